@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.checker.format.JsonDocument;
 import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.result.AuditResult;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -66,6 +67,9 @@ public record PartialResult(
   }
 
   private static PartialResult read(Path file) throws IOException {
+    if (Files.size(file) == 0) {
+      throw new IOException(file + " is empty: its checker failed or has not finished");
+    }
     InputStream compressed = Files.newInputStream(file);
     try (compressed;
         InputStream stream = new GZIPInputStream(compressed, 1 << 16)) {
@@ -74,6 +78,8 @@ public record PartialResult(
         throw new IOException("format version is " + version + ": expected " + VERSION);
       }
       return MAPPER.readValue(stream.readAllBytes(), PartialResult.class);
+    } catch (EOFException e) {
+      throw new IOException(file + " is truncated", e);
     } catch (IOException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }

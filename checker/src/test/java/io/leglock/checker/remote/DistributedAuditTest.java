@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,6 +82,17 @@ class DistributedAuditTest {
         .write(files.get(2));
     assertThatThrownBy(() -> PartialResult.mergeFiles(files))
         .hasMessageContaining("other checkers, senders or settings");
+  }
+
+  @Test
+  void rejectsEmptyOrTruncatedPartialResult() throws Exception {
+    Path file = Files.createFile(directory.resolve("part-0"));
+    assertThatThrownBy(() -> PartialResult.mergeFiles(List.of(file)))
+        .hasMessage(file + " is empty: its checker failed or has not finished");
+
+    Files.write(file, new byte[] {0x1f});
+    assertThatThrownBy(() -> PartialResult.mergeFiles(List.of(file)))
+        .hasMessage(file + " is truncated");
   }
 
   @Test
