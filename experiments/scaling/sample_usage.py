@@ -3,9 +3,10 @@
 import json
 import os
 import time
-from collections import Counter
+from collections import defaultdict
 from pathlib import Path
 
+BUSIEST_THREAD = "busiestEventLoopCores"
 INTERVAL_SECONDS = 5
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
@@ -29,6 +30,10 @@ def read_stat_files(pattern: str, name_prefix: str) -> dict[str, list[str]]:
     return fields_by_path
 
 
+def get_cpu_seconds(stat_fields: list[str]) -> float:
+    return (int(stat_fields[11]) + int(stat_fields[12])) / TICKS_PER_SECOND
+
+
 def read_counters(jvms: dict[str, list[str]]) -> dict[tuple[str, str], float]:
     """Returns cumulative counters, keyed by the name of their rate and by their source."""
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
@@ -41,7 +46,10 @@ def read_counters(jvms: dict[str, list[str]]) -> dict[tuple[str, str], float]:
         ("dialsPerSecond", ""): tcp["ActiveOpens"],
     }
     for path, fields in jvms.items():
-        counters["jvmCores", path] = (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+        counters["jvmCores", path] = get_cpu_seconds(fields)
+        threads = read_stat_files(f"{Path(path).parent.name}/task/*/stat", "leglock")
+        for thread_path, thread_fields in threads.items():
+            counters[BUSIEST_THREAD, thread_path] = get_cpu_seconds(thread_fields)
     return counters
 
 
@@ -51,9 +59,10 @@ def main() -> None:
         time.sleep(INTERVAL_SECONDS - time.time() % INTERVAL_SECONDS)
         jvms = read_stat_files("[0-9]*/stat", "java")
         current, seconds = read_counters(jvms), time.time()
-        sample: Counter[str] = Counter()
-        for key, value in current.items():
-            sample[key[0]] += (value - previous.get(key, 0)) / (seconds - previous_seconds)
+        sample: defaultdict[str, float] = defaultdict(float)
+        for (name, source), value in current.items():
+            rate = (value - previous.get((name, source), 0)) / (seconds - previous_seconds)
+            sample[name] = max(sample[name], rate) if name == BUSIEST_THREAD else sample[name] + rate
         sample["unixSeconds"] = seconds
         sample["connections"] = read_tcp_statistics()["CurrEstab"]
         page_count = sum(int(fields[21]) for fields in jvms.values())
