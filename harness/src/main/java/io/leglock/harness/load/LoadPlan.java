@@ -30,6 +30,10 @@ public record LoadPlan(Scenario scenario, @Nullable Trace trace, int shareIndex,
 
   /** Depends on the scenario alone, so that a seed gives the same groups on every machine. */
   int getThreadCount() {
+    Integer clientCount = scenario.workload().clientCount();
+    if (clientCount != null) {
+      return (clientCount + shareCount - 1) / shareCount;
+    }
     double rate = scenario.workload().getPeakRate() / shareCount;
     return (int) Math.min(MAX_THREAD_COUNT, Math.ceil(rate / GROUP_RATE_PER_THREAD));
   }

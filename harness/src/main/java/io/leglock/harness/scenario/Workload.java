@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  * The groups that clients offer.
  *
  * @param rate the mean of the Poisson arrivals, in groups per second
+ * @param clientCount the clients, each with its own thread and connections; if absent, the fewest
+ *     that can offer the rate
  * @param hotLegShare the fraction of all legs that is on {@code hotVenue}
  * @param distinctVenues whether each leg of a group is on another venue; one is then the hot venue
  * @param probeRatio the fraction of groups that is also resubmitted and read on several nodes
  */
 public record Workload(
     double rate,
+    @Nullable Integer clientCount,
     int accountCount,
     int symbolCount,
     int minLegCount,
@@ -33,6 +36,9 @@ public record Workload(
 
   public Workload {
     requireRange("rate", rate, 0.1, MAX_RATE);
+    if (clientCount != null) {
+      requireRange("clientCount", clientCount, 1, 10_000);
+    }
     requireRange("accountCount", accountCount, 1, 1_000_000);
     requireRange("symbolCount", symbolCount, 1, 1_000_000);
     requireRange("minLegCount", minLegCount, Group.MIN_LEG_COUNT, Group.MAX_LEG_COUNT);

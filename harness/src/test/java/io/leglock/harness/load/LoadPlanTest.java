@@ -32,6 +32,15 @@ class LoadPlanTest {
   @TempDir Path directory;
 
   @Test
+  void dividesTheRateAmongTheConfiguredClients() {
+    Scenario scenario = readScenario(Map.of("warmUpSeconds", "0", "workload.clientCount", "299"));
+    LoadPlan plan = new LoadPlan(scenario, null, 1, 3);
+
+    assertThat(plan.getClientCount()).isEqualTo(300);
+    assertThat(listArrivals(plan).size()).isCloseTo(50_000, withinPercentage(2));
+  }
+
+  @Test
   void drawsTheReferenceWorkload() {
     List<Group> groups = listGroups(readScenario(Map.of("warmUpSeconds", "0")));
     List<Leg> legs = groups.stream().flatMap(group -> group.legs().stream()).toList();
