@@ -42,7 +42,7 @@ final class RecoveryResponder {
       VenueLink link, Address route, long sequence, Ballot ballot, @Nullable Verdict value) {
     Runnable replySender = () -> sendAppliedState(link, route, sequence, /* isBallot= */ true);
     Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt == null || attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED) {
+    if (attempt == null || !changesState(attempt.getOpenGroup(), ballot, value)) {
       replySender.run();
       return;
     }
@@ -55,6 +55,16 @@ final class RecoveryResponder {
       log.append(new Command.JoinBallot(sequence, ballot, value));
       log.runAfterApply(replySender);
     }
+  }
+
+  /** A probe, a retransmission or a preempted ballot changes nothing, and needs no log entry. */
+  private static boolean changesState(OpenGroup open, Ballot ballot, @Nullable Verdict value) {
+    return switch (open.getPhase()) {
+      case BEGUN -> true;
+      case COMMIT_DECIDED ->
+          !open.getAcceptor().joinBallot(ballot, value).equals(open.getAcceptor());
+      case COMMITTED -> false;
+    };
   }
 
   private void sendAppliedState(VenueLink link, Address route, long sequence, boolean isBallot) {

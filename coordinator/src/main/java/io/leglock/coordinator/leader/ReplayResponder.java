@@ -4,12 +4,16 @@ import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a venue that has restarted its restart boundary and the fills that its disk may lack. */
 final class ReplayResponder {
@@ -20,24 +24,36 @@ final class ReplayResponder {
   private final CommandLog log;
   private final Attempts attempts;
   private final Settlement settlement;
+  private final Int2ObjectHashMap<PageRequest> latestRequestByVenue = new Int2ObjectHashMap<>();
+  private final AtomicLong scannedGroupCounter;
 
   ReplayResponder(ShardContext context, CommandLog log, Attempts attempts, Settlement settlement) {
     this.context = context;
     this.log = log;
     this.attempts = attempts;
     this.settlement = settlement;
+    this.scannedGroupCounter = context.lane().getMetrics().getCounter("replay_scanned_groups");
   }
 
   void onRequest(VenueLink link, Address route, ReplayRequest request) {
+    // A venue retransmits through every replica. The copies share one page and one epoch change.
+    PageRequest latest = latestRequestByVenue.get(link.getVenue());
+    boolean isDuplicate = latest != null && latest.request.equals(request);
+    PageRequest pageRequest =
+        latest != null && isDuplicate ? latest : new PageRequest(link, request);
     if (request.position() >= 0) {
-      sendPage(link, route, request, request.position());
+      pageRequest.sendPage(route);
     } else if (log.hasCallbackCapacity()) {
-      voidAcknowledgements(link);
+      if (!isDuplicate) {
+        voidAcknowledgements(link);
+      }
       // The log entry proves that this leader is current. It also follows the outcome of every
       // group that was settled on a voided acknowledgement, so the replay includes those groups.
-      log.runAfterApply(
-          () -> sendPage(link, route, request, ShardState.getReplayStart(request.watermark())));
+      log.runAfterApply(() -> pageRequest.sendPage(route));
+    } else {
+      return;
     }
+    latestRequestByVenue.put(link.getVenue(), pageRequest);
   }
 
   private void voidAcknowledgements(VenueLink link) {
@@ -50,40 +66,61 @@ final class ReplayResponder {
     }
   }
 
-  private void sendPage(VenueLink link, Address route, ReplayRequest request, long startPosition) {
+  private ReplayPage readPage(VenueLink link, ReplayRequest request) {
     ShardState state = context.state();
     long endPosition = state.getReplayEnd(link.getVenue());
+    long position =
+        request.position() >= 0 ? request.position() : state.getReplayStart(request.watermark());
     List<Execution> executions = new ArrayList<>();
-    long position = startPosition;
     for (int readCount = 0;
         readCount < MAX_READS_PER_PAGE && position < endPosition && executions.size() < READ_GROUPS;
         readCount++) {
-      for (FinalGroup archived : context.archive().read(position, READ_GROUPS)) {
-        position++;
-        if (archived.sequence() >= request.watermark() && isExecutedAt(archived, link.getVenue())) {
-          executions.add(
-              settlement.createExecution(
-                  archived.sequence(),
-                  archived.group(),
-                  archived.outcome().fills(),
-                  link.getVenue()));
-        }
-      }
+      int groupCount =
+          context
+              .archive()
+              .scanGroups(
+                  position,
+                  READ_GROUPS,
+                  in -> collectExecution(in, request.watermark(), link.getVenue(), executions));
+      position += groupCount;
+      scannedGroupCounter.addAndGet(groupCount);
     }
-    link.sendThrough(
-        route,
-        new ReplayPage(
-            context.shard(),
-            request.incarnation(),
-            request.position(),
-            position,
-            endPosition,
-            state.getNextSequence(),
-            link.getEpoch(),
-            executions));
+    return new ReplayPage(
+        context.shard(),
+        request.incarnation(),
+        request.position(),
+        position,
+        endPosition,
+        state.getNextSequence(),
+        link.getEpoch(),
+        executions);
   }
 
-  private static boolean isExecutedAt(FinalGroup archived, int venue) {
-    return archived.outcome().isCommitted() && archived.group().listVenues().contains(venue);
+  private void collectExecution(Decoder in, long watermark, int venue, List<Execution> executions) {
+    FinalGroup archived = FinalGroup.decodeIfAtVenue(in, watermark, venue);
+    if (archived != null && archived.outcome().isCommitted()) {
+      executions.add(
+          settlement.createExecution(
+              archived.sequence(), archived.group(), archived.outcome().fills(), venue));
+    }
+  }
+
+  /** A request and its page, which is read from the archive once. */
+  private final class PageRequest {
+    final ReplayRequest request;
+    private final VenueLink link;
+    private @Nullable ReplayPage page;
+
+    PageRequest(VenueLink link, ReplayRequest request) {
+      this.link = link;
+      this.request = request;
+    }
+
+    void sendPage(Address route) {
+      if (page == null) {
+        page = readPage(link, request);
+      }
+      link.sendThrough(route, page);
+    }
   }
 }

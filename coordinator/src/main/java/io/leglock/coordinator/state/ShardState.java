@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class ShardState {
   public static final int ALL_ACCOUNTS = -1;
 
-  /** The leader begins no group beyond this. Stored data relies on it, so it may only grow. */
+  /** The leader begins no group beyond this. */
   public static final int MAX_OPEN_GROUPS = 32_768;
 
-  private static final FormatVersion SNAPSHOT_FORMAT = new FormatVersion("shard snapshot", 1);
+  private static final FormatVersion SNAPSHOT_FORMAT = new FormatVersion("shard snapshot", 2);
 
   private final OutcomeArchive archive;
   private final Metrics metrics;
@@ -41,6 +41,10 @@ public final class ShardState {
   private long[] replayEndByVenue = new long[0];
   private long nextSequence;
   private long outcomeCount;
+
+  /** The most groups that had no outcome when another began. */
+  private long maxPendingCount;
+
   private GroupListener listener = GroupListener.NONE;
 
   public ShardState(OutcomeArchive archive, Metrics metrics) {
@@ -59,6 +63,7 @@ public final class ShardState {
   }
 
   void beginGroup(Encoded<Group> group, int term) {
+    maxPendingCount = Math.max(maxPendingCount, nextSequence - outcomeCount);
     OpenGroup open = new OpenGroup(nextSequence++, group, term);
     openGroups.put(open.getSequence(), open);
     listener.onBegun(open);
@@ -118,8 +123,7 @@ public final class ShardState {
   void joinBallot(long sequence, Ballot ballot, @Nullable Verdict value) {
     OpenGroup open = findInPhase(sequence, Phase.COMMIT_DECIDED);
     if (open != null) {
-      open.acceptor =
-          value == null ? open.acceptor.promise(ballot) : open.acceptor.accept(ballot, value);
+      open.acceptor = open.acceptor.joinBallot(ballot, value);
     }
   }
 
@@ -169,10 +173,10 @@ public final class ShardState {
 
   /**
    * Returns an archive position that no group at or above {@code watermark} precedes. When that
-   * group began, all but {@link #MAX_OPEN_GROUPS} of the earlier ones were already archived.
+   * group began, all but {@link #maxPendingCount} of the earlier ones were already archived.
    */
-  public static long getReplayStart(long watermark) {
-    return Math.max(0, watermark - MAX_OPEN_GROUPS);
+  public long getReplayStart(long watermark) {
+    return Math.max(0, watermark - maxPendingCount);
   }
 
   /** Returns the archive position after the last committed group with a leg at {@code venue}. */
@@ -196,7 +200,7 @@ public final class ShardState {
   public byte[] encodeSnapshot() {
     Encoder out =
         new Encoder().write(SNAPSHOT_FORMAT).writeLong(outcomeCount).writeLong(nextSequence);
-    out.writeList(listOpenGroups()).writeInt(haltedAccounts.size());
+    out.writeLong(maxPendingCount).writeList(listOpenGroups()).writeInt(haltedAccounts.size());
     haltedAccounts.stream().sorted().forEach(out::writeOptionalIndex);
     out.writeInt(replayEndByVenue.length);
     Arrays.stream(replayEndByVenue).forEach(out::writeLong);
@@ -225,6 +229,7 @@ public final class ShardState {
               + ": move this node's data directory aside, and restart it to rejoin with an empty disk");
     }
     nextSequence = in.readLong();
+    maxPendingCount = in.readLong();
     openGroups = new SequenceMap<>();
     in.readList(OpenGroup::decode).forEach(open -> openGroups.put(open.getSequence(), open));
     haltedAccounts.clear();

@@ -31,6 +31,11 @@ public record Acceptor(Ballot promised, Ballot acceptedBallot, @Nullable Verdict
     return canAccept(ballot) ? new Acceptor(ballot, ballot, value) : this;
   }
 
+  /** Returns the state after PREPARE if {@code value} is null, and otherwise after ACCEPT. */
+  public Acceptor joinBallot(Ballot ballot, @Nullable Verdict value) {
+    return value == null ? promise(ballot) : accept(ballot, value);
+  }
+
   @Override
   public void encode(Encoder out) {
     out.write(promised).write(acceptedBallot).writeNullable(acceptedValue);

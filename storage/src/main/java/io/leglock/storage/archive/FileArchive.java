@@ -6,8 +6,7 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -72,20 +71,20 @@ final class FileArchive implements OutcomeArchive {
   }
 
   @Override
-  public List<FinalGroup> read(long position, int maxCount) {
+  public int scanGroups(long position, int maxCount, Consumer<Decoder> visitor) {
     requireUsable();
-    List<FinalGroup> groups = new ArrayList<>();
+    int groupCount = 0;
     if (position < getSize()) {
       RecordCursor cursor =
           new RecordCursor(appender, index.findCheckpointOffset(position), SCAN_BUFFER_BYTES);
       for (long skipCount = position % ShardIndex.CHECKPOINT_INTERVAL; skipCount > 0; skipCount--) {
         requirePayload(cursor);
       }
-      while (groups.size() < Math.min(maxCount, getSize() - position)) {
-        groups.add(FinalGroup.decode(requirePayload(cursor)));
+      for (; groupCount < Math.min(maxCount, getSize() - position); groupCount++) {
+        visitor.accept(requirePayload(cursor));
       }
     }
-    return groups;
+    return groupCount;
   }
 
   @Override

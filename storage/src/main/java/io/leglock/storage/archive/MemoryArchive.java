@@ -50,6 +50,15 @@ public final class MemoryArchive implements OutcomeArchive {
   }
 
   @Override
+  public int scanGroups(long position, int maxCount, Consumer<Decoder> visitor) {
+    List<FinalGroup> selectedGroups = read(position, maxCount);
+    for (FinalGroup group : selectedGroups) {
+      visitor.accept(new Decoder(new Encoder().write(group).toByteArray()));
+    }
+    return selectedGroups.size();
+  }
+
+  @Override
   public long getSize() {
     return groups.size();
   }

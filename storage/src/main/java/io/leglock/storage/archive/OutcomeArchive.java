@@ -1,9 +1,12 @@
 package io.leglock.storage.archive;
 
+import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,17 @@ public interface OutcomeArchive extends AutoCloseable {
   @Nullable FinalGroup find(GroupId id);
 
   /** Returns up to {@code maxCount} groups from {@code position}; none only at or past the end. */
-  List<FinalGroup> read(long position, int maxCount);
+  default List<FinalGroup> read(long position, int maxCount) {
+    List<FinalGroup> groups = new ArrayList<>();
+    scanGroups(position, maxCount, in -> groups.add(FinalGroup.decode(in)));
+    return groups;
+  }
+
+  /**
+   * Passes {@code visitor} the binary form of each group that {@link #read} would return, and
+   * returns their count. A decoder is valid only during the call.
+   */
+  int scanGroups(long position, int maxCount, Consumer<Decoder> visitor);
 
   long getSize();
 
