@@ -5,7 +5,7 @@ package io.leglock.transport;
  *
  * @param nodeSilenceMs how long a coordinator or a venue may leave messages without any answer
  * @param clientSilenceMs how long a client may send no message
- * @param idleMs how long an unused venue-to-venue, seed or duplicate connection stays open
+ * @param idleMs how long an unused venue-to-venue, client or duplicate connection stays open
  */
 record LinkTimeouts(int handshakeMs, int nodeSilenceMs, int clientSilenceMs, int idleMs) {
   /**

@@ -196,7 +196,7 @@ final class Router {
     Peer peer = peers.get(connection.getAddress());
     return peer == null
         || !connection.equals(peer.getActiveConnection())
-        || PeerDirectory.isSeed(peer.address)
+        || self.role() == Role.CLIENT
         || (self.role() == Role.VENUE && peer.address.role() == Role.VENUE);
   }
 

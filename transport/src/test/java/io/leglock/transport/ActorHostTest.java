@@ -146,7 +146,7 @@ class ActorHostTest {
   }
 
   @Test
-  void onlyVenueToVenueConnectionsCloseWhenIdle() throws Exception {
+  void aVenueClosesOnlyIdleConnectionsToVenues() throws Exception {
     RecordingActor venue =
         hosts.startHost(
             hosts.createSettings(V00),
@@ -160,6 +160,21 @@ class ActorHostTest {
 
     assertThat(takeNext(venue.disconnects)).isEqualTo(V01);
     assertThat(venue.getConnectionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void aClientClosesAnIdleConnection() throws Exception {
+    RecordingActor coordinator = hosts.startNode(C0);
+    RecordingActor client =
+        hosts.startHost(
+            HostSettings.forClient(List.of(hosts.getEndpoint(C0))),
+            new LinkTimeouts(TIMEOUT_MS, 2 * TIMEOUT_MS, TIMEOUT_MS, 300),
+            new RecordingActor());
+    client.host.updateTopology(hosts.createSettings(C0).topology());
+    client.sendMessage(C0, new Hello(1, "token", 0));
+    takeNext(coordinator.deliveries);
+
+    assertThat(takeNext(client.disconnects)).isEqualTo(C0);
   }
 
   @Test
