@@ -38,5 +38,12 @@
       <artifactId>quickfixj-messages-fix44</artifactId>
       <version>2.3.1</version>
     </dependency>
+    <dependency>
+      <groupId>io.leglock</groupId>
+      <artifactId>leglock-client</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

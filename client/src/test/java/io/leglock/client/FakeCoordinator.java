@@ -1,5 +1,18 @@
 package io.leglock.client;
 
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.message.client.StatusQuery;
+import io.leglock.protocol.message.client.StatusReply;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
@@ -35,30 +48,35 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 
-/** A one-node cluster on loopback that commits every group, except that it ignores one ID. */
-final class FakeCoordinator implements Actor, AutoCloseable {
-  static final String TOKEN = "token";
-  static final String IGNORED_ID = "ignored";
-  static final int SHARD_COUNT = 3;
+/**
+ * A one-node cluster on loopback. A group's ID selects its result: {@code error-CODE} is rejected,
+ * {@code abort} aborts, {@link #HELD_ID} stays pending, and any other commits at its limits.
+ */
+public final class FakeCoordinator implements Actor, AutoCloseable {
+  public static final String TOKEN = "token";
+  static final String HELD_ID = "hold";
+  private static final int SHARD_COUNT = 3;
+  private static final int FEED_PAGE_SIZE = 4;
 
-  final Set<Integer> haltedShards = Collections.synchronizedSet(new HashSet<>());
-  final CountDownLatch ignoredSubmission = new CountDownLatch(1);
-  final Topology topology;
+  public final List<HaltRequest> haltRequests = new CopyOnWriteArrayList<>();
+  public final Map<GroupId, Group> groups = new ConcurrentHashMap<>();
+  public final Semaphore submissions = new Semaphore(0);
+  public final Topology topology;
 
-  private final List<List<FinalGroup>> archives =
-      IntStream.range(0, SHARD_COUNT)
-          .<List<FinalGroup>>mapToObj(unused -> new ArrayList<>())
-          .toList();
-  private final Set<GroupId> knownIds = new HashSet<>();
+  /** A benchmark clears this, so that memory use is constant. */
+  public volatile boolean storesGroups = true;
+
+  private final Map<GroupId, FinalGroup> finalGroups = new LinkedHashMap<>();
+  private final List<Runnable> heldSubmissions = new ArrayList<>();
   private final ActorHost host;
 
-  FakeCoordinator() {
+  public FakeCoordinator() {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     try (ServerSocket socket = new ServerSocket(0, 1, loopback)) {
       topology =
           new Topology(
               1,
-              ClientFixture.CATALOG,
+              new Catalog(4, 10, 10),
               1,
               List.of(new Endpoint(loopback.getHostAddress(), socket.getLocalPort())),
               List.of(),
@@ -76,10 +94,15 @@ final class FakeCoordinator implements Actor, AutoCloseable {
     host.start(nowNs -> this);
   }
 
+  public void finishHeldGroups() {
+    host.execute(() -> heldSubmissions.forEach(Runnable::run));
+  }
+
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
-    if (message instanceof Submit submit && submit.group().id().text().equals(IGNORED_ID)) {
-      ignoredSubmission.countDown();
+    if (message instanceof Submit submit) {
+      onSubmit(sender, submit);
+      submissions.release();
     } else {
       host.send(sender, createReply((ClientRequest) message, nowNs));
     }
@@ -105,23 +128,52 @@ final class FakeCoordinator implements Actor, AutoCloseable {
           ? new Welcome(requestId, nowNs, topology)
           : new Rejection(requestId, ErrorCode.UNAUTHENTICATED, "the token is unknown");
     }
-    if (request instanceof Submit submit) {
-      List<FinalGroup> archive = archives.get(submit.group().id().computeShard(SHARD_COUNT));
-      if (knownIds.add(submit.group().id())) {
-        archive.add(new FinalGroup(archive.size(), submit.group(), ClientFixture.COMMIT));
-      }
-      return new SubmitReply(requestId, ClientFixture.COMMIT);
-    }
     if (request instanceof FeedQuery query) {
-      List<FinalGroup> archive = archives.get(query.shard());
-      int end = Math.min(archive.size(), (int) query.position() + 4);
+      List<FinalGroup> archive = finalGroups.values().stream()
+          .filter(entry -> entry.group().id().computeShard(SHARD_COUNT) == query.shard()).toList();
+      int end = Math.min(archive.size(), (int) query.position() + FEED_PAGE_SIZE);
       return new FeedPage(
           requestId, end, end == archive.size(), archive.subList((int) query.position(), end));
     }
-    if (request instanceof HaltRequest halt && halt.halted()) {
-      haltedShards.add(halt.shard());
+    if (request instanceof HaltRequest halt) {
+      haltRequests.add(halt);
       return new HaltReply(requestId);
     }
+    if (request instanceof StatusQuery query && groups.containsKey(query.id())) {
+      FinalGroup finalGroup = finalGroups.get(query.id());
+      return new StatusReply(requestId, groups.get(query.id()), finalGroup == null ? null : finalGroup.outcome());
+    }
     return new Rejection(requestId, ErrorCode.NOT_FOUND, "no such group");
+  }
+
+  private void onSubmit(Address sender, Submit submit) {
+    GroupId id = submit.group().id();
+    if (id.text().startsWith("error-")) {
+      ErrorCode code = ErrorCode.valueOf(id.text().substring("error-".length()));
+      host.send(sender, new Rejection(submit.requestId(), code, "scripted"));
+      return;
+    }
+    if (storesGroups) {
+      groups.put(id, submit.group());
+    }
+    if (id.text().equals(HELD_ID)) {
+      heldSubmissions.add(() -> finishGroup(sender, submit));
+    } else {
+      finishGroup(sender, submit);
+    }
+  }
+
+  private void finishGroup(Address sender, Submit submit) {
+    Group group = submit.group();
+    List<Fill> fills = new ArrayList<>();
+    group.legs().forEach(leg -> fills.add(new Fill(fills.size(), leg.quantity(), leg.limitTicks())));
+    Outcome outcome =
+        group.id().text().equals("abort")
+            ? Outcome.ofAbort(new AbortReason(AbortCode.NO_LIQUIDITY, 1, 3))
+            : Outcome.ofCommit(fills);
+    if (storesGroups) {
+      finalGroups.putIfAbsent(group.id(), new FinalGroup(finalGroups.size(), group, outcome));
+    }
+    host.send(sender, new SubmitReply(submit.requestId(), outcome));
   }
 }

@@ -1,5 +1,6 @@
 package io.leglock.client;
 
+import io.leglock.protocol.message.client.HaltRequest;
 import static io.leglock.client.ClientFixture.COMMIT;
 import static io.leglock.client.ClientFixture.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,13 +55,13 @@ class LeglockClientTest {
   void aFullClientRefusesGroupsButSetsTheKillSwitch() throws Exception {
     try (LeglockClient client = connectClient(FakeCoordinator.TOKEN, 1)) {
       CompletableFuture<GroupResult> open =
-          client.submit(createGroup(FakeCoordinator.IGNORED_ID), TIMEOUT);
+          client.submit(createGroup(FakeCoordinator.HELD_ID), TIMEOUT);
       assertThat(client.trySubmit(createGroup("a"), TIMEOUT).get().errorCode())
           .isEqualTo(ErrorCode.OVERLOADED);
       assertThat(client.submit(createGroup("b"), Duration.ofMillis(20)).get().errorCode())
           .isEqualTo(ErrorCode.OVERLOADED);
       client.setHalted(LeglockClient.ALL_ACCOUNTS, true).get();
-      assertThat(coordinator.haltedShards).containsExactlyInAnyOrder(0, 1, 2);
+      assertThat(coordinator.haltRequests).allMatch(HaltRequest::halted).extracting(HaltRequest::shard).containsOnly(0, 1, 2);
       assertThat(open).isNotDone();
     }
   }
@@ -69,8 +70,8 @@ class LeglockClientTest {
   void closeLeavesASentGroupUnknownAndRefusesLaterOnes() throws Exception {
     LeglockClient client = connectClient(FakeCoordinator.TOKEN, 8);
     CompletableFuture<GroupResult> open =
-        client.submit(createGroup(FakeCoordinator.IGNORED_ID), TIMEOUT);
-    coordinator.ignoredSubmission.await();
+        client.submit(createGroup(FakeCoordinator.HELD_ID), TIMEOUT);
+    coordinator.submissions.acquire();
     client.close();
     client.close();
     assertThat(open.get().status()).isEqualTo(GroupStatus.UNKNOWN);

@@ -1,5 +1,6 @@
 package io.leglock.gateway.http;
 
+import io.leglock.client.FakeCoordinator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.client.LeglockClient;
@@ -52,7 +53,7 @@ abstract class GatewayFixture {
   @BeforeEach
   void startServers() throws IOException {
     coordinator = new FakeCoordinator();
-    client = LeglockClient.connect(coordinator.topology.coordinators(), ADMIN);
+    client = LeglockClient.connect(coordinator.topology.coordinators(), FakeCoordinator.TOKEN);
     client.getTopology().join();
     startGateway(Duration.ofMinutes(1));
   }
