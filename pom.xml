@@ -28,6 +28,8 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- The parallelism of the slow test suites. ./test derives it from the core count. -->
+    <test.jobCount>1</test.jobCount>
   </properties>
 
   <dependencyManagement>
@@ -139,6 +141,10 @@
             <configurationParameters>
               jqwik.database = target/jqwik-database
               jqwik.reporting.onlyfailures = true
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.strategy = fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism = ${test.jobCount}
+              junit.jupiter.execution.parallel.config.fixed.max-pool-size = ${test.jobCount}
             </configurationParameters>
           </properties>
         </configuration>

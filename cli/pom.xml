@@ -9,6 +9,10 @@
   <artifactId>leglock-cli</artifactId>
   <description>The leglock command</description>
 
+  <properties>
+    <forkCount>${test.jobCount}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.leglock</groupId>

@@ -9,6 +9,11 @@
   <artifactId>leglock-simulation</artifactId>
   <description>Deterministic simulation of a whole cluster</description>
 
+  <properties>
+    <!-- A seed's objects die together, so a large young generation copies almost none. -->
+    <argLine>-XX:+UseParallelGC -Xmn768m -Xmx2g</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.leglock</groupId>

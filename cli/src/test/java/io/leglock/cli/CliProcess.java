@@ -29,7 +29,11 @@ final class CliProcess {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     Collections.addAll(command, SERVER_OPTIONS.split(" "));
     Collections.addAll(
-        command, "-cp", System.getProperty("java.class.path"), LeglockCommand.class.getName());
+        command,
+        "-XX:+UseSerialGC",
+        "-cp",
+        System.getProperty("java.class.path"),
+        LeglockCommand.class.getName());
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().remove("LEGLOCK_DIR");

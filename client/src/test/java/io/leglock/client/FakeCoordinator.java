@@ -1,25 +1,18 @@
 package io.leglock.client;
 
-import io.leglock.protocol.group.AbortCode;
-import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.Catalog;
-import io.leglock.protocol.group.Fill;
-import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.message.client.StatusQuery;
-import io.leglock.protocol.message.client.StatusReply;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
@@ -30,6 +23,8 @@ import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.Rejection;
+import io.leglock.protocol.message.client.StatusQuery;
+import io.leglock.protocol.message.client.StatusReply;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.client.Welcome;
@@ -42,11 +37,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CountDownLatch;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 
 /**
  * A one-node cluster on loopback. A group's ID selects its result: {@code error-CODE} is rejected,
@@ -129,8 +125,10 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
           : new Rejection(requestId, ErrorCode.UNAUTHENTICATED, "the token is unknown");
     }
     if (request instanceof FeedQuery query) {
-      List<FinalGroup> archive = finalGroups.values().stream()
-          .filter(entry -> entry.group().id().computeShard(SHARD_COUNT) == query.shard()).toList();
+      List<FinalGroup> archive =
+          finalGroups.values().stream()
+              .filter(entry -> entry.group().id().computeShard(SHARD_COUNT) == query.shard())
+              .toList();
       int end = Math.min(archive.size(), (int) query.position() + FEED_PAGE_SIZE);
       return new FeedPage(
           requestId, end, end == archive.size(), archive.subList((int) query.position(), end));
@@ -141,7 +139,8 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
     }
     if (request instanceof StatusQuery query && groups.containsKey(query.id())) {
       FinalGroup finalGroup = finalGroups.get(query.id());
-      return new StatusReply(requestId, groups.get(query.id()), finalGroup == null ? null : finalGroup.outcome());
+      return new StatusReply(
+          requestId, groups.get(query.id()), finalGroup == null ? null : finalGroup.outcome());
     }
     return new Rejection(requestId, ErrorCode.NOT_FOUND, "no such group");
   }
@@ -166,7 +165,9 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
   private void finishGroup(Address sender, Submit submit) {
     Group group = submit.group();
     List<Fill> fills = new ArrayList<>();
-    group.legs().forEach(leg -> fills.add(new Fill(fills.size(), leg.quantity(), leg.limitTicks())));
+    group
+        .legs()
+        .forEach(leg -> fills.add(new Fill(fills.size(), leg.quantity(), leg.limitTicks())));
     Outcome outcome =
         group.id().text().equals("abort")
             ? Outcome.ofAbort(new AbortReason(AbortCode.NO_LIQUIDITY, 1, 3))

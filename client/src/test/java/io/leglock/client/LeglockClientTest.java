@@ -1,6 +1,5 @@
 package io.leglock.client;
 
-import io.leglock.protocol.message.client.HaltRequest;
 import static io.leglock.client.ClientFixture.COMMIT;
 import static io.leglock.client.ClientFixture.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.HaltRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +61,10 @@ class LeglockClientTest {
       assertThat(client.submit(createGroup("b"), Duration.ofMillis(20)).get().errorCode())
           .isEqualTo(ErrorCode.OVERLOADED);
       client.setHalted(LeglockClient.ALL_ACCOUNTS, true).get();
-      assertThat(coordinator.haltRequests).allMatch(HaltRequest::halted).extracting(HaltRequest::shard).containsOnly(0, 1, 2);
+      assertThat(coordinator.haltRequests)
+          .allMatch(HaltRequest::halted)
+          .extracting(HaltRequest::shard)
+          .containsOnly(0, 1, 2);
       assertThat(open).isNotDone();
     }
   }

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -16,6 +18,7 @@ class MutantTest {
   private static final int MAX_SEED_COUNT = 3_000;
   private static final int MAX_RARE_SEED_COUNT = 200_000;
 
+  @Execution(ExecutionMode.CONCURRENT)
   @ParameterizedTest
   @MethodSource("io.leglock.simulation.Mutant#readMutants")
   void catchesMutant(Mutant mutant, @TempDir Path outputDirectory) throws IOException {

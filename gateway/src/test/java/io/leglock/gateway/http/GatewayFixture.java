@@ -1,8 +1,8 @@
 package io.leglock.gateway.http;
 
-import io.leglock.client.FakeCoordinator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.leglock.client.FakeCoordinator;
 import io.leglock.client.LeglockClient;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;

@@ -86,7 +86,8 @@ public final class JvmOptions {
     return switch (command) {
       case "coordinator", "fix-gateway" -> mergeOptions(COORDINATOR, "LEGLOCK_COORDINATOR_OPTIONS");
       case "venue" -> mergeOptions(VENUE, "LEGLOCK_VENUE_OPTIONS");
-      case "run", "load", "benchmark", "check" -> mergeOptions(BULK_COMMAND, "LEGLOCK_OPTIONS");
+      case "run", "load", "benchmark", "check", "simulate" ->
+          mergeOptions(BULK_COMMAND, "LEGLOCK_OPTIONS");
       case "demo", "cluster", "node", "token", "limit", "kill-switch" ->
           mergeOptions(OPERATOR_COMMAND, "LEGLOCK_OPTIONS");
       default -> mergeOptions(OTHER_COMMAND, "LEGLOCK_OPTIONS");

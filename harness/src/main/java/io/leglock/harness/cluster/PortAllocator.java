@@ -2,6 +2,7 @@ package io.leglock.harness.cluster;
 
 import io.leglock.protocol.validation.FieldChecks;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -9,8 +10,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -22,6 +25,12 @@ public final class PortAllocator {
       Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final String DEFAULT_EPHEMERAL_RANGE = "32768 65535";
   private static final int MAX_ATTEMPT_COUNT = 1_000;
+
+  /**
+   * A UDP socket reserves the TCP port of the same number against other allocators until this JVM
+   * exits, so that clusters can start at the same time.
+   */
+  private static final Queue<DatagramSocket> RESERVATIONS = new ConcurrentLinkedQueue<>();
 
   private final int basePort;
   private final Map<String, Integer> allocatedCounts = new HashMap<>();
@@ -37,7 +46,7 @@ public final class PortAllocator {
 
   /**
    * Returns the first of {@code count} consecutive ports that are free on loopback. The choice is
-   * random, so that it is unlikely to overlap a cluster that is stopped or still starting.
+   * random, so that it is unlikely to overlap a cluster that is stopped.
    */
   public static int findFreePorts(int count, Set<Integer> excludedPorts) {
     FieldChecks.requireRange("port count", count, 1, LAST_PORT - FIRST_PORT - 1);
@@ -52,7 +61,7 @@ public final class PortAllocator {
               port ->
                   (allowsEphemeral || !isEphemeral.test(port))
                       && !excludedPorts.contains(port)
-                      && isFree(port))) {
+                      && tryReservePort(port))) {
         return first;
       }
     }
@@ -71,9 +80,9 @@ public final class PortAllocator {
     return port -> bounds[0] <= port && port <= bounds[1];
   }
 
-  private static boolean isFree(int port) {
+  private static boolean tryReservePort(int port) {
     try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
+      return RESERVATIONS.add(new DatagramSocket(socket.getLocalSocketAddress()));
     } catch (IOException e) {
       return false;
     }
