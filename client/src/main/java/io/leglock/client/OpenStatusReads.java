@@ -28,7 +28,9 @@ final class OpenStatusReads {
     if (result.outcome() != null && !readsById.isEmpty()) {
       List<StatusRequest> reads = readsById.remove(result.id());
       if (reads != null) {
-        reads.forEach(read -> read.reportedOutcome = result);
+        for (StatusRequest read : reads) {
+          read.reportedOutcome = result;
+        }
       }
     }
   }

@@ -15,6 +15,7 @@ import java.util.List;
 final class FollowerLink {
   private static final int MAX_APPEND_BYTES = 512 << 10;
   private static final int RESPONSIVE_TICKS = 4;
+  private static final int DEFERRAL_TICKS = 40;
 
   private final int node;
   private final ConsensusContext context;
@@ -23,6 +24,7 @@ final class FollowerLink {
   private final PeerSender sender;
   private long sequence;
   private long contactTick;
+  private long deferralEndTick;
   private boolean isConnected;
   private boolean hasSentSinceTick;
   private boolean needsSnapshot;
@@ -47,6 +49,14 @@ final class FollowerLink {
 
   boolean isResponsive() {
     return isConnected && getSilentTicks() <= RESPONSIVE_TICKS;
+  }
+
+  void deferLeadership() {
+    deferralEndTick = context.clock().getTick() + DEFERRAL_TICKS;
+  }
+
+  boolean isLeadershipDeferred() {
+    return context.clock().getTick() < deferralEndTick;
   }
 
   void onDisconnect() {

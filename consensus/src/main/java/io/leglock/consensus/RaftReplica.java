@@ -2,6 +2,7 @@ package io.leglock.consensus;
 
 import io.leglock.consensus.PeerMessage.Append;
 import io.leglock.consensus.PeerMessage.AppendReply;
+import io.leglock.consensus.PeerMessage.DeferLeadership;
 import io.leglock.consensus.PeerMessage.Heartbeat;
 import io.leglock.consensus.PeerMessage.HeartbeatReply;
 import io.leglock.consensus.PeerMessage.Probe;
@@ -88,6 +89,19 @@ final class RaftReplica implements Replica {
   public boolean canTransferLeadership(int node) {
     Leadership current = getLeadership();
     return current != null && current.canTransfer(node);
+  }
+
+  @Override
+  public void deferLeadership() {
+    if (core.getLeaderNode() >= 0 && !core.isLeader()) {
+      sender.send(core.getLeaderNode(), new DeferLeadership());
+    }
+  }
+
+  @Override
+  public boolean isLeadershipDeferred(int node) {
+    FollowerLink link = findLink(node);
+    return link != null && link.isLeadershipDeferred();
   }
 
   @Override
@@ -258,6 +272,11 @@ final class RaftReplica implements Replica {
       election.onVoteReply(node, reply, epoch == fence.getEpoch());
     } else if (message instanceof TimeoutNow request) {
       election.onTimeoutNow(request);
+    } else if (message instanceof DeferLeadership) {
+      FollowerLink link = findLink(node);
+      if (link != null) {
+        link.deferLeadership();
+      }
     } else if (message instanceof SnapshotTransfer transfer) {
       // If the log has the snapshot's last entry, this commits it and no install is needed.
       followLeader(node, transfer.term(), transfer.image().position());

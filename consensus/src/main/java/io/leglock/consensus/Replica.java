@@ -26,6 +26,12 @@ public interface Replica {
   /** Returns whether this replica leads, and {@code node} is a responsive, caught-up voter. */
   boolean canTransferLeadership(int node);
 
+  /** Asks the leader not to choose this replica for an optional transfer in the next second. */
+  void deferLeadership();
+
+  /** Returns whether this replica leads, and {@code node} has called {@link #deferLeadership}. */
+  boolean isLeadershipDeferred(int node);
+
   /** Starts a transfer, which either ends this leadership or is abandoned within 300 ms. */
   void transferLeadership(int node);
 

@@ -98,6 +98,19 @@ class FailoverTest {
   }
 
   @Test
+  void deferralOfLeadershipExpiresAndPreventsNoTransfer() {
+    Replica replica = leader.getMember(0).replica();
+
+    cluster.getNode(nodes.get(2)).getMember(0).replica().deferLeadership();
+    cluster.runFor(100);
+
+    assertThat(nodes).filteredOn(replica::isLeadershipDeferred).containsExactly(nodes.get(2));
+    assertThat(replica.canTransferLeadership(nodes.get(2))).isTrue();
+    cluster.runFor(1100);
+    assertThat(nodes).noneMatch(replica::isLeadershipDeferred);
+  }
+
+  @Test
   void transferToAnUnreachableNodeIsAbandoned() {
     Replica replica = leader.getMember(0).replica();
     cluster.isolateNodes(List.of(nodes.get(2)));

@@ -37,6 +37,8 @@ public final class CoordinatorLane implements Actor {
   private final ClientConnections clients;
   private long nextMaintenanceNs;
   private volatile List<ShardStatus> shardStatuses = List.of();
+  private volatile long outcomeCount;
+  private volatile boolean isWarmingUp;
 
   public CoordinatorLane(
       Address self,
@@ -69,6 +71,16 @@ public final class CoordinatorLane implements Actor {
   /** Hands every present and future leadership of this lane to another node. */
   public void beginShutdown() {
     context.shuttingDown = true;
+  }
+
+  /** While it is set, leaders defer planned handovers to this lane. Any thread may call this. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
+  }
+
+  /** Returns a recent count of the hosted replicas' outcomes. Any thread may call this. */
+  public long getOutcomeCount() {
+    return outcomeCount;
   }
 
   /** Returns a recent status of each hosted replica. Any thread may call this. */
@@ -124,9 +136,12 @@ public final class CoordinatorLane implements Actor {
       applyPlacement();
     }
     List<ShardStatus> statuses = new ArrayList<>();
+    long archivedCount = 0;
     for (ShardReplica shard : shards.values()) {
-      statuses.add(shard.runMaintenance());
+      statuses.add(shard.runMaintenance(isWarmingUp));
+      archivedCount += shard.getOutcomeCount();
     }
+    outcomeCount = archivedCount;
     statuses.sort(Comparator.comparingInt(ShardStatus::shard));
     shardStatuses = List.copyOf(statuses);
   }

@@ -172,7 +172,14 @@ final class ShardReplica implements ReplicatedStateMachine {
     return leader == null ? Actor.NO_DEADLINE : leader.poll();
   }
 
-  ShardStatus runMaintenance() {
+  long getOutcomeCount() {
+    return archive.getSize();
+  }
+
+  ShardStatus runMaintenance(boolean isWarmingUp) {
+    if (isWarmingUp) {
+      replica.deferLeadership();
+    }
     ShardStatus status = replica.getStatus();
     caughtUp |= status.waitReason() == null;
     if (leader != null) {

@@ -182,6 +182,14 @@ final class ScriptedShard implements ReplicaHost, Replica {
   }
 
   @Override
+  public void deferLeadership() {}
+
+  @Override
+  public boolean isLeadershipDeferred(int node) {
+    return false;
+  }
+
+  @Override
   public void transferLeadership(int node) {
     throw new UnsupportedOperationException();
   }

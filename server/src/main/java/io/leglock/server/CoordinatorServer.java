@@ -11,6 +11,7 @@ import io.leglock.protocol.cluster.Topology;
 import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ShardConfig;
 import io.leglock.server.fault.FaultRequest;
+import io.leglock.server.warmup.FollowerWarmUp;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.OutcomeArchive;
 import java.io.IOException;
@@ -82,6 +83,8 @@ final class CoordinatorServer implements Server {
             client,
             server::listShardStatuses));
     context.addResource(new ConfigGossip(context));
+    context.addResource(
+        FollowerWarmUp.start(server.lanes.stream().map(ServerContext.HostedActor::actor).toList()));
     return server;
   }
 

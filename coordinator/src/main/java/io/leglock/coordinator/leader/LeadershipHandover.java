@@ -63,6 +63,7 @@ final class LeadershipHandover {
     int candidate =
         candidates.stream()
             .filter(node -> node != lane.getNode() && context.replica().canTransferLeadership(node))
+            .filter(node -> mustLeave || !context.replica().isLeadershipDeferred(node))
             .findFirst()
             .orElse(-1);
     if (candidate != successor) {

@@ -3,6 +3,7 @@ package io.leglock.harness.cluster;
 import io.leglock.server.config.ProcessConfig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The JVM options of every Leglock process. The environment variables {@code
@@ -23,6 +24,22 @@ public final class JvmOptions {
 
   /** On a virtual machine, a collection that touches fresh pages pauses for over 100 ms. */
   private static final String PRE_TOUCH = "-XX:+AlwaysPreTouch";
+
+  /**
+   * C2 compiles every branch, and assumes no type from a profile. Otherwise a node's failure sends
+   * the hot code of all its peers back to the interpreter; see journal/jvm-options.md. With no trap
+   * limit, every implicit exception would count as frequent and lose its stack trace.
+   */
+  private static final List<String> NO_SPECULATION =
+      List.of(
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          "-XX:-UseTypeSpeculation",
+          "-XX:TypeProfileLevel=0",
+          "-XX:-OmitStackTraceInFastThrow");
+
+  private static final Set<String> LATENCY_SENSITIVE_COMMANDS =
+      Set.of("coordinator", "fix-gateway", "venue", "run", "load", "benchmark");
 
   /** A larger young generation makes pauses rarer. */
   private static final List<String> BUSY_VENUE = List.of("-Xms384m", "-Xmn256m");
@@ -45,6 +62,8 @@ public final class JvmOptions {
           "-XX:+UseG1GC",
           "-Xms768m",
           "-Xmx3g",
+          // G1 would grow the heap under overload, and pre-touch the new regions inside a pause.
+          "-XX:GCTimeRatio=1",
           PRE_TOUCH,
           "-Xmn256m",
           "-XX:MaxTenuringThreshold=2",
@@ -83,6 +102,14 @@ public final class JvmOptions {
 
   /** Returns the options for a {@code leglock} command, such as {@code venue} or {@code run}. */
   static List<String> listOptions(String command) {
+    List<String> options = listCommandOptions(command);
+    if (LATENCY_SENSITIVE_COMMANDS.contains(command)) {
+      options.addAll(0, NO_SPECULATION);
+    }
+    return options;
+  }
+
+  private static List<String> listCommandOptions(String command) {
     return switch (command) {
       case "coordinator", "fix-gateway" -> mergeOptions(COORDINATOR, "LEGLOCK_COORDINATOR_OPTIONS");
       case "venue" -> mergeOptions(VENUE, "LEGLOCK_VENUE_OPTIONS");

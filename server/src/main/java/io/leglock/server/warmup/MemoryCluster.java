@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs actors on the calling thread in virtual time, with in-memory links and logs. */
 final class MemoryCluster {
@@ -29,6 +30,7 @@ final class MemoryCluster {
   private final List<MemoryLog> logs = new ArrayList<>();
   private final Deque<Runnable> deliveries = new ArrayDeque<>();
   private final Encoder encoder = new Encoder();
+  private @Nullable Address isolatedAddress;
   private long nowNs = TimeUnit.HOURS.toNanos(1);
 
   long getNowNs() {
@@ -53,17 +55,42 @@ final class MemoryCluster {
       if (condition.getAsBoolean()) {
         return true;
       }
-      nowNs += STEP_NS;
-      for (int count = deliveries.size(); count > 0; count--) {
-        deliveries.removeFirst().run();
-      }
-      actors.values().forEach(actor -> actor.poll(nowNs));
-      logs.forEach(MemoryLog::completeSync);
+      runStep();
     }
     return false;
   }
 
+  /** Delivers the pending messages, polls every actor and syncs every log. */
+  void runStep() {
+    nowNs += STEP_NS;
+    for (int count = deliveries.size(); count > 0; count--) {
+      deliveries.removeFirst().run();
+    }
+    actors.values().forEach(actor -> actor.poll(nowNs));
+    logs.forEach(MemoryLog::completeSync);
+  }
+
+  /**
+   * Reports {@code address} as disconnected, and drops its messages until {@link #endIsolation}.
+   */
+  void isolateActor(Address address) {
+    isolatedAddress = address;
+    actors.forEach(
+        (peer, actor) -> {
+          if (!peer.equals(address)) {
+            deliveries.add(() -> actor.onDisconnect(address, nowNs));
+          }
+        });
+  }
+
+  void endIsolation() {
+    isolatedAddress = null;
+  }
+
   private void sendMessage(Address sender, Address receiver, Message message) {
+    if (sender.equals(isolatedAddress) || receiver.equals(isolatedAddress)) {
+      return;
+    }
     MessageType.encodeMessage(message, encoder.clear());
     Message decoded = MessageType.decodeMessage(new Decoder(encoder.toByteArray()));
     deliveries.add(

@@ -1,14 +1,5 @@
 package io.leglock.server.warmup;
 
-import io.leglock.client.ClientActor;
-import io.leglock.client.ClientSettings;
-import io.leglock.client.GroupStatus;
-import io.leglock.client.ResultCallback;
-import io.leglock.coordinator.CoordinatorLane;
-import io.leglock.coordinator.ShardSettings;
-import io.leglock.protocol.access.AccessPolicy;
-import io.leglock.protocol.access.AccountRange;
-import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardPlacement;
@@ -20,16 +11,13 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Prices;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.storage.archive.MemoryArchive;
 import io.leglock.venue.SimulatedVenue;
 import io.leglock.venue.VenueSettings;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -56,60 +44,6 @@ public final class WarmUp {
           List.of(new ShardPlacement(NODES, NODES)));
 
   private WarmUp() {}
-
-  /** Runs a leader, a follower and a client. Returns whether every group committed. */
-  public static boolean warmUpCoordinator() {
-    MemoryCluster cluster = new MemoryCluster();
-    String token = "warm-up";
-    Grant grant = new Grant(token, List.of(AccountRange.ALL), false);
-    AccessPolicy policy = new AccessPolicy(Map.of(AccessPolicy.hashToken(token), grant), List.of());
-    List<Address> lanes = NODES.stream().map(node -> Address.ofCoordinator(node, 0)).toList();
-    for (Address lane : lanes) {
-      cluster.addActor(
-          lane,
-          network ->
-              new CoordinatorLane(
-                  lane,
-                  TOPOLOGY,
-                  policy,
-                  new ShardSettings(LOCK_TTL_MS),
-                  network,
-                  cluster.createLog(),
-                  shard -> new MemoryArchive(),
-                  new Random(lane.index()),
-                  new Metrics(),
-                  cluster.getNowNs()));
-    }
-    BooleanSupplier areVenuesReady = addVenues(cluster);
-    ClientActor client =
-        cluster.addActor(
-            Address.ofClient(0),
-            network ->
-                new ClientActor(
-                    lanes,
-                    ClientSettings.of(token),
-                    network,
-                    topology -> {},
-                    new Random(0),
-                    new Metrics()));
-    AtomicInteger commitCount = new AtomicInteger();
-    ResultCallback callback =
-        (result, nowNs) -> commitCount.addAndGet(result.status() == GroupStatus.COMMITTED ? 1 : 0);
-    cluster.runUntil(areVenuesReady);
-    // The leader learns that a venue is ready from the reply to its next logon.
-    long logonsAnsweredNs = cluster.getNowNs() + TimeUnit.MILLISECONDS.toNanos(300);
-    return cluster.runUntil(() -> cluster.getNowNs() >= logonsAnsweredNs)
-        && IntStream.range(0, GROUP_COUNT)
-            .allMatch(
-                index -> {
-                  client.submit(
-                      createGroup(index),
-                      TimeUnit.SECONDS.toNanos(1),
-                      callback,
-                      cluster.getNowNs());
-                  return cluster.runUntil(() -> commitCount.get() > index);
-                });
-  }
 
   /** Returns whether every group executed. */
   public static boolean warmUpVenue() {

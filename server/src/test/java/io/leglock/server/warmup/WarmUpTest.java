@@ -5,10 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class WarmUpTest {
-  @Test
-  void commitsGroupsThroughCoordinator() {
-    assertThat(WarmUp.warmUpCoordinator()).isTrue();
-  }
 
   @Test
   void executesGroupsAtVenues() {

@@ -1,0 +1,29 @@
+package io.leglock.server.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.protocol.metrics.Metrics;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CoordinatorWarmUpTest {
+  @Test
+  void commitsGroupsAtStartUp() {
+    assertThat(CoordinatorWarmUp.loadClasses()).isTrue();
+  }
+
+  @Test
+  void coversAFailoverAHandoverAndABallot() {
+    Metrics metrics = new Metrics();
+
+    assertThat(new CoordinatorWarmUp(metrics).runGroups(3_000)).isTrue();
+
+    assertThat(
+            List.of(
+                "raft_leader_disconnected",
+                "leadership_handover",
+                "commit_decision_inherited",
+                "shard_prepare"))
+        .allMatch(event -> metrics.getCounter("events", "event", event).get() > 0);
+  }
+}
