@@ -11,9 +11,13 @@ import io.leglock.server.config.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,15 +66,23 @@ final class LoadCommand implements Callable<Integer> {
           "When the warm-up starts; the same for all shares. It is also the default seed.")
   private @Nullable Long startSeconds;
 
+  @Option(
+      names = "--dead-nodes",
+      split = ",",
+      paramLabel = "NODE",
+      description = "Coordinator nodes that the test destroys. The final reads skip them.")
+  private List<String> deadNodeNames = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     LoadPlan plan = scenario.readPlan(listDefaults(), shareIndex, shareCount);
+    Set<Integer> deadNodes = findDeadNodes();
     RunClock clock = plan.createClock(getStartTime());
     long endOffsetNs = RunClock.toNanos(plan.scenario().durationSeconds());
     try (LoadGenerator generator = new LoadGenerator(cluster.getDirectory(), plan, clock)) {
       generator.startThreads(Objects.requireNonNull(historyDirectory));
       new LoadProgress(generator, clock, System.err).waitUntil(endOffsetNs, () -> {});
-      LoadGenerator.SendLagMs sendLag = generator.finishLoad(() -> {});
+      LoadGenerator.SendLagMs sendLag = generator.finishLoad(deadNodes, () -> {});
       LoadCounters counters = generator.getCounters();
       Summary summary =
           new Summary(
@@ -84,6 +96,13 @@ final class LoadCommand implements Callable<Integer> {
       System.out.print(YamlFiles.formatValue(summary));
     }
     return 0;
+  }
+
+  private Set<Integer> findDeadNodes() {
+    ClusterConfig config = cluster.getDirectory().readConfig();
+    return deadNodeNames.stream()
+        .map(name -> config.getProcess(name).requireRole("coordinator").getIndex())
+        .collect(Collectors.toSet());
   }
 
   private Map<String, String> listDefaults() {

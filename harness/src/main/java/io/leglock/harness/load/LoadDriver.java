@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +63,8 @@ final class LoadDriver extends ClientDriver {
     return latestGroups.stream().skip(Math.max(0, latestGroups.size() - count)).toList();
   }
 
-  void beginFinalReads() {
-    prober.beginFinalReads();
+  void beginFinalReads(Set<Integer> deadNodes) {
+    prober.beginFinalReads(deadNodes);
   }
 
   /** Returns how late each group of the measured period was sent. Valid once finished. */

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
@@ -145,9 +146,13 @@ public final class LoadGenerator implements Closeable {
     }
   }
 
-  /** Waits for the open requests, resolves unknown groups and reads old outcomes once more. */
-  public SendLagMs finishLoad(Runnable healthCheck) {
-    loadWorkers.forEach(worker -> worker.host().execute(worker.driver()::beginFinalReads));
+  /**
+   * Waits for the open requests, resolves unknown groups and reads old outcomes once more, on every
+   * coordinator node except {@code deadNodes}.
+   */
+  public SendLagMs finishLoad(Set<Integer> deadNodes, Runnable healthCheck) {
+    loadWorkers.forEach(
+        worker -> worker.host().execute(() -> worker.driver().beginFinalReads(deadNodes)));
     Polling.waitUntilClear(
         FINISH_TIMEOUT,
         () -> {

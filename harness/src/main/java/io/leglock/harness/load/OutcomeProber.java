@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -71,11 +72,13 @@ final class OutcomeProber {
     }
   }
 
-  /** Starts to read the old sample on every replica. */
-  void beginFinalReads() {
+  /** Starts to read the old sample on every replica that is not on one of {@code deadNodes}. */
+  void beginFinalReads(Set<Integer> deadNodes) {
     finishing = true;
     for (Group group : oldSample) {
-      listReplicas(group).forEach(node -> finalReads.add(new FinalRead(group, node, 0)));
+      listReplicas(group).stream()
+          .filter(node -> !deadNodes.contains(node))
+          .forEach(node -> finalReads.add(new FinalRead(group, node, 0)));
     }
   }
 

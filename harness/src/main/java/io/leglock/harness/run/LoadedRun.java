@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Takes a ready cluster through warm-up, the measured period, healing, quiescence and shutdown. */
 final class LoadedRun {
@@ -63,7 +64,7 @@ final class LoadedRun {
       generator.startThreads(directory.getHistoryDirectory());
       runLoadAndFaults(generator);
       progress.println("Resolving open groups and reading old outcomes again");
-      reportSections.put("sendLagMs", generator.finishLoad(this::checkProcesses));
+      reportSections.put("sendLagMs", generator.finishLoad(Set.of(), this::checkProcesses));
     }
     awaitQuiescence();
     counters.readAllProcesses();
