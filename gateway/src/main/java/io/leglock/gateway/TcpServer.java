@@ -78,6 +78,11 @@ public final class TcpServer implements AutoCloseable {
     port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 
+  /** Starts to measure how long input waits for the event loops. */
+  public InputDelay measureInputDelay() {
+    return new InputDelay(eventLoops);
+  }
+
   public int getPort() {
     return port;
   }

@@ -49,7 +49,9 @@ public final class HttpGateway implements AutoCloseable {
         new HttpGateway(Math.min(1 + coreCount / CORES_PER_EVENT_LOOP, MAX_EVENT_LOOPS));
     Executor workers = gateway.workers;
     List<Route> routes =
-        new ArrayList<>(new TradingRoutes(client, node.catalog(), workers).listRoutes());
+        new ArrayList<>(
+            new TradingRoutes(client, node.catalog(), workers, gateway.server.measureInputDelay())
+                .listRoutes());
     routes.addAll(
         new MonitoringRoutes(node, shardStatuses, workers).listNodeRoutes(Route.Access.ADMIN));
     routes.addAll(

@@ -4,6 +4,7 @@ import io.leglock.client.ClientSettings;
 import io.leglock.client.FeedBatch;
 import io.leglock.client.GroupResult;
 import io.leglock.client.LeglockClient;
+import io.leglock.gateway.InputDelay;
 import io.leglock.gateway.http.Route.Access;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
@@ -36,8 +37,10 @@ final class TradingRoutes {
   private final LeglockClient client;
   private final Catalog catalog;
   private final Executor workers;
+  private final InputDelay inputDelay;
 
-  TradingRoutes(LeglockClient client, Catalog catalog, Executor workers) {
+  TradingRoutes(LeglockClient client, Catalog catalog, Executor workers, InputDelay inputDelay) {
+    this.inputDelay = inputDelay;
     this.client = client;
     this.catalog = catalog;
     this.workers = workers;
@@ -77,7 +80,7 @@ final class TradingRoutes {
     Duration timeout =
         Objects.requireNonNullElse(submission.timeout(), ClientSettings.DEFAULT_START_TIMEOUT);
     return groupQuota
-        .runRequest(request.grant, () -> client.trySubmit(group, timeout))
+        .runRequest(request.grant, () -> client.trySubmit(group, inputDelay.subtractFrom(timeout)))
         .thenApply(TradingRoutes::toResponse);
   }
 

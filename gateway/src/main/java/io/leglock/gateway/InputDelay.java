@@ -1,0 +1,73 @@
+package io.leglock.gateway;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Estimates how long the input that is now being read has waited in its socket, from the lateness
+ * of a timer on each event loop. Without it, a paused, starting or overloaded gateway would give an
+ * old request its whole start timeout.
+ */
+public final class InputDelay {
+  /** Also the most by which a stall is underestimated. */
+  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Short, so that a stall stops counting once the loop has read its backlog. */
+  private static final long INTERVAL_AFTER_STALL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private static final long MIN_STALL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A new connection takes this many iterations: accept, register and read. */
+  private static final int SAMPLE_COUNT = 3;
+
+  private final List<LoopTimer> timers = new ArrayList<>();
+
+  InputDelay(Iterable<EventExecutor> eventLoops) {
+    eventLoops.forEach(eventLoop -> timers.add(new LoopTimer(eventLoop)));
+    timers.forEach(timer -> timer.scheduleAfter(INTERVAL_AFTER_STALL_NS));
+  }
+
+  /** Returns what is left of {@code timeout}. Every loop counts, since one accepts for all. */
+  public Duration subtractFrom(Duration timeout) {
+    long nowNs = System.nanoTime();
+    long delayNs = 0;
+    for (LoopTimer timer : timers) {
+      delayNs = Math.max(delayNs, Math.max(0, nowNs - timer.dueNs) + timer.recentLatenessNs);
+    }
+    return delayNs < MIN_STALL_NS
+        ? timeout
+        : Duration.ofNanos(Math.max(0, timeout.toNanos() - delayNs));
+  }
+
+  private static final class LoopTimer implements Runnable {
+    volatile long dueNs;
+    volatile long recentLatenessNs;
+    private final EventExecutor eventLoop;
+    private final long[] latenessSamplesNs = new long[SAMPLE_COUNT];
+    private int sampleIndex;
+
+    LoopTimer(EventExecutor eventLoop) {
+      this.eventLoop = eventLoop;
+    }
+
+    @Override
+    public void run() {
+      sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
+      long latenessNs = Math.max(0, System.nanoTime() - dueNs);
+      long sumNs = recentLatenessNs - latenessSamplesNs[sampleIndex] + latenessNs;
+      latenessSamplesNs[sampleIndex] = latenessNs;
+      recentLatenessNs = sumNs;
+      if (!eventLoop.isShuttingDown()) {
+        scheduleAfter(sumNs < MIN_STALL_NS ? INTERVAL_NS : INTERVAL_AFTER_STALL_NS);
+      }
+    }
+
+    void scheduleAfter(long delayNs) {
+      dueNs = System.nanoTime() + delayNs;
+      var unused = eventLoop.schedule(this, delayNs, TimeUnit.NANOSECONDS);
+    }
+  }
+}
