@@ -40,6 +40,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,11 @@ final class ServerContext implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerContext.class);
   private static final long MAX_FSYNC_DELAY_MS = 60_000;
+
+  /**
+   * Up to this count, venues connect to each other in advance. Above it, they dial for a ballot.
+   */
+  private static final int MAX_MESH_VENUE_COUNT = 64;
 
   final ClusterDirectory directory;
   final ConfigStore configStore;
@@ -121,6 +127,10 @@ final class ServerContext implements AutoCloseable {
       addResource(host);
     }
     if (!self.isCoordinator()) {
+      int venueCount = config.toTopology().catalog().venueCount();
+      if (venueCount <= MAX_MESH_VENUE_COUNT) {
+        host.setStandbyPeers(IntStream.range(0, venueCount).mapToObj(Address::ofVenue).toList());
+      }
       host.setMaxInputDelay(TickGrid.TICK_NS);
       host.setBatchEndTask(log.enableCallerSync());
     }

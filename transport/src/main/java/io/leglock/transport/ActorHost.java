@@ -110,6 +110,14 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   }
 
   /**
+   * Keeps a connection open to each of {@code peers}, which must list this host too, so that the
+   * first message waits for no handshake. Call it before {@link #start} or on the actor's thread.
+   */
+  public void setStandbyPeers(List<Address> peers) {
+    router.setStandbyPeers(peers);
+  }
+
+  /**
    * Creates the actor on the host's thread, opens the listener, and waits for both.
    *
    * @param actorFactory receives the current time

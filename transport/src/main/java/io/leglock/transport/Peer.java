@@ -26,6 +26,9 @@ final class Peer {
   final Address address;
   final FrameWriter output = new FrameWriter();
 
+  /** Whether the connection stays open while it is idle. */
+  boolean isStandby;
+
   /** The established connections. The first carries all output. */
   private final ArrayDeque<Connection> connections = new ArrayDeque<>(2);
 
@@ -83,7 +86,11 @@ final class Peer {
   }
 
   boolean needsDial() {
-    return !isDialing && connections.isEmpty() && output.getByteCount() > 0;
+    return isDisconnected() && output.getByteCount() > 0;
+  }
+
+  boolean isDisconnected() {
+    return !isDialing && connections.isEmpty();
   }
 
   long getNextDialNs() {

@@ -23,6 +23,7 @@ final class Router {
   static final int MAX_CONNECTING_QUEUE_BYTES = 4 << 20;
 
   private static final int MAX_CONNECTION_COUNT = 20_000;
+  private static final int STANDBY_CHECKS_PER_TICK = 8;
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(LinkActivity.TICK_MS);
 
   final Address self;
@@ -42,6 +43,8 @@ final class Router {
   private final ArrayDeque<Peer> pacedPeers = new ArrayDeque<>();
   private final WritePacer pacer = new WritePacer(NetworkProperties.readMaxWritesPerSecond());
   private long nextTickNs;
+  private List<Peer> standbyPeers = List.of();
+  private int nextStandbyIndex;
 
   /** The mean time that the input now being read has waited for a sleeping host. */
   long inputAgeNs;
@@ -93,8 +96,27 @@ final class Router {
       for (Connection connection : List.copyOf(connections)) {
         connection.onTick(timeouts, closesWhenIdle(connection));
       }
+      dialStandbyPeers(nowNs);
     }
     return Math.min(deadlineNs, nextTickNs);
+  }
+
+  void setStandbyPeers(List<Address> addresses) {
+    standbyPeers = addresses.stream().map(this::getOrCreatePeer).toList();
+    standbyPeers.forEach(peer -> peer.isStandby = true);
+  }
+
+  /** The higher index of each pair dials. Few dials start at once, since TLS blocks the loop. */
+  private void dialStandbyPeers(long nowNs) {
+    for (int count = Math.min(STANDBY_CHECKS_PER_TICK, standbyPeers.size()); count > 0; count--) {
+      Peer peer = standbyPeers.get(nextStandbyIndex);
+      nextStandbyIndex = (nextStandbyIndex + 1) % standbyPeers.size();
+      if (peer.address.index() < self.index()
+          && peer.isDisconnected()
+          && nowNs >= peer.getNextDialNs()) {
+        dialPeer(peer, nowNs);
+      }
+    }
   }
 
   /** Starts a round of paced writes if one is due. Returns the time of a pending round. */
@@ -197,7 +219,7 @@ final class Router {
     return peer == null
         || !connection.equals(peer.getActiveConnection())
         || self.role() == Role.CLIENT
-        || (self.role() == Role.VENUE && peer.address.role() == Role.VENUE);
+        || (self.role() == Role.VENUE && peer.address.role() == Role.VENUE && !peer.isStandby);
   }
 
   private Peer getOrCreatePeer(Address address) {

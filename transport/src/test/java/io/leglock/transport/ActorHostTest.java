@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -175,6 +176,25 @@ class ActorHostTest {
     takeNext(coordinator.deliveries);
 
     assertThat(takeNext(client.disconnects)).isEqualTo(C0);
+  }
+
+  @Test
+  void standbyPeersConnectWithoutAMessageAndStayConnected() throws Exception {
+    RecordingActor lowerVenue = hosts.startNode(V00);
+    RecordingActor higherVenue =
+        hosts.startHost(
+            hosts.createSettings(V01),
+            new LinkTimeouts(TIMEOUT_MS, TIMEOUT_MS, TIMEOUT_MS, 100),
+            new RecordingActor());
+    higherVenue.host.execute(() -> higherVenue.host.setStandbyPeers(List.of(V00)));
+    for (int waitedMs = 0;
+        lowerVenue.getConnectionCount() == 0 && waitedMs < TIMEOUT_MS;
+        waitedMs += 10) {
+      Thread.sleep(10);
+    }
+    assertThat(higherVenue.disconnects.poll(3 * LinkActivity.TICK_MS, TimeUnit.MILLISECONDS))
+        .isNull();
+    assertThat(lowerVenue.getConnectionCount()).isEqualTo(1);
   }
 
   @Test
