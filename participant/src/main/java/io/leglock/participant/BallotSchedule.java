@@ -26,9 +26,10 @@ final class BallotSchedule {
   private static final long MAX_SYNC_ALLOWANCE_NS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long MAX_DEFERRAL_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
-  // A retransmission delay is drawn between its base and twice its base.
-  private static final long RETRANSMIT_BASE_NS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MAX_RETRANSMIT_BASE_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** A retransmission follows its phase after one to two times this delay. */
+  private static final long RETRANSMIT_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long PEER_QUERY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** Covers the round trip of the slowest ballot that can finish within 2 s at all. */
   private static final long BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(700);
@@ -41,7 +42,7 @@ final class BallotSchedule {
   private final long staggerNs;
   private final long syncAllowanceNs;
   private long dueNs;
-  private long retransmitBaseNs = RETRANSMIT_BASE_NS;
+  private long peerQueryDueNs;
   private long outcomeQueryDueNs = Long.MAX_VALUE;
   private boolean awaitingInquiry = true;
   private int preemptionCount;
@@ -58,6 +59,21 @@ final class BallotSchedule {
     this.staggerNs = participantIndex * STAGGER_NS + (participantIndex == 0 ? 0 : syncAllowanceNs);
     // Counted from now and not from the TTL's end, which a pause may have left far behind.
     this.dueNs = nowNs + INQUIRY_TIMEOUT_NS + staggerNs;
+    this.peerQueryDueNs = dueNs;
+  }
+
+  /** Gives an inquiry that is sent at {@code nowNs} time for its answer. */
+  void postponeForInquiry(long nowNs) {
+    dueNs = Math.max(dueNs, nowNs + INQUIRY_TIMEOUT_NS + staggerNs);
+  }
+
+  /** Returns true once a second, for a lock that cannot run a ballot. */
+  boolean takePeerQuery(long nowNs) {
+    boolean isQueryDue = nowNs >= peerQueryDueNs;
+    if (isQueryDue) {
+      peerQueryDueNs = nowNs + PEER_QUERY_INTERVAL_NS;
+    }
+    return isQueryDue;
   }
 
   boolean isDue(long nowNs) {
@@ -115,8 +131,7 @@ final class BallotSchedule {
 
   void onAttempt(long nowNs) {
     backingOff = false;
-    scheduleAfter(Math.max(retransmitBaseNs, syncAllowanceNs), retransmitBaseNs, nowNs);
-    retransmitBaseNs = Math.min(2 * retransmitBaseNs, MAX_RETRANSMIT_BASE_NS);
+    scheduleAfter(Math.max(RETRANSMIT_NS, syncAllowanceNs), RETRANSMIT_NS, nowNs);
   }
 
   private void scheduleAfter(long baseNs, long jitterNs, long nowNs) {

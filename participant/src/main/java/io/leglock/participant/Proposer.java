@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * and only a higher ballot makes it start another, so slow replies still count.
  *
  * <pre>
+ * restored    -> waiting              the shard has sent the first replay page
  * waiting     -> ballot | backing off
  * ballot      -> backing off          a higher ballot exists
  * backing off -> probing
@@ -36,10 +37,12 @@ final class Proposer {
   private @Nullable Proposal activeProposal;
   private @Nullable WheelQuorum probeQuorum;
   private int attemptCount;
+  private boolean awaitingReplay;
 
   Proposer(VenueContext context, Lock lock, long nowNs) {
     this.context = context;
     this.lock = lock;
+    this.awaitingReplay = !lock.shard.replay.hasFirstPage();
     this.venues = context.lockTable().decodeTerms(lock).venues();
     this.schedule =
         new BallotSchedule(
@@ -52,6 +55,10 @@ final class Proposer {
   void poll(long nowNs, boolean wasPaused) {
     observeBallot(lock.acceptor.promised(), nowNs);
     observeAcceptedBallot(nowNs);
+    if (awaitingReplay) {
+      pollAwaitingReplay(nowNs);
+      return;
+    }
     schedule.onShardOutage(lock.shard.link.getOutageNs(nowNs), nowNs);
     if (wasPaused) {
       schedule.onPause(nowNs);
@@ -94,6 +101,20 @@ final class Proposer {
       if (proposal.hasQuorum()) {
         completePhase(proposal, nowNs);
       }
+    }
+  }
+
+  /**
+   * Every quorum of a restored lock includes the shard. Until that answers, ballots would only
+   * preempt each other and load its replicas while they start. A peer may know the outcome, though.
+   */
+  private void pollAwaitingReplay(long nowNs) {
+    schedule.postponeForInquiry(nowNs);
+    if (lock.shard.replay.hasFirstPage()) {
+      awaitingReplay = false;
+      sendToShard(new Inquiry(lock.shard.index, lock.sequence));
+    } else if (schedule.takePeerQuery(nowNs)) {
+      sendToPeers(createProbe(), /* isRetransmission= */ true);
     }
   }
 
@@ -179,6 +200,7 @@ final class Proposer {
   private void completePhase(Proposal proposal, long nowNs) {
     if (!proposal.isAccepting()) {
       proposal.startAcceptPhase();
+      schedule.onAttempt(nowNs);
       startPhase(proposal, nowNs);
       return;
     }
@@ -190,9 +212,13 @@ final class Proposer {
     broadcast(lock.shard.createResolved(lock.sequence, verdict), /* isRetransmission= */ false);
   }
 
-  /** A retransmission skips a backlogged peer, whose queue may still hold the original. */
   private void broadcast(GroupMessage message, boolean isRetransmission) {
     sendToShard(message);
+    sendToPeers(message, isRetransmission);
+  }
+
+  /** A retransmission skips a backlogged peer, whose queue may still hold the original. */
+  private void sendToPeers(GroupMessage message, boolean isRetransmission) {
     for (int venue : venues) {
       Address peer = Address.ofVenue(venue);
       if (venue != context.venue()

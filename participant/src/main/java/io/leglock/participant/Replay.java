@@ -33,6 +33,11 @@ final class Replay {
     return complete;
   }
 
+  /** Returns whether the shard has answered this process yet. */
+  boolean hasFirstPage() {
+    return complete || request.position() != ReplayRequest.FIRST_PAGE;
+  }
+
   /** Returns whether the restart rule applies. Until the replay is complete, it applies to all. */
   boolean precedesRestart(long sequence) {
     return !complete || sequence < boundarySequence;

@@ -5,8 +5,8 @@ import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.session.Logon;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.agrona.collections.IntHashSet;
 
 /** Routes a venue's requests to one shard: to its leader, or through every replica as a relay. */
 final class ShardLink {
@@ -15,6 +15,11 @@ final class ShardLink {
   private final int lane;
   private List<Integer> placedNodes;
   private List<Integer> logonNodes = List.of();
+  private List<Address> replicas = List.of();
+
+  /** The nodes whose connection or dial has failed since the last logon. */
+  private final IntHashSet unreachableNodes = new IntHashSet();
+
   private Address leader;
   private int term;
   private long epoch;
@@ -27,6 +32,7 @@ final class ShardLink {
     this.lane = topology.getLane(shard);
     this.placedNodes = topology.shards().get(shard).nodes();
     this.leader = topology.getReplicaAddress(shard, placedNodes.get(0));
+    updateReplicas();
   }
 
   /**
@@ -40,12 +46,19 @@ final class ShardLink {
     term = logon.term();
     leader = sender;
     connected = true;
-    logonNodes = logon.replicaNodes();
+    unreachableNodes.clear();
+    if (!logonNodes.equals(logon.replicaNodes())) {
+      logonNodes = logon.replicaNodes();
+      updateReplicas();
+    }
     observeEpoch(logon.epoch());
     return isNewRoute;
   }
 
   void onDisconnect(Address peer, long nowNs) {
+    if (peer.role() == Address.Role.COORDINATOR && peer.lane() == lane) {
+      unreachableNodes.add(peer.index());
+    }
     if (connected && peer.equals(leader)) {
       connected = false;
       disconnectedNs = nowNs;
@@ -54,6 +67,7 @@ final class ShardLink {
 
   void updateTopology(Topology topology) {
     placedNodes = topology.shards().get(shard).nodes();
+    updateReplicas();
   }
 
   void observeEpoch(long observedEpoch) {
@@ -69,20 +83,36 @@ final class ShardLink {
     return connected ? 0 : nowNs - disconnectedNs;
   }
 
-  /** Sends to the leader, and to the other replicas too on a retry or after a disconnect. */
+  /**
+   * Sends to the leader. A retry goes to every replica, and a first attempt after the leader's
+   * disconnect to those that are not known to be unreachable.
+   */
   void send(ShardMessage message, boolean isRetry) {
-    outbox.send(leader, message);
+    if (isRetry || connected) {
+      outbox.send(leader, message);
+    }
     if (isRetry || !connected) {
-      // While replicas move, either list can be the outdated one.
-      Set<Integer> relayNodes = new TreeSet<>(placedNodes);
-      relayNodes.addAll(logonNodes);
-      relayNodes.remove(leader.index());
-      relayNodes.forEach(node -> outbox.send(Address.ofCoordinator(node, lane), message));
+      for (Address replica : replicas) {
+        if (replica.index() != leader.index()
+            && (isRetry || !unreachableNodes.contains(replica.index()))) {
+          outbox.send(replica, message);
+        }
+      }
     }
   }
 
   /** Sends through {@code replica}, which has just answered for the shard. */
   void sendVia(Address replica, ShardMessage message) {
     outbox.send(replica, message);
+  }
+
+  /** While replicas move, either list of nodes can be the outdated one. */
+  private void updateReplicas() {
+    replicas =
+        Stream.concat(placedNodes.stream(), logonNodes.stream())
+            .distinct()
+            .sorted()
+            .map(node -> Address.ofCoordinator(node, lane))
+            .toList();
   }
 }

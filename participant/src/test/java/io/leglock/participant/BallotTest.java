@@ -138,7 +138,22 @@ class BallotTest extends GroupScript {
     venue.requestVote(GROUP, 0, 1);
     venue.participant.onDisconnect(LEADER, venue.nowNs);
     assertThat(advanceMs(ScriptedVenue.TTL_MS - 1)).isEmpty();
-    assertThat(advanceMs(11)).hasAtLeastOneElementOfType(Prepare.class);
+    assertThat(ScriptedVenue.selectMessages(venue.advanceMs(11), PEER))
+        .hasAtLeastOneElementOfType(Prepare.class);
+  }
+
+  @Test
+  void sendsOnlyRetransmissionsToUnreachableReplicas() {
+    Address deadFollower = Address.ofCoordinator(1, 0);
+    venue.requestVote(GROUP, 0, 1);
+    venue.participant.onDisconnect(LEADER, venue.nowNs);
+    venue.participant.onDisconnect(deadFollower, venue.nowNs);
+    assertThat(venue.advanceMs(200))
+        .extracting(ScriptedVenue.SentMessage::receiver)
+        .containsOnly(PEER, Address.ofCoordinator(2, 0));
+    assertThat(venue.advanceMs(300))
+        .extracting(ScriptedVenue.SentMessage::receiver)
+        .contains(LEADER, deadFollower);
   }
 
   @Test

@@ -10,11 +10,13 @@ import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
 import io.leglock.storage.log.MemoryLog;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RestartTest extends GroupScript {
@@ -49,6 +51,20 @@ class RestartTest extends GroupScript {
     Acceptor accepted = Acceptor.INITIAL.accept(ballot, Verdict.COMMIT);
     assertThat(venue.deliver(PEER, createRestartedReply(accepted))).isEmpty();
     assertThat(venue.deliver(LEADER, createReply(accepted))).containsExactly(COMMITTED);
+  }
+
+  @Test
+  void sendsTheShardOnlyReplayRequestsAndRunsNoBallotBeforeTheFirstPage() {
+    venue.requestVote(GROUP, 0, 1);
+    venue.restart(venue.log.crash());
+    List<ScriptedVenue.SentMessage> messages = venue.advanceMs(3000);
+    assertThat(ScriptedVenue.selectMessages(messages, LEADER))
+        .containsOnly(venue.lastReplayRequest);
+    assertThat(ScriptedVenue.selectMessages(messages, PEER))
+        .hasSize(3)
+        .containsOnly(new Prepare(0, GROUP, Ballot.ZERO));
+    venue.completeReplay(GROUP + 1);
+    assertThat(advanceMs(100)).containsExactly(INQUIRY);
   }
 
   @Test
