@@ -3,7 +3,7 @@ package io.leglock.server;
 import io.leglock.server.config.ClusterDirectory;
 import io.leglock.server.config.ProcessConfig;
 import io.leglock.server.warmup.CoordinatorWarmUp;
-import io.leglock.server.warmup.WarmUp;
+import io.leglock.server.warmup.VenueWarmUp;
 import io.leglock.storage.log.CorruptLogException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -73,7 +73,7 @@ public final class ServerMain {
     try (DataDirectory data =
         DataDirectory.open(
             directory.getDataDirectory(self), configStore.getConfig(), self.name())) {
-      if (!(self.isCoordinator() ? CoordinatorWarmUp.loadClasses() : WarmUp.warmUpVenue())) {
+      if (!(self.isCoordinator() ? CoordinatorWarmUp.loadClasses() : VenueWarmUp.warmUpVenue())) {
         LOG.warn("the warm-up did not finish, so the first groups may be slow");
       }
       while (!stopRequested) {

@@ -3,12 +3,16 @@ package io.leglock.server.warmup;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
 import io.leglock.storage.log.MemoryLog;
+import io.leglock.venue.SimulatedVenue;
+import io.leglock.venue.VenueSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -47,6 +52,22 @@ final class MemoryCluster {
     A actor = factory.apply((receiver, message) -> sendMessage(address, receiver, message));
     actors.put(address, actor);
     return actor;
+  }
+
+  SimulatedVenue addVenue(int venue, Topology topology, Metrics metrics) {
+    return addActor(
+        Address.ofVenue(venue),
+        network ->
+            new SimulatedVenue(
+                venue,
+                topology,
+                VenueSettings.DEFAULT,
+                network,
+                createLog(),
+                new Random(venue),
+                metrics,
+                () -> TimeUnit.NANOSECONDS.toMicros(getNowNs()),
+                getNowNs()));
   }
 
   /** Returns whether {@code condition} became true within a bounded number of steps. */

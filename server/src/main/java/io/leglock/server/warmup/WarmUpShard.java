@@ -17,16 +17,18 @@ import io.leglock.protocol.message.session.SessionMessage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Plays the normal path of a shard, so that a venue warms up without loading the coordinator. */
+/** Plays a shard that can fail, so that a venue warms up without loading the coordinator. */
 final class WarmUpShard implements Actor {
   private static final int SHARD = 0;
-  private static final int TERM = 1;
+  private static final int LOCK_TTL_MS = 50;
   private static final long EPOCH = 1;
   private static final long LOGON_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final Network network;
   private int executionCount;
   private long nextLogonNs;
+  private int term = 1;
+  private boolean down;
 
   WarmUpShard(Network network) {
     this.network = network;
@@ -36,24 +38,35 @@ final class WarmUpShard implements Actor {
     return executionCount;
   }
 
+  void stopLeader() {
+    down = true;
+  }
+
+  void startNextTerm() {
+    down = false;
+    term++;
+  }
+
   void sendReserves(Group group, long sequence) {
     for (int venue : group.listVenues()) {
       Reserve reserve =
-          new Reserve(
-              SHARD, sequence, group.toVenueOrder(venue), WarmUp.LOCK_TTL_MS, group.listVenues());
-      network.send(Address.ofVenue(venue), new SessionMessage(TERM, 0, reserve));
+          new Reserve(SHARD, sequence, group.toVenueOrder(venue), LOCK_TTL_MS, group.listVenues());
+      network.send(Address.ofVenue(venue), new SessionMessage(term, 0, reserve));
     }
   }
 
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
+    if (down) {
+      return;
+    }
     if (message instanceof ReplayRequest request) {
       network.send(
           sender,
           new ReplayPage(
               SHARD, request.incarnation(), request.position(), 0, 0, 0, EPOCH, List.of()));
     } else if (message instanceof Vote vote && vote.refusal() == null) {
-      network.send(sender, new SessionMessage(TERM, 0, new Confirm(SHARD, vote.sequence())));
+      network.send(sender, new SessionMessage(term, 0, new Confirm(SHARD, vote.sequence())));
     } else if (message instanceof Resolved resolved && resolved.verdict() == Verdict.COMMIT) {
       executionCount++;
     }
@@ -64,11 +77,11 @@ final class WarmUpShard implements Actor {
 
   @Override
   public long poll(long nowNs) {
-    if (nowNs >= nextLogonNs) {
+    if (!down && nowNs >= nextLogonNs) {
       nextLogonNs = nowNs + LOGON_INTERVAL_NS;
-      for (int venue = 0; venue < WarmUp.CATALOG.venueCount(); venue++) {
+      for (int venue = 0; venue < VenueWarmUp.VENUE_COUNT; venue++) {
         network.send(
-            Address.ofVenue(venue), new Logon(SHARD, TERM, EPOCH, 0, List.of(), List.of(0), nowNs));
+            Address.ofVenue(venue), new Logon(SHARD, term, EPOCH, 0, List.of(), List.of(0), nowNs));
       }
     }
     return nextLogonNs;

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class WarmUpTest {
 
   @Test
-  void executesGroupsAtVenues() {
-    assertThat(WarmUp.warmUpVenue()).isTrue();
+  void executesGroupsAndRunsBallotsAtVenues() {
+    assertThat(VenueWarmUp.warmUpVenue()).isTrue();
   }
 }
