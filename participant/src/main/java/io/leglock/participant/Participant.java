@@ -19,6 +19,7 @@ import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.session.Logon;
+import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
@@ -105,6 +106,10 @@ public final class Participant implements Actor {
 
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
+    if (sender.role() == Address.Role.VENUE && message instanceof PeerHeartbeat heartbeat) {
+      peerPacer.onHeartbeat(sender, heartbeat, nowNs);
+      return;
+    }
     if (sender.role() == Address.Role.CLIENT
         || !(message instanceof ShardMessage shardMessage)
         || shardMessage.shard() >= shards.size()) {

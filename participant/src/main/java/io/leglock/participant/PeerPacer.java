@@ -6,6 +6,7 @@ import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.session.LogonReply;
+import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -22,12 +23,16 @@ final class PeerPacer {
   private static final int DEFAULT_WINDOW_LIMIT = 500;
 
   /**
-   * The peer counts arrivals. Messages sent this far apart arrive in different throttle windows
-   * even if their delays differ by 50 ms.
+   * The peer counts a message when it reads it, which its own stall delays. So a message occupies
+   * the window until this long after a later heartbeat's reply, which may overtake it by 40 ms.
    */
-  private static final long SEND_WINDOW_NS =
-      LogonReply.WINDOW_NS + TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long HOLD_AFTER_REPLY_NS =
+      LogonReply.WINDOW_NS + TimeUnit.MILLISECONDS.toNanos(40);
 
+  /** Keeps a slow or one-way link usable, at the risk of a reject after a longer stall. */
+  private static final long HOLD_WITHOUT_REPLY_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private static final int HEARTBEATS_PER_FULL_WINDOW = 16;
   private static final int QUEUE_CAPACITY = 8192;
 
   private final Map<Address, PeerSession> activeSessions = new LinkedHashMap<>();
@@ -56,6 +61,16 @@ final class PeerPacer {
     }
   }
 
+  /** A reply reveals no state, so it does not wait for the ledger. */
+  void onHeartbeat(Address peer, PeerHeartbeat heartbeat, long nowNs) {
+    PeerSession session = activeSessions.get(peer);
+    if (!heartbeat.isReply()) {
+      network.send(peer, new PeerHeartbeat(heartbeat.sentNs(), /* isReply= */ true));
+    } else if (session != null) {
+      session.confirmUntil(heartbeat.sentNs(), nowNs);
+    }
+  }
+
   /** Returns whether the throttle is delaying messages to {@code peer}. */
   boolean isBacklogged(Address peer) {
     PeerSession session = activeSessions.get(peer);
@@ -69,10 +84,10 @@ final class PeerPacer {
         sessions.hasNext(); ) {
       PeerSession session = sessions.next();
       session.sendWithinLimit(nowNs);
-      if (session.sendTimesNs.isEmpty()) {
+      if (session.getWindowUsage() == 0) {
         sessions.remove();
       } else if (session.hasQueuedMessages()) {
-        deadlineNs = Math.min(deadlineNs, session.sendTimesNs.peekLong() + SEND_WINDOW_NS);
+        deadlineNs = Math.min(deadlineNs, session.getNextExpiryNs());
       }
     }
     return deadlineNs;
@@ -82,7 +97,9 @@ final class PeerPacer {
     final Address peer;
     final ArrayDeque<Message> priorityMessages = new ArrayDeque<>();
     final ArrayDeque<Message> prepares = new ArrayDeque<>();
-    final LongArrayQueue sendTimesNs = new LongArrayQueue();
+    final LongArrayQueue unconfirmedSendTimesNs = new LongArrayQueue();
+    final LongArrayQueue confirmationTimesNs = new LongArrayQueue();
+    int sentSinceHeartbeatCount;
 
     PeerSession(Address peer) {
       this.peer = peer;
@@ -92,16 +109,47 @@ final class PeerPacer {
       return !priorityMessages.isEmpty() || !prepares.isEmpty();
     }
 
-    void sendWithinLimit(long nowNs) {
-      while (!sendTimesNs.isEmpty() && nowNs - sendTimesNs.peekLong() >= SEND_WINDOW_NS) {
-        sendTimesNs.pollLong();
+    int getWindowUsage() {
+      return unconfirmedSendTimesNs.size() + confirmationTimesNs.size();
+    }
+
+    long getNextExpiryNs() {
+      return Math.min(
+          getExpiryNs(unconfirmedSendTimesNs, HOLD_WITHOUT_REPLY_NS),
+          getExpiryNs(confirmationTimesNs, HOLD_AFTER_REPLY_NS));
+    }
+
+    void confirmUntil(long sentNs, long nowNs) {
+      while (!unconfirmedSendTimesNs.isEmpty() && unconfirmedSendTimesNs.peekLong() <= sentNs) {
+        unconfirmedSendTimesNs.pollLong();
+        confirmationTimesNs.addLong(nowNs);
       }
-      while (hasQueuedMessages() && sendTimesNs.size() < windowLimit) {
+    }
+
+    void sendWithinLimit(long nowNs) {
+      removeExpired(unconfirmedSendTimesNs, HOLD_WITHOUT_REPLY_NS, nowNs);
+      removeExpired(confirmationTimesNs, HOLD_AFTER_REPLY_NS, nowNs);
+      while (hasQueuedMessages() && getWindowUsage() < windowLimit) {
         network.send(
             peer,
             priorityMessages.isEmpty() ? prepares.removeFirst() : priorityMessages.removeFirst());
-        sendTimesNs.addLong(nowNs);
+        unconfirmedSendTimesNs.addLong(nowNs);
+        sentSinceHeartbeatCount++;
       }
+      if (sentSinceHeartbeatCount > windowLimit / HEARTBEATS_PER_FULL_WINDOW) {
+        sentSinceHeartbeatCount = 0;
+        network.send(peer, new PeerHeartbeat(nowNs, /* isReply= */ false));
+      }
+    }
+  }
+
+  private static long getExpiryNs(LongArrayQueue timesNs, long holdNs) {
+    return timesNs.isEmpty() ? Actor.NO_DEADLINE : timesNs.peekLong() + holdNs;
+  }
+
+  private static void removeExpired(LongArrayQueue timesNs, long holdNs, long nowNs) {
+    while (getExpiryNs(timesNs, holdNs) <= nowNs) {
+      timesNs.pollLong();
     }
   }
 }

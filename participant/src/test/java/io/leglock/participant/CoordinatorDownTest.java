@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.session.PeerHeartbeat;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -106,6 +107,15 @@ class CoordinatorDownTest {
     }
 
     private void deliver(Delivery delivery) {
+      if (!(delivery.message() instanceof PeerHeartbeat)) {
+        countArrival(delivery);
+      }
+      ScriptedVenue receiver = venues.get(delivery.receiver());
+      receiver.participant.onMessage(
+          Address.ofVenue(delivery.sender()), delivery.message(), receiver.nowNs);
+    }
+
+    private void countArrival(Delivery delivery) {
       ArrayDeque<Long> arrivalsMs =
           arrivalsBySession.computeIfAbsent(
               List.of(delivery.sender(), delivery.receiver()), unused -> new ArrayDeque<>());
@@ -114,9 +124,6 @@ class CoordinatorDownTest {
         arrivalsMs.removeFirst();
       }
       maxWindowCount = Math.max(maxWindowCount, arrivalsMs.size());
-      ScriptedVenue receiver = venues.get(delivery.receiver());
-      receiver.participant.onMessage(
-          Address.ofVenue(delivery.sender()), delivery.message(), receiver.nowNs);
     }
   }
 }

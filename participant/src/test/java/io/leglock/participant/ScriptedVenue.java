@@ -18,6 +18,7 @@ import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.Logon;
+import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.metrics.Metrics;
@@ -159,6 +160,7 @@ final class ScriptedVenue {
     return messages.stream()
         .filter(sent -> sent.receiver().equals(receiver))
         .map(SentMessage::message)
+        .filter(message -> !(message instanceof PeerHeartbeat))
         .toList();
   }
 

@@ -24,6 +24,7 @@ final class LinkPolicy {
           MessageType.RESOLVED,
           MessageType.FORGOTTEN,
           MessageType.THROTTLED,
+          MessageType.PEER_HEARTBEAT,
           MessageType.LOGON_REPLY,
           MessageType.REPLAY_REQUEST);
 

@@ -34,6 +34,7 @@ import io.leglock.protocol.message.replica.ConsensusMessage;
 import io.leglock.protocol.message.replica.Relay;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
+import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.SessionMessage;
@@ -74,7 +75,8 @@ public enum MessageType {
   REJECTION(Rejection::decode),
   LEADER_NOTICE(LeaderNotice::decode),
   SESSION_MESSAGE(SessionMessage::decode),
-  RELAY(Relay::decode);
+  RELAY(Relay::decode),
+  PEER_HEARTBEAT(PeerHeartbeat::decode);
 
   private static final MessageType[] VALUES = values();
 

@@ -34,7 +34,7 @@ public final class VenueWarmUp {
   private static final Topology TOPOLOGY =
       new Topology(
           1,
-          new Catalog(VENUE_COUNT, 1, 1),
+          new Catalog(VENUE_COUNT, 2, 1),
           1,
           List.of(),
           List.of(),
@@ -63,6 +63,7 @@ public final class VenueWarmUp {
             () -> venues.stream().allMatch(venue -> venue.findWaitReason().isEmpty()))
         && IntStream.range(0, OUTAGE_COUNT).allMatch(unused -> runTerm())
         && shard.getExecutionCount() > 0
+        && shard.getRefusalCount() > 0
         && venueMetrics.get(0).getCounter("events", "event", "ballot_chose_abort").get() > 0;
   }
 
@@ -73,6 +74,7 @@ public final class VenueWarmUp {
       for (int count = 0; count < GROUPS_PER_STEP; count++) {
         shard.sendReserves(createGroup(), nextSequence++);
       }
+      shard.sendReserves(createContendedGroup(), nextSequence++);
       long stepStartNs = cluster.getNowNs();
       cluster.runUntil(() -> cluster.getNowNs() > stepStartNs);
     }
@@ -91,5 +93,11 @@ public final class VenueWarmUp {
             new Leg(random.nextInt(VENUE_COUNT), 0, Side.BUY, 1, Prices.MAX_TICKS),
             new Leg(random.nextInt(VENUE_COUNT), 0, Side.SELL, 1, 1),
             new Leg(random.nextInt(VENUE_COUNT), 0, Side.SELL, 1, 1)));
+  }
+
+  /** On one venue and its own symbol, because the shard confirms each yes vote by itself. */
+  private Group createContendedGroup() {
+    Leg leg = new Leg(0, 1, Side.BUY, 500, Prices.MAX_TICKS);
+    return new Group(new GroupId(0, "group-" + nextSequence), List.of(leg, leg));
   }
 }

@@ -7,6 +7,8 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Confirm;
+import io.leglock.protocol.message.commit.Forgotten;
+import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Vote;
@@ -26,6 +28,7 @@ final class WarmUpShard implements Actor {
 
   private final Network network;
   private int executionCount;
+  private int refusalCount;
   private long nextLogonNs;
   private int term = 1;
   private boolean down;
@@ -36,6 +39,10 @@ final class WarmUpShard implements Actor {
 
   int getExecutionCount() {
     return executionCount;
+  }
+
+  int getRefusalCount() {
+    return refusalCount;
   }
 
   void stopLeader() {
@@ -67,6 +74,10 @@ final class WarmUpShard implements Actor {
               SHARD, request.incarnation(), request.position(), 0, 0, 0, EPOCH, List.of()));
     } else if (message instanceof Vote vote && vote.refusal() == null) {
       network.send(sender, new SessionMessage(term, 0, new Confirm(SHARD, vote.sequence())));
+    } else if (message instanceof Vote vote) {
+      refusalCount++;
+      network.send(sender, new SessionMessage(term, 0, new Release(SHARD, vote.sequence())));
+      network.send(sender, new SessionMessage(term, 0, new Forgotten(SHARD, vote.sequence())));
     } else if (message instanceof Resolved resolved && resolved.verdict() == Verdict.COMMIT) {
       executionCount++;
     }

@@ -8,6 +8,7 @@ import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
+import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.metrics.Metrics;
@@ -93,7 +94,8 @@ public final class SessionLayer {
     } else if (fromShard && message instanceof Logon logon) {
       onLogon(sender, logon, nowNs);
     } else if ((fromShard && message instanceof ReplayPage)
-        || (fromPeer && message instanceof Throttled)) {
+        || (fromPeer && message instanceof Throttled)
+        || (sender.role() == Address.Role.VENUE && message instanceof PeerHeartbeat)) {
       // Session administration is not counted, so two venues never reject each other's rejects.
       receiver.accept(sender, message);
     } else if (fromPeer && message instanceof GroupMessage body) {

@@ -1,0 +1,49 @@
+package io.leglock.participant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.commit.Forgotten;
+import io.leglock.protocol.message.session.PeerHeartbeat;
+import io.leglock.protocol.metrics.Metrics;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PeerPacerTest {
+  private static final Address PEER = Address.ofVenue(1);
+
+  private final List<Message> sentMessages = new ArrayList<>();
+  private final PeerPacer pacer =
+      new PeerPacer((peer, message) -> sentMessages.add(message), new Metrics());
+
+  @BeforeEach
+  void fillTheWindow() {
+    for (int sequence = 0; sequence < 1200; sequence++) {
+      pacer.enqueue(PEER, new Forgotten(0, sequence));
+    }
+    assertThat(countSentUntil(0)).isEqualTo(500);
+    assertThat(sentMessages).endsWith(new PeerHeartbeat(0, false));
+  }
+
+  @Test
+  void countsTheWindowFromWhenAStalledPeerReadsIt() {
+    assertThat(countSentUntil(200)).isEqualTo(500);
+    pacer.onHeartbeat(PEER, new PeerHeartbeat(0, true), 200 * ScriptedVenue.NS_PER_MS);
+    assertThat(countSentUntil(339)).isEqualTo(500);
+    assertThat(countSentUntil(340)).isEqualTo(1000);
+  }
+
+  @Test
+  void keepsSendingToAPeerThatNeverReplies() {
+    assertThat(countSentUntil(399)).isEqualTo(500);
+    assertThat(countSentUntil(400)).isEqualTo(1000);
+  }
+
+  private long countSentUntil(long nowMs) {
+    pacer.poll(nowMs * ScriptedVenue.NS_PER_MS);
+    return sentMessages.stream().filter(Forgotten.class::isInstance).count();
+  }
+}
