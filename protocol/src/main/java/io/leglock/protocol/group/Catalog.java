@@ -30,6 +30,9 @@ public record Catalog(int venueCount, int symbolCount, int accountCount) impleme
 
   public void validateId(GroupId id) {
     NameFormat.ACCOUNT.requireKnown(id.account(), accountCount);
+    if (id.isUuid()) {
+      return;
+    }
     String text = id.text();
     if (text.isEmpty() || text.length() > GroupId.MAX_LENGTH) {
       throw new InvalidGroupException(

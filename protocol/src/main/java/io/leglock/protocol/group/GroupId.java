@@ -47,6 +47,10 @@ public final class GroupId implements Encodable {
     return account;
   }
 
+  boolean isUuid() {
+    return isUuid;
+  }
+
   public String text() {
     String result = text;
     if (result == null) {
@@ -58,7 +62,9 @@ public final class GroupId implements Encodable {
 
   /** Returns the stable hash that selects the shard and keys the on-disk outcome index. */
   public long computeHash() {
-    return HASHER.hashLongLongToLong(HASHER.hashCharsToLong(text()), account);
+    return isUuid
+        ? HASHER.hashLongLongLongToLong(highBits, lowBits, account)
+        : HASHER.hashLongLongToLong(HASHER.hashCharsToLong(text()), account);
   }
 
   public int computeShard(int shardCount) {
@@ -92,8 +98,7 @@ public final class GroupId implements Encodable {
 
   @Override
   public int hashCode() {
-    return 31 * account
-        + (isUuid ? (int) HASHER.hashLongLongToLong(highBits, lowBits) : text().hashCode());
+    return (int) computeHash();
   }
 
   @Override

@@ -45,8 +45,13 @@ final class RunFormat {
 
   /** Returns the index of the filter line of {@code key}, which does not decrease with the key. */
   static int computeLine(long key, int bucketCount) {
+    return scaleKey(key, bucketCount * LINES_PER_BUCKET);
+  }
+
+  /** Maps keys evenly and in order onto the numbers below {@code range}. */
+  static int scaleKey(long key, int range) {
     long unsignedHighHalf = (key ^ Long.MIN_VALUE) >>> Integer.SIZE;
-    return (int) ((unsignedHighHalf * bucketCount * LINES_PER_BUCKET) >>> Integer.SIZE);
+    return (int) ((unsignedHighHalf * range) >>> Integer.SIZE);
   }
 
   /** Returns the bit that {@code key} sets in word {@code wordIndex} of its filter line. */
