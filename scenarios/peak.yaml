@@ -8,7 +8,8 @@ cluster:
   venueCount: 40
   nodeCount: 3
   replicaCount: 3
-  laneCount: 3
+  laneCount: 6
+  shardCount: 6
   lockTtlMs: 50
 
 venues:

@@ -91,13 +91,14 @@ public final class CoordinatorLane implements Actor {
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
     context.nowNs = nowNs;
+    ShardMessage shardMessage = message.asShardMessage();
     if (message instanceof ConsensusMessage) {
       replicaHost.onMessage(sender, message, nowNs);
     } else if (sender.role() == Address.Role.CLIENT) {
       if (message instanceof ClientRequest request) {
         clients.onRequest(sender, request);
       }
-    } else if (message instanceof ShardMessage shardMessage) {
+    } else if (shardMessage != null) {
       ShardReplica shard = shards.get(shardMessage.shard());
       if (shard != null) {
         shard.onNodeMessage(sender, shardMessage);
@@ -112,6 +113,15 @@ public final class CoordinatorLane implements Actor {
       case CLIENT -> clients.removeClient(peer);
       case COORDINATOR -> replicaHost.onDisconnect(peer, nowNs);
       case VENUE -> shards.values().forEach(shard -> shard.onVenueDisconnect(peer.index()));
+    }
+  }
+
+  /** Starts the next replication round, which then overlaps the poll's work on the last one. */
+  @Override
+  public void onInputEnd(long nowNs) {
+    context.nowNs = nowNs;
+    for (ShardReplica shard : shards.values()) {
+      shard.proposeCommands();
     }
   }
 

@@ -168,6 +168,12 @@ final class ShardReplica implements ReplicatedStateMachine {
     return replica.isRemoved();
   }
 
+  void proposeCommands() {
+    if (leader != null) {
+      leader.proposeCommands();
+    }
+  }
+
   long poll() {
     return leader == null ? Actor.NO_DEADLINE : leader.poll();
   }

@@ -110,8 +110,9 @@ public final class Participant implements Actor {
       peerPacer.onHeartbeat(sender, heartbeat, nowNs);
       return;
     }
+    ShardMessage shardMessage = message.asShardMessage();
     if (sender.role() == Address.Role.CLIENT
-        || !(message instanceof ShardMessage shardMessage)
+        || shardMessage == null
         || shardMessage.shard() >= shards.size()) {
       metrics.countEvent("venue_unexpected_message");
       return;

@@ -14,6 +14,8 @@ import io.leglock.server.fault.FaultRequest;
 import io.leglock.server.warmup.FollowerWarmUp;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.log.FileLog;
+import io.leglock.transport.ActorHost;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,20 +50,24 @@ final class CoordinatorServer implements Server {
       Address address = Address.ofCoordinator(node, lane);
       // A shard that leaves this node and returns gets the archive that is still open.
       Map<Integer, OutcomeArchive> archives = new HashMap<>();
+      ActorHost host = context.createHost(address);
+      if (ServerContext.hasSpareCores()) {
+        host.offloadPeers(Address.Role.VENUE);
+      }
+      FileLog log = context.openLog("log-" + lane, host);
       lanes.add(
-          context.startActor(
-              address,
-              "log-" + lane,
-              (network, log, random, nowNs) ->
+          ServerContext.HostedActor.start(
+              host,
+              nowNs ->
                   new CoordinatorLane(
                       address,
                       topology,
                       context.configStore.getPolicy(),
                       new ShardSettings(config.lockTtlMs()),
-                      network,
+                      host,
                       log,
                       shard -> archives.computeIfAbsent(shard, store::openArchive),
-                      random,
+                      ServerContext.createRandom(),
                       context.metrics,
                       nowNs)));
     }

@@ -4,7 +4,6 @@ import io.leglock.gateway.http.HttpSettings;
 import io.leglock.gateway.http.NodeInfo;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.validation.FieldChecks;
@@ -14,13 +13,11 @@ import io.leglock.server.config.ProcessConfig;
 import io.leglock.server.config.YamlFiles;
 import io.leglock.server.fault.FaultRequest;
 import io.leglock.storage.disk.DiskFaults;
-import io.leglock.storage.log.DurableLog;
 import io.leglock.storage.log.FileLog;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
 import io.leglock.transport.LinkFaults;
 import io.leglock.transport.TlsSettings;
-import io.leglock.venue.link.TickGrid;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
 import java.io.File;
@@ -39,8 +36,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,11 +51,6 @@ final class ServerContext implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ServerContext.class);
   private static final long MAX_FSYNC_DELAY_MS = 60_000;
 
-  /**
-   * Up to this count, venues connect to each other in advance. Above it, they dial for a ballot.
-   */
-  private static final int MAX_MESH_VENUE_COUNT = 64;
-
   final ClusterDirectory directory;
   final ConfigStore configStore;
   final ProcessConfig self;
@@ -71,13 +63,12 @@ final class ServerContext implements AutoCloseable {
   private final Consumer<Throwable> fatalHandler;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
-  /** Creates an actor on its host's thread. */
-  interface ActorFactory<A extends Actor> {
-    A createActor(Network network, DurableLog log, Random random, long nowNs);
-  }
-
   /** An actor and the host whose thread alone may change it. */
   record HostedActor<A extends Actor>(ActorHost host, A actor) {
+    static <A extends Actor> HostedActor<A> start(ActorHost host, LongFunction<A> actorFactory) {
+      return new HostedActor<>(host, host.start(actorFactory));
+    }
+
     void runOnActor(Consumer<A> action) {
       host.execute(() -> action.accept(actor));
     }
@@ -110,8 +101,7 @@ final class ServerContext implements AutoCloseable {
     return resource;
   }
 
-  <A extends Actor> HostedActor<A> startActor(
-      Address address, String logName, ActorFactory<A> factory) throws IOException {
+  ActorHost createHost(Address address) {
     ClusterConfig config = configStore.getConfig();
     HostSettings settings =
         HostSettings.forNode(config.clusterId(), address, config.toTopology())
@@ -120,24 +110,26 @@ final class ServerContext implements AutoCloseable {
             .withLinkFaults(linkFaults);
     ActorHost host = new ActorHost(settings, metrics, fatalHandler);
     host.enableUnixSockets();
-    FileLog log;
+    return host;
+  }
+
+  /** Opens the log of the actor on {@code host}. {@link #close} closes the host, then the log. */
+  FileLog openLog(String name, ActorHost host) throws IOException {
     try {
-      log = addResource(FileLog.open(dataPath.resolve(logName), host::wakeUp, diskFaults));
+      return addResource(FileLog.open(dataPath.resolve(name), host::wakeUp, diskFaults));
     } finally {
       addResource(host);
     }
-    if (!self.isCoordinator()) {
-      int venueCount = config.toTopology().catalog().venueCount();
-      if (venueCount <= MAX_MESH_VENUE_COUNT) {
-        host.setStandbyPeers(IntStream.range(0, venueCount).mapToObj(Address::ofVenue).toList());
-      }
-      host.setMaxInputDelay(TickGrid.TICK_NS);
-      host.setBatchEndTask(log.enableCallerSync());
-    }
-    // Actors draw their restart nonces from this source, so no two starts may share a seed.
-    Random random = new Random(new SecureRandom().nextLong());
-    return new HostedActor<>(
-        host, host.start(nowNs -> factory.createActor(host, log, random, nowNs)));
+  }
+
+  /** Actors draw their restart nonces from this source, so no two starts may share a seed. */
+  static Random createRandom() {
+    return new Random(new SecureRandom().nextLong());
+  }
+
+  /** Returns whether a second thread for one actor is worth its hand-offs. */
+  static boolean hasSpareCores() {
+    return Runtime.getRuntime().availableProcessors() > 2;
   }
 
   /** Subscribes {@code server} to config changes, and describes it to the HTTP server. */

@@ -1,46 +1,125 @@
 package io.leglock.server;
 
 import io.leglock.gateway.http.HttpGateway;
+import io.leglock.participant.ParticipantSettings;
+import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.validation.FieldChecks;
+import io.leglock.server.ServerContext.HostedActor;
 import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.YamlFiles;
 import io.leglock.server.fault.FaultRequest;
+import io.leglock.storage.log.FileLog;
+import io.leglock.transport.ActorHost;
+import io.leglock.transport.Mailbox;
 import io.leglock.venue.SimulatedVenue;
+import io.leglock.venue.VenueEngine;
 import io.leglock.venue.VenueSettings;
+import io.leglock.venue.link.LatencyInjector;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
-/** Assembles a venue process: one actor, its ledger and the monitoring endpoints. */
+/** Assembles a venue process: latency injector, engine, ledger and monitoring endpoints. */
 final class VenueServer implements Server {
+  /** A short tick keeps a busy engine's batches short, and each message waits for its batch. */
+  private static final int BUSY_TICK_NS = 500_000;
+
+  /**
+   * Up to this count, venues connect to each other in advance. Above it, they dial for a ballot.
+   */
+  private static final int MAX_MESH_VENUE_COUNT = 64;
+
+  /** The two halves of the venue, which may share a host. */
+  private record Stages(HostedActor<LatencyInjector> injector, HostedActor<VenueEngine> engine) {}
+
   private final ServerContext context;
-  private final ServerContext.HostedActor<SimulatedVenue> venue;
+  private final HostedActor<LatencyInjector> injector;
+  private final HostedActor<VenueEngine> engine;
   private VenueSettings configuredSettings;
 
   private VenueServer(ServerContext context) throws IOException {
     this.context = context;
-    int index = context.self.getIndex();
-    Topology topology = context.configStore.getConfig().toTopology();
-    VenueSettings settings = context.self.getVenueSettings();
-    configuredSettings = settings;
-    venue =
-        context.startActor(
-            Address.ofVenue(index),
-            "ledger",
-            (network, log, random, nowNs) ->
+    configuredSettings = context.self.getVenueSettings();
+    ActorHost host = context.createHost(Address.ofVenue(context.self.getIndex()));
+    int venueCount = context.configStore.getConfig().toTopology().catalog().venueCount();
+    if (venueCount <= MAX_MESH_VENUE_COUNT) {
+      host.setStandbyPeers(IntStream.range(0, venueCount).mapToObj(Address::ofVenue).toList());
+    }
+    Stages stages =
+        configuredSettings.books().expectsHeavyLoad() && ServerContext.hasSpareCores()
+            ? startOnTwoThreads(context, host)
+            : startOnOneThread(context, host);
+    injector = stages.injector();
+    engine = stages.engine();
+  }
+
+  /** Wakes once per tick to read, process, sync and write, so that dozens can share a machine. */
+  private static Stages startOnOneThread(ServerContext context, ActorHost host) throws IOException {
+    FileLog ledger = context.openLog("ledger", host);
+    host.setMaxInputDelay(SimulatedVenue.TICK_NS);
+    host.setBatchEndTask(ledger.enableCallerSync(SimulatedVenue.TICK_NS));
+    SimulatedVenue venue =
+        host.start(
+            nowNs ->
                 new SimulatedVenue(
-                    index,
-                    topology,
+                    context.self.getIndex(),
+                    context.configStore.getConfig().toTopology(),
+                    context.self.getVenueSettings(),
+                    host,
+                    ledger,
+                    ServerContext.createRandom(),
+                    context.metrics,
+                    VenueServer::getHostMicros,
+                    nowNs));
+    return new Stages(
+        new HostedActor<>(host, venue.getInjector()), new HostedActor<>(host, venue.getEngine()));
+  }
+
+  /**
+   * Leaves sockets, codecs and delays on {@code host}, and gives the engine a thread of its own.
+   */
+  private static Stages startOnTwoThreads(ServerContext context, ActorHost host)
+      throws IOException {
+    context.addResource(host);
+    VenueSettings settings = context.self.getVenueSettings();
+    ActorHost engineHost = host.createSibling("engine");
+    FileLog ledger = context.openLog("ledger", engineHost);
+    Random random = ServerContext.createRandom();
+    LatencyInjector injector =
+        new LatencyInjector(
+            settings.latency(),
+            BUSY_TICK_NS,
+            host,
+            engineHost.createProxy(),
+            random.nextLong(),
+            context.metrics);
+    Mailbox output = new Mailbox(host, injector::sendMessage, context.metrics);
+    engineHost.setBatchEndTask(
+        () -> {
+          output.flush();
+          return Actor.NO_DEADLINE;
+        });
+    HostedActor<VenueEngine> engine =
+        HostedActor.start(
+            engineHost,
+            nowNs ->
+                new VenueEngine(
+                    context.self.getIndex(),
+                    context.configStore.getConfig().toTopology(),
                     settings,
-                    network,
-                    log,
+                    ParticipantSettings.DEFAULT,
+                    output,
+                    ledger,
                     random,
                     context.metrics,
                     VenueServer::getHostMicros,
                     nowNs));
+    return new Stages(HostedActor.start(host, nowNs -> injector), engine);
   }
 
   static Server start(ServerContext context) throws IOException {
@@ -52,21 +131,18 @@ final class VenueServer implements Server {
 
   @Override
   public Optional<String> findWaitReason() {
-    return venue.actor().findWaitReason();
+    return engine.actor().findWaitReason();
   }
 
   @Override
   public synchronized void applyConfig(ClusterConfig config) {
     Topology topology = config.toTopology();
-    venue.runOnActor(
-        actor -> {
-          venue.host().updateTopology(topology);
-          actor.updateTopology(topology);
-        });
+    injector.host().updateTopology(topology);
+    engine.runOnActor(actor -> actor.updateTopology(topology));
     VenueSettings settings = config.getProcess(context.self.name()).getVenueSettings();
     if (!settings.equals(configuredSettings)) {
       configuredSettings = settings;
-      venue.runOnActor(actor -> actor.updateSettings(settings));
+      applySettings(settings);
     }
   }
 
@@ -77,14 +153,19 @@ final class VenueServer implements Server {
           YamlFiles.applyOverrides(
               "venueSettings", configuredSettings, request.venueSettings(), VenueSettings.class);
       settings.throttle().validateShardCount(context.configStore.getConfig().shards().size());
-      venue.runOnActor(actor -> actor.updateSettings(settings));
+      applySettings(settings);
     }
     if (request.clockStepMs() != null) {
       long maxStepMs = TimeUnit.DAYS.toMillis(1);
       FieldChecks.requireRange("clockStepMs", request.clockStepMs(), -maxStepMs, maxStepMs);
       long stepNs = TimeUnit.MILLISECONDS.toNanos(request.clockStepMs());
-      venue.runOnActor(actor -> actor.stepClock(stepNs));
+      engine.runOnActor(actor -> actor.stepClock(stepNs));
     }
+  }
+
+  private void applySettings(VenueSettings settings) {
+    engine.runOnActor(actor -> actor.updateSettings(settings));
+    injector.runOnActor(actor -> actor.updateSettings(settings.latency()));
   }
 
   private static long getHostMicros() {

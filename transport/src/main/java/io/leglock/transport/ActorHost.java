@@ -27,6 +27,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one {@link Actor} on one thread, with its listener and its connections. Each iteration waits
@@ -38,8 +39,17 @@ import java.util.function.LongSupplier;
 public final class ActorHost implements Network, Executor, AutoCloseable {
   private static final long CLOCK_ORIGIN_NS = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
 
+  /** The actor is polled after this long, even if another thread keeps adding tasks. */
+  private static final long MAX_TASK_TIME_NS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** A second host that owns the sockets of all peers of one role. */
+  private record Offload(Role role, ActorHost host, Mailbox mailbox) {}
+
   private final HostSettings settings;
+  private final LinkTimeouts timeouts;
+  private final Metrics metrics;
   private final Consumer<Throwable> fatalHandler;
+  private final boolean hasListener;
   private final Thread thread;
   private final ManualIoEventLoop loop;
   private final Router router;
@@ -48,6 +58,8 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   private final CompletableFuture<Runnable> startupTask = new CompletableFuture<>();
   private long maxInputDelayNs;
   private long lastReadNs;
+  private boolean usesUnixSockets;
+  private @Nullable Offload offload;
   private LongSupplier batchEndTask = () -> Actor.NO_DEADLINE;
 
   /**
@@ -65,9 +77,22 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
       LinkTimeouts timeouts,
       Metrics metrics,
       Consumer<Throwable> fatalHandler) {
+    this(settings, timeouts, metrics, fatalHandler, /* siblingName= */ null);
+  }
+
+  private ActorHost(
+      HostSettings settings,
+      LinkTimeouts timeouts,
+      Metrics metrics,
+      Consumer<Throwable> fatalHandler,
+      @Nullable String siblingName) {
     this.settings = settings;
+    this.timeouts = timeouts;
+    this.metrics = metrics;
+    this.hasListener = siblingName == null;
     this.fatalHandler = fatalHandler;
-    thread = new FastThreadLocalThread(this::runThread, "leglock-" + settings.self());
+    String threadName = Objects.requireNonNullElse(siblingName, "leglock") + "-" + settings.self();
+    thread = new FastThreadLocalThread(this::runThread, threadName);
     thread.setDaemon(settings.self().role() == Role.CLIENT);
     loop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
     router = new Router(settings, timeouts, loop, metrics);
@@ -107,6 +132,35 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
    */
   public void enableUnixSockets() {
     router.connector.enableUnixSockets();
+    usesUnixSockets = true;
+  }
+
+  /** Returns a host with the same identity and no listener, whose thread has {@code name}. */
+  public ActorHost createSibling(String name) {
+    return new ActorHost(settings, timeouts, metrics, fatalHandler, name);
+  }
+
+  /** Returns an actor for another thread that passes its events to this host's actor. */
+  public Actor createProxy() {
+    return new ActorProxy(this, actor, metrics);
+  }
+
+  /**
+   * Moves the sockets, TLS and codecs of the peers with {@code role} to a second thread, which
+   * dials them. Call it before {@link #start}.
+   *
+   * <p>It is off by default because each batch then costs a hand-off. Use it where a busy actor has
+   * many such peers and the machine has a spare core; see journal/threads.md.
+   */
+  public void offloadPeers(Role role) {
+    ActorHost sibling = createSibling("sockets");
+    if (usesUnixSockets) {
+      sibling.enableUnixSockets();
+    }
+    Mailbox mailbox =
+        new Mailbox(sibling, (peer, message, sentNs) -> sibling.send(peer, message), metrics);
+    offload = new Offload(role, sibling, mailbox);
+    router.offloadedRole = role;
   }
 
   /**
@@ -124,6 +178,9 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
    * @throws UncheckedIOException if the listener's address cannot be bound
    */
   public <A extends Actor> A start(LongFunction<A> actorFactory) {
+    if (offload != null) {
+      offload.host().start(nowNs -> createProxy());
+    }
     CompletableFuture<A> started =
         CompletableFuture.supplyAsync(() -> startActor(actorFactory), startupTask::complete);
     thread.start();
@@ -143,7 +200,11 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
               + ": expected "
               + thread.getName());
     }
-    router.queueMessage(receiver, message);
+    if (offload != null && receiver.role() == offload.role()) {
+      offload.mailbox().send(receiver, message);
+    } else {
+      router.queueMessage(receiver, message);
+    }
   }
 
   /** Has the actor polled soon. Calls made before that poll share one wake-up. */
@@ -171,6 +232,9 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   /** Replaces the endpoints for later dials, and the members whose connections are accepted. */
   public void updateTopology(Topology topology) {
     router.directory.setTopology(topology);
+    if (offload != null) {
+      offload.host().updateTopology(topology);
+    }
   }
 
   /** Returns the addresses under which a client reaches {@link HostSettings#seeds}. */
@@ -190,7 +254,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     }
     execute(
         () -> {
-          router.flushOutput(getNowNs());
+          flushOutput();
           actor.detachDelegate();
         });
     if (!isHostThread()) {
@@ -203,7 +267,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     A created = actorFactory.apply(getNowNs());
     actor.setDelegate(created);
     Endpoint endpoint = router.directory.findEndpoint(settings.self());
-    if (endpoint != null) {
+    if (hasListener && endpoint != null) {
       String host = Objects.requireNonNullElse(settings.bindHost(), endpoint.host());
       bindListener(
           new InetSocketAddress(host, endpoint.port()), new Endpoint(host, endpoint.port()));
@@ -245,6 +309,9 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
         fatalHandler.accept(failure);
       }
     } finally {
+      if (offload != null) {
+        offload.host().close();
+      }
       loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       while (!loop.isTerminated()) {
         loop.runNow();
@@ -254,13 +321,13 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
 
   private long runIteration(long deadlineNs) {
     readInput(deadlineNs);
-    // What the input caused, such as the next Raft append, does not wait for a long poll.
-    router.flushOutput(getNowNs());
+    actor.onInputEnd(getNowNs());
+    flushOutput();
     long nextDeadlineNs;
     long taskDelayNs;
     do {
       long actorDeadlineNs = Math.max(0, actor.poll(getNowNs()));
-      nextDeadlineNs = Math.min(actorDeadlineNs, router.flushOutput(getNowNs()));
+      nextDeadlineNs = Math.min(actorDeadlineNs, flushOutput());
       taskDelayNs = batchEndTask.getAsLong();
     } while (taskDelayNs == 0 && getNowNs() < nextDeadlineNs);
     return taskDelayNs == Actor.NO_DEADLINE
@@ -268,18 +335,25 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
         : Math.min(nextDeadlineNs, getNowNs() + taskDelayNs);
   }
 
+  private long flushOutput() {
+    if (offload != null) {
+      offload.mailbox().flush();
+    }
+    return router.flushOutput(getNowNs());
+  }
+
   private void readInput(long deadlineNs) {
     router.clientBudget.startIteration();
     long timeoutNs = deadlineNs - getNowNs();
     if (timeoutNs <= 0 || actor.needsPoll() || router.clientBudget.hasDeferredInput()) {
-      loop.runNow();
+      loop.runNow(MAX_TASK_TIME_NS);
     } else if (timeoutNs <= maxInputDelayNs) {
       LockSupport.parkNanos(timeoutNs);
       router.inputAgeNs = Math.min(getNowNs() - lastReadNs, maxInputDelayNs) / 2;
-      loop.runNow();
+      loop.runNow(MAX_TASK_TIME_NS);
       router.inputAgeNs = 0;
     } else {
-      loop.run(timeoutNs);
+      loop.run(timeoutNs, MAX_TASK_TIME_NS);
     }
     lastReadNs = getNowNs();
   }

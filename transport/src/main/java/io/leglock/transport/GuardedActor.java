@@ -36,6 +36,13 @@ final class GuardedActor implements Actor {
     runTask(() -> Objects.requireNonNull(delegate).onDisconnect(peer, nowNs));
   }
 
+  @Override
+  public void onInputEnd(long nowNs) {
+    if (delegate != null) {
+      delegate.onInputEnd(nowNs);
+    }
+  }
+
   /** The host calls this directly, so an exception needs no guard. */
   @Override
   public long poll(long nowNs) {

@@ -3,7 +3,6 @@ package io.leglock.transport;
 import io.leglock.protocol.actor.Address.Role;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
-import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.LeaderNotice;
@@ -37,7 +36,7 @@ final class LinkPolicy {
       case COORDINATOR ->
           receiver == Role.CLIENT
               ? message instanceof ClientReply || message instanceof LeaderNotice
-              : message instanceof ShardMessage;
+              : message.asShardMessage() != null;
     };
   }
 

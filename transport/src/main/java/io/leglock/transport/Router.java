@@ -49,6 +49,9 @@ final class Router {
   /** The mean time that the input now being read has waited for a sleeping host. */
   long inputAgeNs;
 
+  /** Another host sends to the peers of this role, so only it reports their disconnections. */
+  @Nullable Role offloadedRole;
+
   Router(HostSettings settings, LinkTimeouts timeouts, EventLoop loop, Metrics processMetrics) {
     this.timeouts = timeouts;
     self = settings.self();
@@ -199,7 +202,9 @@ final class Router {
     if (peer.address.role() == Role.CLIENT) {
       peers.remove(peer.address);
     }
-    actor.onDisconnect(peer.address, nowNs);
+    if (peer.address.role() != offloadedRole) {
+      actor.onDisconnect(peer.address, nowNs);
+    }
   }
 
   private void closeIfOverLimit(Connection connection) {

@@ -105,6 +105,11 @@ public record VenueSettings(Latency latency, Throttle throttle, Books books, Clo
       requireRange("books.replenishMs", replenishMs, 0, 60_000);
       requireRange("books.takerRatio", takerRatio, 0, 10);
     }
+
+    /** Returns whether the venue needs a second thread and a larger heap. */
+    public boolean expectsHeavyLoad() {
+      return expectedLegsPerSecond > 50_000;
+    }
   }
 
   /** The venue clock's error relative to the host clock. */

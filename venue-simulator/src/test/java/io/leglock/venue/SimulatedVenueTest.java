@@ -66,11 +66,11 @@ class SimulatedVenueTest {
             () -> nowNs / 1_000,
             nowNs);
     long incarnation = runUntilSent(ReplayRequest.class).incarnation();
-    assertThat(venue.findWaitReason()).isPresent();
+    assertThat(venue.getEngine().findWaitReason()).isPresent();
     venue.onMessage(LEADER, new ReplayPage(0, incarnation, -1, 0, 0, 0, 1, List.of()), nowNs);
     venue.onMessage(LEADER, new Logon(0, 1, 1, 0, List.of(), List.of(0), 0), nowNs);
     assertThat(runUntilSent(LogonReply.class).accepting()).isTrue();
-    assertThat(venue.findWaitReason()).isEmpty();
+    assertThat(venue.getEngine().findWaitReason()).isEmpty();
   }
 
   @Test
@@ -101,7 +101,7 @@ class SimulatedVenueTest {
   void forwardClockStepEndsTheTtlEarly() {
     reserveLots();
     long stepNs = nowNs;
-    venue.stepClock(50 * MS);
+    venue.getEngine().stepClock(50 * MS);
     runUntilSent(Inquiry.class);
     assertThat(nowNs - stepNs).isEqualTo(8 * MS);
   }

@@ -22,7 +22,7 @@ final class Attempts {
 
   /** Links the attempt with the ID of {@code open} to that replicated state, and returns it. */
   Attempt attachOpenGroup(OpenGroup open) {
-    Attempt attempt = Objects.requireNonNull(attemptsById.get(open.getGroup().id()));
+    Attempt attempt = Objects.requireNonNull(attemptsById.get(open.getId()));
     attempt.setOpenGroup(open);
     attemptsBySequence.put(open.getSequence(), attempt);
     return attempt;

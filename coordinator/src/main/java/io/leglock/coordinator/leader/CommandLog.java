@@ -12,13 +12,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Batches a leader's commands into one Raft entry per poll, so no timer adds delay. An entry is
- * proposed while earlier ones replicate, so that Raft can send it as soon as a follower answers,
- * before this thread applies anything.
+ * Batches a leader's commands into one Raft entry per replication round, so no timer adds delay and
+ * each replica syncs once per round.
  */
 final class CommandLog {
   private static final int MAX_BATCH_COMMANDS = 2_048;
-  private static final int MAX_PROPOSED_BATCHES = 16;
 
   private record Batch(long createdNs, List<Command> commands, List<Runnable> callbacks) {}
 
@@ -80,11 +78,16 @@ final class CommandLog {
     callbacks.forEach(Runnable::run);
   }
 
-  void poll() {
-    while (waitingBatches.size() > (proposedBatches.size() < MAX_PROPOSED_BATCHES ? 0 : 1)
+  /** Proposes the full batches, and the open one unless a round is in progress. */
+  void proposeBatches() {
+    while (waitingBatches.size() > (context.replica().hasUncommittedEntries() ? 1 : 0)
         && proposeBatch(waitingBatches.element())) {
       proposedBatches.add(waitingBatches.remove());
     }
+  }
+
+  void poll() {
+    proposeBatches();
     Batch oldest = proposedBatches.isEmpty() ? waitingBatches.peek() : proposedBatches.peek();
     delayNs = oldest == null ? 0 : context.lane().getNowNs() - oldest.createdNs();
   }

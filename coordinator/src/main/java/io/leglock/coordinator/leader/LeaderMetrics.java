@@ -21,6 +21,7 @@ final class LeaderMetrics {
   private final String shardLabel;
   private final AtomicLong committedGroups;
   private final List<AtomicLong> latencyBuckets = new ArrayList<>();
+  private final int[] unpublishedCounts = new int[LATENCY_BOUNDS_MS.length + 1];
   private final Map<ErrorCode, AtomicLong> refusalsByCode = new EnumMap<>(ErrorCode.class);
 
   LeaderMetrics(Metrics metrics, int shard) {
@@ -45,8 +46,18 @@ final class LeaderMetrics {
         && latencyNs > TimeUnit.MILLISECONDS.toNanos(LATENCY_BOUNDS_MS[bucket])) {
       bucket++;
     }
-    latencyBuckets.get(bucket).incrementAndGet();
-    committedGroups.incrementAndGet();
+    unpublishedCounts[bucket]++;
+  }
+
+  /** Adds the commits since the last call to the counters, which other threads share. */
+  void publishCommits() {
+    for (int bucket = 0; bucket < unpublishedCounts.length; bucket++) {
+      if (unpublishedCounts[bucket] > 0) {
+        latencyBuckets.get(bucket).addAndGet(unpublishedCounts[bucket]);
+        committedGroups.addAndGet(unpublishedCounts[bucket]);
+        unpublishedCounts[bucket] = 0;
+      }
+    }
   }
 
   void countRefusal(ErrorCode code) {

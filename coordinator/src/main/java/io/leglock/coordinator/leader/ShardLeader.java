@@ -122,6 +122,7 @@ public final class ShardLeader implements GroupListener {
 
   public void onBatchApplied() {
     log.onBatchApplied();
+    metrics.publishCommits();
   }
 
   /**
@@ -136,6 +137,7 @@ public final class ShardLeader implements GroupListener {
     if (message instanceof Vote vote) {
       link.recordVote(voting.hasLeaseEnded(vote.sequence()), log.getDelayNs());
     }
+    GroupMessage answer = message.asGroupMessage();
     if (message instanceof Inquiry inquiry) {
       recovery.onInquiry(link, route, inquiry.sequence());
     } else if (message instanceof Prepare prepare) {
@@ -144,7 +146,7 @@ public final class ShardLeader implements GroupListener {
       recovery.onBallot(link, route, accept.sequence(), accept.ballot(), accept.value());
     } else if (message instanceof ReplayRequest request) {
       replay.onRequest(link, route, request);
-    } else if (message instanceof GroupMessage answer) {
+    } else if (answer != null) {
       onVenueAnswer(venue, answer);
     }
   }
@@ -207,6 +209,10 @@ public final class ShardLeader implements GroupListener {
     }
     log.append(new Command.SetHalted(request.account(), request.halted()));
     log.runAfterApply(() -> requester.sendReply(new HaltReply(request.requestId())));
+  }
+
+  public void proposeCommands() {
+    log.proposeBatches();
   }
 
   /** Runs the timers, proposes the batched commands and returns the next deadline. */

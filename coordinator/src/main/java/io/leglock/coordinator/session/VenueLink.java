@@ -174,7 +174,8 @@ public final class VenueLink {
         || message instanceof Resolved
         || message instanceof BallotReply
         || message instanceof Forgotten) {
-      budget.onAnswered(((GroupMessage) message).sequence(), nowNs);
+      budget.onAnswered(
+          java.util.Objects.requireNonNull(message.asGroupMessage()).sequence(), nowNs);
     } else if (message instanceof LogonReply reply && reply.term() == term) {
       onLogonReply(reply, nowNs);
     }

@@ -6,6 +6,7 @@ import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.paxos.Acceptor;
 import java.util.List;
@@ -47,6 +48,11 @@ public final class OpenGroup implements Encodable {
 
   public long getSequence() {
     return sequence;
+  }
+
+  /** Decodes only the ID, with which a group starts. */
+  public GroupId getId() {
+    return GroupId.decode(group.createDecoder());
   }
 
   public Group getGroup() {

@@ -55,8 +55,6 @@ public final class JvmOptions {
           "-XX:InlineSmallCode=600",
           "-XX:MaxInlineLevel=6");
 
-  private static final double BUSY_VENUE_LEGS_PER_SECOND = 50_000;
-
   private static final List<String> COORDINATOR =
       List.of(
           "-XX:+UseG1GC",
@@ -124,8 +122,7 @@ public final class JvmOptions {
   static List<String> listServerOptions(ProcessConfig process) {
     List<String> options = listOptions(process.getRole());
     if (!process.isCoordinator()) {
-      boolean isBusy =
-          process.getVenueSettings().books().expectedLegsPerSecond() > BUSY_VENUE_LEGS_PER_SECOND;
+      boolean isBusy = process.getVenueSettings().books().expectsHeavyLoad();
       // After the defaults that they replace, and before the environment's options.
       options.addAll(options.indexOf(PRE_TOUCH), isBusy ? BUSY_VENUE : QUIET_VENUE);
     }

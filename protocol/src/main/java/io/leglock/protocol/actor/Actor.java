@@ -20,6 +20,12 @@ public interface Actor {
   void onDisconnect(Address peer, long nowNs);
 
   /**
+   * Hints that the batch of events has ended. A host that calls it writes the output so far before
+   * the poll, so what is sent here does not wait for a long one.
+   */
+  default void onInputEnd(long nowNs) {}
+
+  /**
    * Runs due timers and flushes batched work. Called after each batch of events, when a disk write
    * completes, and at the returned deadline.
    *

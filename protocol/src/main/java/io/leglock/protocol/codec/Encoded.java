@@ -20,7 +20,12 @@ public final class Encoded<T extends Encodable> implements Encodable {
   }
 
   public T toValue(Function<Decoder, T> valueDecoder) {
-    return valueDecoder.apply(new Decoder(bytes));
+    return valueDecoder.apply(createDecoder());
+  }
+
+  /** Lets a caller read part of the value. */
+  public Decoder createDecoder() {
+    return new Decoder(bytes);
   }
 
   /** Writes exactly what the value itself would write. */

@@ -38,7 +38,6 @@ import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.SessionMessage;
-import java.util.function.Function;
 
 /** Every message and its decoder. The ordinal is the wire code, so new types go at the end. */
 public enum MessageType {
@@ -81,9 +80,9 @@ public enum MessageType {
   private static final MessageType[] VALUES = values();
 
   @SuppressWarnings("ImmutableEnumChecker") // Each decoder is a static method.
-  private final Function<Decoder, Message> decoder;
+  private final MessageDecoder decoder;
 
-  MessageType(Function<Decoder, Message> decoder) {
+  MessageType(MessageDecoder decoder) {
     this.decoder = decoder;
   }
 
@@ -92,16 +91,26 @@ public enum MessageType {
   }
 
   public static Message decodeMessage(Decoder in) {
-    return in.readEnum(VALUES).decoder.apply(in);
+    return in.readEnum(VALUES).decoder.decode(in);
   }
 
   /** Decodes the body of an envelope of this type. Nesting is limited to one of each envelope. */
-  public <T extends Message> T decodeBody(Decoder in, Class<T> bodyClass) {
+  public ShardMessage decodeBody(Decoder in) {
     MessageType bodyType = in.readEnum(VALUES);
-    Message body = bodyType == this || bodyType == RELAY ? null : bodyType.decoder.apply(in);
-    if (!bodyClass.isInstance(body)) {
-      throw new MalformedDataException(this + " cannot contain " + bodyType);
+    ShardMessage body =
+        bodyType == this || bodyType == RELAY ? null : bodyType.decoder.decode(in).asShardMessage();
+    if (body == null) {
+      throw createBodyError(bodyType);
     }
-    return bodyClass.cast(body);
+    return body;
+  }
+
+  public MalformedDataException createBodyError(MessageType bodyType) {
+    return new MalformedDataException(this + " cannot contain " + bodyType);
+  }
+
+  /** Not a {@code Function}, whose result would need a cast; see {@link Message#asShardMessage}. */
+  private interface MessageDecoder {
+    Message decode(Decoder in);
   }
 }

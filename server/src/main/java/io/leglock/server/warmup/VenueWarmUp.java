@@ -60,7 +60,7 @@ public final class VenueWarmUp {
       venues.add(cluster.addVenue(venue, TOPOLOGY, venueMetrics.get(venue)));
     }
     return cluster.runUntil(
-            () -> venues.stream().allMatch(venue -> venue.findWaitReason().isEmpty()))
+            () -> venues.stream().allMatch(venue -> venue.getEngine().findWaitReason().isEmpty()))
         && IntStream.range(0, OUTAGE_COUNT).allMatch(unused -> runTerm())
         && shard.getExecutionCount() > 0
         && shard.getRefusalCount() > 0

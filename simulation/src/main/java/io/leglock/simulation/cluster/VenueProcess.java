@@ -53,11 +53,11 @@ public final class VenueProcess extends NodeProcess {
 
   /** Steps the venue's wall clock in either direction. */
   public void stepClock(long deltaNs) {
-    submitToVenue(running -> running.stepClock(deltaNs));
+    submitToVenue(running -> running.getEngine().stepClock(deltaNs));
   }
 
   public Optional<String> findWaitReason() {
-    return (venue == null ? Optional.of("is stopped") : venue.findWaitReason())
+    return (venue == null ? Optional.of("is stopped") : venue.getEngine().findWaitReason())
         .map(reason -> this + " " + reason);
   }
 
@@ -86,7 +86,7 @@ public final class VenueProcess extends NodeProcess {
 
   @Override
   void reloadTopology() {
-    submitToVenue(running -> running.updateTopology(cluster.getTopology()));
+    submitToVenue(running -> running.getEngine().updateTopology(cluster.getTopology()));
   }
 
   @Override

@@ -23,11 +23,6 @@ public final class FileLog extends SegmentedLog {
    */
   private static final long MAX_CALLER_SYNC_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** A caller spends at most one part in this many syncing, so that logs can share a busy disk. */
-  private static final int PACING_FACTOR = 4;
-
-  private static final long MAX_PACING_NS = TimeUnit.MILLISECONDS.toNanos(4);
-
   private final LockedDirectory directory;
   private final FileSegmentSink sink;
   private final Runnable wakeUp;
@@ -39,8 +34,6 @@ public final class FileLog extends SegmentedLog {
   private int maxCallerSyncBytes = -1;
   private volatile long lastSyncDurationNs;
   private boolean isCallerSyncDue;
-  private long meanSyncNs;
-  private long nextCallerSyncNs = System.nanoTime();
 
   private FileLog(LockedDirectory directory, FileSegmentSink sink, Runnable wakeUp) {
     super(new SegmentDirectory(directory.getPath()), sink);
@@ -83,10 +76,13 @@ public final class FileLog extends SegmentedLog {
    * <p>This saves two thread wake-ups per sync. It is off by default because the actor's thread
    * then blocks. Use it for an actor that can answer nothing before its sync anyway; see
    * journal/wake-ups.md.
+   *
+   * @param tickNs the interval between the batches of the actor
    */
-  public LongSupplier enableCallerSync() {
+  public LongSupplier enableCallerSync(long tickNs) {
     maxCallerSyncBytes = MAX_CALLER_SYNC_BYTES;
-    return this::syncOnCaller;
+    SyncPacer pacer = new SyncPacer(tickNs, System.nanoTime());
+    return () -> syncOnCaller(pacer);
   }
 
   @Override
@@ -118,19 +114,18 @@ public final class FileLog extends SegmentedLog {
     }
   }
 
-  private long syncOnCaller() {
+  private long syncOnCaller(SyncPacer pacer) {
     if (!hasPendingSync() || !isCallerSyncDue) {
       return Long.MAX_VALUE;
     }
 
     long startNs = System.nanoTime();
-    if (nextCallerSyncNs - startNs > 0) {
-      return nextCallerSyncNs - startNs;
+    long delayNs = pacer.getDelayNs(startNs);
+    if (delayNs == 0) {
+      syncPendingWrites();
+      pacer.recordSync(startNs, lastSyncDurationNs);
     }
-    syncPendingWrites();
-    meanSyncNs += (Math.min(lastSyncNs - startNs, MAX_PACING_NS) - meanSyncNs) / 8;
-    nextCallerSyncNs = startNs + Math.min(MAX_PACING_NS, PACING_FACTOR * meanSyncNs);
-    return 0;
+    return delayNs;
   }
 
   private void runWriter() {
@@ -155,10 +150,10 @@ public final class FileLog extends SegmentedLog {
           if (hasPendingSync()) {
             long startNs = System.nanoTime();
             commitWrites(Integer.MAX_VALUE);
-            lastSyncDurationNs = System.nanoTime() - startNs;
+            lastSyncNs = System.nanoTime();
+            lastSyncDurationNs = lastSyncNs - startNs;
           }
         });
-    lastSyncNs = System.nanoTime();
   }
 
   /** Serializes the two threads' use of the files, and touches them no more after a failure. */

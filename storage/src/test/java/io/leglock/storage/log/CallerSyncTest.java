@@ -17,7 +17,7 @@ class CallerSyncTest {
     DiskFaults faults = new DiskFaults();
     Semaphore wakeUps = new Semaphore(0);
     try (FileLog log = FileLog.open(directory, wakeUps::release, faults)) {
-      LongSupplier callerSync = log.enableCallerSync();
+      LongSupplier callerSync = log.enableCallerSync(0);
       faults.setSyncDelay(Duration.ofMillis(30));
       log.append(out -> out.writeInt(1));
       log.flush();

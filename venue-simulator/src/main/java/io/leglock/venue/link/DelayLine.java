@@ -23,7 +23,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  * <p>Messages wait as bytes. They leave the cache meanwhile, and reading a buffer in order costs
  * far fewer misses than following the references of each message.
  */
-public final class DelayLine<T> {
+final class DelayLine<T> {
   /** Beyond this many messages in flight, the line drops new ones, as a full network queue does. */
   static final int CAPACITY = 1 << 20;
 
@@ -33,7 +33,7 @@ public final class DelayLine<T> {
   private record Bucket(long dueNs, List<Address> peers, Encoder messages) {}
 
   /** Converts a message to bytes and back. */
-  public record Codec<T>(BiConsumer<T, Encoder> encoder, Function<Decoder, T> decoder) {}
+  record Codec<T>(BiConsumer<T, Encoder> encoder, Function<Decoder, T> decoder) {}
 
   private final Long2ObjectHashMap<Bucket> bucketsByDueNs = new Long2ObjectHashMap<>();
   private final PriorityQueue<Bucket> buckets =
@@ -48,7 +48,7 @@ public final class DelayLine<T> {
   private LatencyDistribution distribution;
   private int messageCount;
 
-  public DelayLine(
+  DelayLine(
       VenueSettings.Latency settings,
       TickGrid ticks,
       SplittableRandom random,
@@ -65,11 +65,11 @@ public final class DelayLine<T> {
   }
 
   /** Applies to later messages. Those in flight keep their delay. */
-  public void updateSettings(VenueSettings.Latency settings) {
+  void updateSettings(VenueSettings.Latency settings) {
     distribution = new LatencyDistribution(settings);
   }
 
-  public void addMessage(Address peer, T message, long nowNs) {
+  void addMessage(Address peer, T message, long nowNs) {
     long delayNs = distribution.sampleNs(random);
     if (delayNs == 0) {
       receiver.accept(peer, message);
@@ -83,7 +83,7 @@ public final class DelayLine<T> {
     }
   }
 
-  public void deliverDueMessages(long nowNs) {
+  void deliverDueMessages(long nowNs) {
     while (getDeadlineNs() <= nowNs) {
       Bucket bucket = buckets.remove();
       bucketsByDueNs.remove(bucket.dueNs());
@@ -98,7 +98,7 @@ public final class DelayLine<T> {
     }
   }
 
-  public long getDeadlineNs() {
+  long getDeadlineNs() {
     Bucket first = buckets.peek();
     return first == null ? Actor.NO_DEADLINE : first.dueNs();
   }

@@ -4,17 +4,15 @@ import io.leglock.protocol.actor.Actor;
 import java.util.SplittableRandom;
 
 /**
- * The instants, 2 ms apart, at which a venue runs its timers. Work that shares a tick shares one
- * wake-up, one fsync and one socket write.
+ * The instants, {@code tickNs} apart, at which a venue delivers messages.
  *
  * @param phaseNs random for each venue, so that the venues of one host are not synchronized
  */
-public record TickGrid(long phaseNs) {
-  public static final long TICK_NS = 2_000_000;
+record TickGrid(int tickNs, long phaseNs) {
 
   /** Returns the first tick at or after {@code timeNs}. Preserves {@link Actor#NO_DEADLINE}. */
-  public long roundUp(long timeNs) {
-    return timeNs == Actor.NO_DEADLINE ? timeNs : timeNs + Math.floorMod(phaseNs - timeNs, TICK_NS);
+  long roundUp(long timeNs) {
+    return timeNs == Actor.NO_DEADLINE ? timeNs : timeNs + Math.floorMod(phaseNs - timeNs, tickNs);
   }
 
   /**
@@ -22,6 +20,6 @@ public record TickGrid(long phaseNs) {
    * timeNs}.
    */
   long roundRandomly(long timeNs, SplittableRandom random) {
-    return roundUp(timeNs - random.nextInt((int) TICK_NS));
+    return roundUp(timeNs - random.nextInt(tickNs));
   }
 }

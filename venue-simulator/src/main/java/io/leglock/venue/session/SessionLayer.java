@@ -83,8 +83,9 @@ public final class SessionLayer {
   }
 
   public void onArrival(Address sender, Message message, long nowNs) {
+    ShardMessage shardMessage = message.asShardMessage();
     boolean knownShard =
-        message instanceof ShardMessage shardMessage
+        shardMessage != null
             && shardMessage.shard() >= 0
             && shardMessage.shard() < termsByShard.length;
     boolean fromShard = knownShard && sender.role() == Address.Role.COORDINATOR;

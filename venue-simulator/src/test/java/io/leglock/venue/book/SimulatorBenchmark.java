@@ -28,7 +28,6 @@ import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.venue.SimulatedVenue;
 import io.leglock.venue.VenueSettings;
-import io.leglock.venue.link.TickGrid;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,7 +43,7 @@ import java.util.UUID;
 final class SimulatorBenchmark {
   private static final int SHARD_COUNT = 12;
   private static final int SYMBOL_COUNT = 1_000;
-  private static final int TICKS_PER_SECOND = (int) (1_000_000_000 / TickGrid.TICK_NS);
+  private static final int TICKS_PER_SECOND = (int) (1_000_000_000 / SimulatedVenue.TICK_NS);
   private static final Address LEADER = Address.ofCoordinator(0, 0);
 
   private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -133,7 +132,7 @@ final class SimulatorBenchmark {
       venue.onMessage(LEADER, MessageType.decodeMessage(in), nowNs);
     }
     requests.clear();
-    nowNs += TickGrid.TICK_NS;
+    nowNs += SimulatedVenue.TICK_NS;
     venue.poll(nowNs);
     log.completeSync();
     venue.poll(nowNs);

@@ -7,6 +7,7 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.venue.SimulatedVenue;
 import io.leglock.venue.VenueSettings.Latency;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -93,7 +94,7 @@ class DelayLineTest {
   private DelayLine<Long> createLine(Latency latency) {
     return new DelayLine<>(
         latency,
-        new TickGrid(0),
+        new TickGrid(SimulatedVenue.TICK_NS, 0),
         new SplittableRandom(1),
         metrics,
         new DelayLine.Codec<>((value, out) -> out.writeLong(value), Decoder::readLong),

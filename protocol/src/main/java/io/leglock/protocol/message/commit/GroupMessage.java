@@ -5,4 +5,9 @@ import io.leglock.protocol.message.ShardMessage;
 /** A message about the group whose key is {@code (shard, sequence)}. */
 public interface GroupMessage extends ShardMessage {
   long sequence();
+
+  @Override
+  default GroupMessage asGroupMessage() {
+    return this;
+  }
 }

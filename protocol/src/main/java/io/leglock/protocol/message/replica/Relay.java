@@ -23,7 +23,6 @@ public record Relay(int venue, boolean toVenue, ShardMessage body) implements Sh
   }
 
   public static Relay decode(Decoder in) {
-    return new Relay(
-        in.readInt(), in.readBoolean(), MessageType.RELAY.decodeBody(in, ShardMessage.class));
+    return new Relay(in.readInt(), in.readBoolean(), MessageType.RELAY.decodeBody(in));
   }
 }

@@ -24,7 +24,13 @@ public record SessionMessage(int term, int session, GroupMessage body) implement
   }
 
   public static SessionMessage decode(Decoder in) {
-    return new SessionMessage(
-        in.readInt(), in.readInt(), MessageType.SESSION_MESSAGE.decodeBody(in, GroupMessage.class));
+    int term = in.readInt();
+    int session = in.readInt();
+    ShardMessage decoded = MessageType.SESSION_MESSAGE.decodeBody(in);
+    GroupMessage body = decoded.asGroupMessage();
+    if (body == null) {
+      throw MessageType.SESSION_MESSAGE.createBodyError(decoded.getType());
+    }
+    return new SessionMessage(term, session, body);
   }
 }
