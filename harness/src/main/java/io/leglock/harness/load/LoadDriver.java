@@ -33,12 +33,14 @@ final class LoadDriver extends ClientDriver {
       List<Iterator<Arrival>> phases,
       OutcomeProber prober,
       double probeRatio,
+      double initialProbeCredit,
       int latestGroupLimit,
       LoadCounters counters) {
     super(client);
     this.phases = new ArrayDeque<>(phases);
     this.prober = prober;
     this.probeRatio = probeRatio;
+    probeCredit = initialProbeCredit;
     this.latestGroupLimit = latestGroupLimit;
     this.counters = counters;
     nextArrival = takeArrival();

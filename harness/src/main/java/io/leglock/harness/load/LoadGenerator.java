@@ -115,6 +115,8 @@ public final class LoadGenerator implements Closeable {
         plan.createPhases(number, random.split()),
         new OutcomeProber(client, topology, random.split()),
         plan.scenario().workload().probeRatio(),
+        // Staggered, so that the ratio holds even if each client sends only a few groups.
+        (double) number / plan.getClientCount(),
         plan.divideAmongClients(plan.scenario().getMaxStormGroupCount()),
         counters);
   }
