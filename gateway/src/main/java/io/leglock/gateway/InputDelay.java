@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class InputDelay {
   /** Also the most by which a stall is underestimated. */
-  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Short, so that a stall stops counting once the loop has read its backlog. */
   private static final long INTERVAL_AFTER_STALL_NS = TimeUnit.MILLISECONDS.toNanos(5);

@@ -1,4 +1,6 @@
 package io.leglock.gateway;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.ChannelOption;
 
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.metrics.Metrics;
@@ -48,6 +50,8 @@ public final class TcpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(eventLoops)
             .channel(NioServerSocketChannel.class)
+            // Each iteration empties the accept queue, where InputDelay cannot see a request wait.
+            .option(ChannelOption.RECVBUF_ALLOCATOR, new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(maxConnections))
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
