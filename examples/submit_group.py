@@ -39,5 +39,7 @@ def submit_group(url: str, token: str, group: dict[str, Any]) -> dict[str, Any]:
 
 
 if __name__ == "__main__":
-    outcome = submit_group(sys.argv[1], os.environ["LEGLOCK_TOKEN"], GROUP)
+    if len(sys.argv) != 2 or "LEGLOCK_TOKEN" not in os.environ:
+        sys.exit("usage: LEGLOCK_TOKEN=TOKEN submit_group.py HTTP_URL")
+    outcome = submit_group(sys.argv[1].rstrip("/"), os.environ["LEGLOCK_TOKEN"], GROUP)
     print(outcome["status"], outcome["reason"] or [leg["fills"] for leg in outcome["legs"]])

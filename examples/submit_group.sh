@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Submits group.json and reads it back. Argument: a node's httpUrl. The token is in LEGLOCK_TOKEN.
 set -euo pipefail
-url=$1
+url=${1:?usage: submit_group.sh HTTP_URL}
+url=${url%/}
 
 # The header is passed on stdin, which keeps the token out of the process list.
 send_request() {

@@ -21,7 +21,7 @@ failover. They must not hold threads, and a slow client must not hold unbounded 
 
 ## Measurements
 
-`HttpBenchmark` at 20,000 groups/s, on a machine with a load average of 16 to 36 from other jobs.
+`HttpBenchmark` (at 8e5d6c6; `leglock benchmark` replaced it) at 20,000 groups/s, on a machine with a load average of 16 to 36 from other jobs.
 Each cell lists p99 in ms for six consecutive rounds of 5 s, from a cold start.
 
 | Behind the gateway | p99 |

@@ -7,13 +7,19 @@
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
+    <!-- The commands in the docs work unchanged in an unpacked distribution. -->
+    <file>
+      <source>../leglock</source>
+      <outputDirectory/>
+      <fileMode>0755</fileMode>
+    </file>
   </files>
   <fileSets>
     <fileSet>
       <directory>..</directory>
       <outputDirectory/>
       <includes>
-        <include>README.md</include>
+        <include>*.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
         <include>scenarios/**</include>

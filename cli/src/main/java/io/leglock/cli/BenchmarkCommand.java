@@ -20,7 +20,8 @@ import picocli.CommandLine.Option;
     description =
         "Times the Java client, HTTP, FIX and `submit` on a new cluster, and audits them.")
 final class BenchmarkCommand implements Callable<Integer> {
-  private static final Pattern STEP = Pattern.compile("(java|http|fix|submit)=([1-9]\\d{0,6})");
+  private static final Pattern STEP =
+      Pattern.compile("(java|http|fix|quickfix|node-http|node-fix|submit)=([1-9]\\d{0,6})");
 
   @Option(
       names = "--output",
@@ -34,7 +35,8 @@ final class BenchmarkCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "STEP",
       description =
-          "java, http or fix=GROUPS_PER_SECOND, or submit=GROUPS (default: ${DEFAULT-VALUE}).")
+          "java, http, fix, quickfix, node-http or node-fix=GROUPS_PER_SECOND, or submit=GROUPS"
+              + " (default: ${DEFAULT-VALUE}).")
   private List<String> steps = List.of("java=100000", "http=20000", "fix=20000", "submit=1000000");
 
   @Mixin private ScenarioOptions scenarioOptions = new ScenarioOptions();
@@ -46,15 +48,17 @@ final class BenchmarkCommand implements Callable<Integer> {
     if (plan.trace() != null) {
       throw new IllegalArgumentException("--trace is valid only for `run` and `load`");
     }
-    try (InterfaceBenchmark benchmark = new InterfaceBenchmark(plan.scenario(), outputDirectory)) {
+    try (InterfaceBenchmark benchmark =
+        new InterfaceBenchmark(plan.scenario(), outputDirectory, LeglockCommand.class)) {
       for (Matcher step : parsedSteps) {
         System.err.println("Measuring " + step.group());
         int size = Integer.parseInt(step.group(2));
         System.out.println(
             step.group(1).equals("submit")
-                ? benchmark.measureSubmit(LeglockCommand.class, size)
+                ? benchmark.measureSubmit(size)
                 : benchmark.measureProtocol(
-                    InterfaceBenchmark.Protocol.valueOf(step.group(1).toUpperCase(Locale.ROOT)),
+                    InterfaceBenchmark.Protocol.valueOf(
+                        step.group(1).toUpperCase(Locale.ROOT).replace('-', '_')),
                     size));
       }
       Violations violations = benchmark.auditAnswers();

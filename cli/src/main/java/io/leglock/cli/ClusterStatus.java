@@ -21,6 +21,7 @@ record ClusterStatus(
     String clusterId,
     long configRevision,
     boolean healthy,
+    boolean killSwitchOn,
     List<ProcessStatus> processes,
     List<ShardHealth> shards) {
 
@@ -64,6 +65,7 @@ record ClusterStatus(
         config.clusterId(),
         config.revision(),
         health.findProblem() == null,
+        health.reports().values().stream().anyMatch(ProcessReport::hasKillSwitch),
         processes,
         health.shards());
   }
@@ -75,9 +77,10 @@ record ClusterStatus(
   String formatText() {
     List<String> lines = new ArrayList<>();
     Map<String, List<Object>> processProblems = new LinkedHashMap<>();
-    lines.add(formatRow("PROCESS", "STATE", "PID", "URL"));
+    lines.add(formatRow("PROCESS", "STATE", "PID", "URL, JAVA CLIENT ENDPOINT, FIX PORT"));
     for (ProcessStatus process : processes) {
-      lines.add(formatRow(process.name(), process.state(), process.pid(), process.httpUrl()));
+      lines.add(
+          formatRow(process.name(), process.state(), process.pid(), formatAddresses(process)));
       if (process.waitReason() != null && process.state() != State.DRAINED) {
         addProblem(processProblems, process.waitReason(), process.name());
       }
@@ -101,6 +104,9 @@ record ClusterStatus(
     lines.add("");
     processProblems.forEach((problem, names) -> lines.add("Processes " + names + ": " + problem));
     shardProblems.forEach((problem, indexes) -> lines.add("Shards " + indexes + ": " + problem));
+    if (killSwitchOn) {
+      lines.add("A kill switch is on: some or all accounts cannot start groups.");
+    }
     lines.add(healthy ? "The cluster is healthy." : "The cluster is not healthy.");
     return String.join("\n", lines);
   }
@@ -109,6 +115,17 @@ record ClusterStatus(
   private static void addProblem(
       Map<String, List<Object>> subjectsByProblem, String problem, Object subject) {
     subjectsByProblem.computeIfAbsent(problem, unused -> new ArrayList<>()).add(subject);
+  }
+
+  private static String formatAddresses(ProcessStatus process) {
+    if (!process.role().equals("coordinator")) {
+      return process.httpUrl();
+    }
+    return process.httpUrl()
+        + "  "
+        + process.endpoint()
+        + "  "
+        + Objects.toString(process.fixPort(), "-");
   }
 
   private static String formatRow(

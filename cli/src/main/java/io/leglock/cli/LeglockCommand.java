@@ -33,7 +33,7 @@ import picocli.CommandLine.Command;
       ClusterCommand.class,
       ServerCommand.Coordinator.class,
       ServerCommand.Venue.class,
-      FixGatewayCommand.class,
+      GatewayCommand.class,
       NodeCommand.class,
       TokenCommand.class,
       LimitCommand.class,

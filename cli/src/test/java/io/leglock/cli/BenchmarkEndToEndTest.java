@@ -16,13 +16,13 @@ class BenchmarkEndToEndTest {
                 "benchmark",
                 "../scenarios/interfaces.yaml",
                 "--output=" + directory,
-                "--steps=java=50,http=50,fix=50,submit=100",
+                "--steps=java=50,http=50,fix=50,quickfix=50,node-http=50,node-fix=50,submit=100",
                 "--duration=2",
                 "--set=warmUpSeconds=0",
                 "--set=cluster.venueCount=2",
                 "--set=cluster.lockTtlMs=10000"));
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
-    assertThat(result.stdout()).hasLineCount(5).endsWith("Violations: {}");
+    assertThat(result.stdout()).hasLineCount(8).endsWith("Violations: {}");
   }
 }

@@ -193,7 +193,7 @@ class FixEndToEndTest extends TradingFixture {
     for (Message list : List.of(FixInitiator.createOrderList(group), createStaleResend(group))) {
       Process gateway =
           CliProcess.createBuilder(
-                  List.of("fix-gateway", "--port=" + port, "--dir=" + cluster.directory.root()))
+                  List.of("gateway", "--fix-port=" + port, "--dir=" + cluster.directory.root()))
               .start();
       try (FixTrader trader = new FixTrader(port, "CRASH", ownToken, Map.of("ResetOnLogon", "Y"))) {
         executionIds.add(trader.sendUntilAdmitted(list).listReportFields(ExecID.FIELD));
@@ -244,6 +244,7 @@ class FixEndToEndTest extends TradingFixture {
       assertThat(trader.submitGroup(group).getText()).startsWith("REFUSED: LIMIT_EXCEEDED");
       cluster.runCommand("kill-switch on --account A0009");
       assertThat(trader.submitGroup(group).getText()).startsWith("REFUSED: HALTED");
+      assertThat(cluster.runCommand("cluster status")).contains("A kill switch is on");
       cluster.runCommand("token revoke risk");
       assertThat(trader.awaitReply().getText()).contains("revoked");
     }

@@ -234,7 +234,7 @@ final class Dispatcher {
 
   private String describeTimeout(Request request) {
     if (topology == null) {
-      return "no seed answered before the timeout: check the endpoints and the TLS settings";
+      return "no seed answered in time: check that the cluster runs, the endpoints and TLS";
     }
     return request.mayHaveStarted()
         ? "no result arrived before the timeout"

@@ -60,7 +60,7 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
   public final Topology topology;
 
   /** A benchmark clears this, so that memory use is constant. */
-  public volatile boolean storesGroups = true;
+  volatile boolean storesGroups = true;
 
   private final Map<GroupId, FinalGroup> finalGroups = new LinkedHashMap<>();
   private final List<Runnable> heldSubmissions = new ArrayList<>();

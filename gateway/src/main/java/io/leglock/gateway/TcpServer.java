@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The event loops and the listening socket of a gateway, with a limit on its connections. */
 public final class TcpServer implements AutoCloseable {
+  /** Outcomes arrive in bursts, which several threads send sooner. A thread starts when used. */
+  public static final int TRADING_EVENT_LOOP_COUNT =
+      Math.min(1 + Runtime.getRuntime().availableProcessors() / 4, 8);
+
   private final String protocol;
   private final EventLoopGroup eventLoops;
   private int port;

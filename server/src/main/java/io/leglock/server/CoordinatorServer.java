@@ -80,11 +80,11 @@ final class CoordinatorServer implements Server {
         context.addResource(
             context.directory.connectClient(context.configStore.getConfig(), serviceToken));
     if (context.self.fixPort() != 0) {
-      FixGatewayServer.startGateway(context, context.self.fixPort());
+      GatewayServer.startFix(context, context.self.fixPort());
     }
     context.addResource(
         HttpGateway.startCoordinator(
-            context.createHttpSettings(),
+            context.createHttpSettings(context.self.httpPort()),
             context.registerServer(server),
             client,
             server::listShardStatuses));

@@ -1,5 +1,6 @@
 package io.leglock.server;
 
+import io.leglock.client.LeglockClient;
 import io.leglock.gateway.http.HttpSettings;
 import io.leglock.gateway.http.NodeInfo;
 import io.leglock.protocol.actor.Actor;
@@ -34,9 +35,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -144,18 +147,23 @@ final class ServerContext implements AutoCloseable {
     if (linkFaults != null) {
       commands.put(FaultRequest.PATH, createRoute(body -> injectFault(server, linkFaults, body)));
     }
+    return createNodeInfo(server::findWaitReason, commands);
+  }
+
+  NodeInfo createNodeInfo(
+      Supplier<Optional<String>> waitReason, Map<String, UnaryOperator<byte[]>> commands) {
     return new NodeInfo(
         self.name(),
         metrics,
         configStore.getConfig().toTopology().catalog(),
         configStore::getPolicy,
         this::listHttpUrls,
-        server::findWaitReason,
+        waitReason,
         commands);
   }
 
-  HttpSettings createHttpSettings() throws IOException {
-    Endpoint endpoint = new Endpoint(getBindHost(), self.httpPort());
+  HttpSettings createHttpSettings(int port) throws IOException {
+    Endpoint endpoint = new Endpoint(getBindHost(), port);
     if (tls == null) {
       return new HttpSettings(endpoint, null, null);
     }
@@ -165,6 +173,10 @@ final class ServerContext implements AutoCloseable {
         SslContextBuilder.forServer(certificateFile, directory.getKeyFile(self.name()).toFile())
             .build(),
         directory.getCaFile());
+  }
+
+  LeglockClient connectClient() {
+    return addResource(directory.connectClient(configStore.getConfig(), readServiceToken()));
   }
 
   String readServiceToken() {

@@ -125,7 +125,8 @@ final class VenueServer implements Server {
   static Server start(ServerContext context) throws IOException {
     VenueServer server = new VenueServer(context);
     context.addResource(
-        HttpGateway.startVenue(context.createHttpSettings(), context.registerServer(server)));
+        HttpGateway.startVenue(
+            context.createHttpSettings(context.self.httpPort()), context.registerServer(server)));
     return server;
   }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -97,13 +98,22 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
 
   @Override
   public boolean send(String text) {
+    return sendMessages(List.of(text.getBytes(StandardCharsets.ISO_8859_1)));
+  }
+
+  boolean sendMessages(List<byte[]> messages) {
     if (channel.isActive() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
       metrics.countEvent("fix_slow_reader");
       disconnect();
       return false;
     }
-    ByteBuf buffer = channel.alloc().ioBuffer(text.length());
-    channel.writeAndFlush(buffer.writeBytes(text.getBytes(StandardCharsets.ISO_8859_1)));
+    int byteCount = 0;
+    for (byte[] message : messages) {
+      byteCount += message.length;
+    }
+    ByteBuf buffer = channel.alloc().ioBuffer(byteCount);
+    messages.forEach(buffer::writeBytes);
+    channel.writeAndFlush(buffer);
     return true;
   }
 

@@ -10,7 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Splits a stream into messages by BodyLength(9), which it checks before it buffers the body. */
-final class FixFrameDecoder extends ByteToMessageDecoder {
+public final class FixFrameDecoder extends ByteToMessageDecoder {
   private static final int MAX_BODY_BYTES = 16_384;
   private static final int MAX_LENGTH_DIGITS = 9;
   private static final char DELIMITER = '\001';

@@ -15,8 +15,6 @@ public final class FixGateway implements AutoCloseable {
   public static final String COMP_ID = "LEGLOCK";
 
   private static final int MAX_CONNECTIONS = 4_096;
-  private static final int MAX_EVENT_LOOPS = 8;
-  private static final int CORES_PER_EVENT_LOOP = 4;
   private static final int MAX_WRITES_PER_FLUSH = 64;
 
   private final TcpServer server;
@@ -24,8 +22,8 @@ public final class FixGateway implements AutoCloseable {
   /** Starts listening. The token of {@code client} must cover all accounts. */
   public FixGateway(FixSettings settings, LeglockClient client, Metrics metrics) {
     SessionRegistry sessions = new SessionRegistry(settings, client, metrics);
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    server = new TcpServer("fix", Math.min(1 + coreCount / CORES_PER_EVENT_LOOP, MAX_EVENT_LOOPS));
+
+    server = new TcpServer("fix", TcpServer.TRADING_EVENT_LOOP_COUNT);
     server.bindPort(
         settings.listen(),
         settings.serverTls(),

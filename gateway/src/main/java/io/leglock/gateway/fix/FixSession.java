@@ -2,12 +2,13 @@ package io.leglock.gateway.fix;
 
 import io.leglock.protocol.metrics.Metrics;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DefaultSessionFactory;
@@ -16,7 +17,6 @@ import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.MessageUtils;
 import quickfix.RejectLogon;
-import quickfix.Responder;
 import quickfix.Session;
 import quickfix.SessionFactory;
 import quickfix.SessionID;
@@ -30,17 +30,20 @@ import quickfix.fix44.MessageFactory;
 
 /**
  * A QuickFIX/J session, which outlives its connections. It runs on the event loop of its latest
- * connection, and stores the reports that it cannot deliver.
+ * connection, and stores the reports that it cannot deliver. A reply can still run on an earlier
+ * connection's event loop, so whatever assigns a sequence number is synchronized.
  */
 final class FixSession extends ApplicationAdapter {
   private static final int MAX_OUT_OF_SEQUENCE_BYTES = 1 << 20;
 
+  private final ResendStore store = new ResendStore();
   private final Session engine;
   private final BooleanSupplier isAuthorized;
   private final ListService lists;
   private final Metrics metrics;
-  private final AtomicBoolean attached = new AtomicBoolean();
+
   private volatile Executor eventLoop = Runnable::run;
+  private volatile @Nullable FixConnection connection;
   private int highestReceivedSequence;
   private int outOfSequenceBytes;
 
@@ -55,33 +58,35 @@ final class FixSession extends ApplicationAdapter {
     settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
     // The engine has no log, because its events quote whole messages, Password(554) included.
     engine =
-        new DefaultSessionFactory(this, unused -> new ResendStore(), null, new MessageFactory())
+        new DefaultSessionFactory(this, unused -> store, null, new MessageFactory())
             .create(id, settings);
     // This only removes the engine from a static registry, which would retain it forever.
     CloseHelper.close(engine);
   }
 
   boolean isAttached() {
-    return attached.get();
+    return connection != null;
   }
 
-  void attachConnection(Responder connection, Executor connectionLoop) throws RejectLogon {
-    if (!attached.compareAndSet(false, true)) {
+  synchronized void attachConnection(FixConnection newConnection, Executor connectionLoop)
+      throws RejectLogon {
+    if (isAttached()) {
       throw new RejectLogon("this token and SenderCompID(49) are already logged on");
     }
     eventLoop = connectionLoop;
     highestReceivedSequence = 0;
     outOfSequenceBytes = 0;
-    engine.setResponder(connection);
+    connection = newConnection;
+    engine.setResponder(newConnection);
   }
 
-  void detachConnection() throws IOException {
+  synchronized void detachConnection() throws IOException {
     engine.disconnect("the connection closed", false);
-    attached.set(false);
+    connection = null;
   }
 
   /** Any exception closes the connection. */
-  void receiveMessage(String text) throws Exception {
+  synchronized void receiveMessage(String text) throws Exception {
     requireAuthorized();
     Message message;
     try {
@@ -101,12 +106,12 @@ final class FixSession extends ApplicationAdapter {
     }
   }
 
-  void runTimers() throws IOException, RejectLogon {
+  synchronized void runTimers() throws IOException, RejectLogon {
     requireAuthorized();
     engine.next();
   }
 
-  void sendLogout(String reason) {
+  synchronized void sendLogout(String reason) {
     Message logout = new Logout();
     logout.setString(Text.FIELD, ListReports.sanitizeText(reason));
     engine.send(logout);
@@ -114,7 +119,7 @@ final class FixSession extends ApplicationAdapter {
 
   @Override
   public void fromApp(Message request, SessionID id) throws FieldNotFound, UnsupportedMessageType {
-    CompletableFuture<List<Message>> replies =
+    CompletableFuture<List<OutgoingMessage>> replies =
         switch (request.getHeader().getString(MsgType.FIELD)) {
           case MsgType.ORDER_LIST -> lists.submitList(request, this::runOnEventLoop);
           case MsgType.LIST_STATUS_REQUEST, MsgType.LIST_CANCEL_REQUEST ->
@@ -125,12 +130,28 @@ final class FixSession extends ApplicationAdapter {
         replies.whenComplete(
             (messages, failure) -> {
               if (failure == null) {
-                messages.forEach(engine::send);
+                sendReplies(messages);
               } else {
                 metrics.countEvent("fix_internal_error");
                 sendLogout("the result of a request is unknown: " + failure);
               }
             });
+  }
+
+  /** Numbers, stores and sends {@code replies} as the engine would. The engine resends them. */
+  private synchronized void sendReplies(List<OutgoingMessage> replies) {
+    String targetCompId = engine.getSessionID().getTargetCompID();
+    String now = OutgoingMessage.formatCurrentTime();
+    List<byte[]> messages = new ArrayList<>(replies.size());
+    for (OutgoingMessage reply : replies) {
+      byte[] message =
+          reply.encodeBytes(FixGateway.COMP_ID, targetCompId, store.getNextSenderMsgSeqNum(), now);
+      store.appendMessage(message);
+      messages.add(message);
+    }
+    if (connection != null && engine.isLoggedOn()) {
+      connection.sendMessages(messages);
+    }
   }
 
   private void runOnEventLoop(Runnable task) {

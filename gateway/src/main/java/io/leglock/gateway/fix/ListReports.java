@@ -14,8 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
-import quickfix.FieldMap;
-import quickfix.Message;
 import quickfix.field.Account;
 import quickfix.field.AvgPx;
 import quickfix.field.BusinessRejectReason;
@@ -34,6 +32,7 @@ import quickfix.field.ListOrderStatus;
 import quickfix.field.ListStatusText;
 import quickfix.field.ListStatusType;
 import quickfix.field.MsgType;
+import quickfix.field.NoOrders;
 import quickfix.field.NoRpts;
 import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatus;
@@ -45,9 +44,6 @@ import quickfix.field.RptSeq;
 import quickfix.field.Symbol;
 import quickfix.field.Text;
 import quickfix.field.TotNoOrders;
-import quickfix.fix44.BusinessMessageReject;
-import quickfix.fix44.ExecutionReport;
-import quickfix.fix44.ListStatus;
 
 /** Builds the replies to list requests. docs/fix.md has the table of their fields. */
 final class ListReports {
@@ -58,8 +54,9 @@ final class ListReports {
   private ListReports() {}
 
   /** Returns an ExecutionReport for each fill or each cancelled leg, then a ListStatus. */
-  static List<Message> createOutcome(Group group, List<String> clientOrderIds, Outcome outcome) {
-    List<Message> reports = new ArrayList<>();
+  static List<OutgoingMessage> createOutcome(
+      Group group, List<String> clientOrderIds, Outcome outcome) {
+    List<OutgoingMessage> reports = new ArrayList<>();
     String groupPrefix =
         NameFormat.ACCOUNT.format(group.id().account()) + ":" + group.id().text() + ":";
     for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {
@@ -67,10 +64,10 @@ final class ListReports {
       String orderId = groupPrefix + (legIndex + 1);
       String clientOrderId = clientOrderIds.get(legIndex);
       if (outcome.abortReason() != null) {
-        Message report = createLegReport(group, leg, clientOrderId, orderId, 0);
-        report.setChar(ExecType.FIELD, ExecType.CANCELED);
-        report.setString(Text.FIELD, outcome.abortReason().toString());
-        setOrderState(report, OrdStatus.CANCELED, 0, FillTotal.ZERO);
+        OutgoingMessage report = createLegReport(group, leg, clientOrderId, orderId, 0);
+        report.addChar(ExecType.FIELD, ExecType.CANCELED);
+        report.addString(Text.FIELD, outcome.abortReason().toString());
+        addOrderState(report, OrdStatus.CANCELED, 0, FillTotal.ZERO);
         reports.add(report);
       }
       FillTotal total = FillTotal.ZERO;
@@ -78,12 +75,13 @@ final class ListReports {
         if (fill.legIndex() == legIndex) {
           total = total.addFill(fill);
           long leavesQuantity = leg.quantity() - total.quantity();
-          Message report = createLegReport(group, leg, clientOrderId, orderId, total.fillCount());
-          report.setChar(ExecType.FIELD, ExecType.TRADE);
-          report.setString(LastQty.FIELD, Long.toString(fill.quantity()));
-          report.setString(LastPx.FIELD, fill.getPrice().toString());
-          report.setString(LastMkt.FIELD, NameFormat.VENUE.format(leg.venue()));
-          setOrderState(
+          OutgoingMessage report =
+              createLegReport(group, leg, clientOrderId, orderId, total.fillCount());
+          report.addChar(ExecType.FIELD, ExecType.TRADE);
+          report.addNumber(LastQty.FIELD, fill.quantity());
+          report.addString(LastPx.FIELD, fill.getPrice().toString());
+          report.addString(LastMkt.FIELD, NameFormat.VENUE.format(leg.venue()));
+          addOrderState(
               report,
               leavesQuantity == 0 ? OrdStatus.FILLED : OrdStatus.PARTIALLY_FILLED,
               leavesQuantity,
@@ -92,15 +90,13 @@ final class ListReports {
         }
       }
     }
-    Message status = createStatusResponse(group, clientOrderIds, outcome);
-    status.setInt(ListStatusType.FIELD, ListStatusType.ALL_DONE);
-    reports.add(status);
+    reports.add(createGroupStatus(ListStatusType.ALL_DONE, group, clientOrderIds, outcome));
     return reports;
   }
 
   /** Returns the ListStatus of a group that has begun, which is pending without an outcome. */
-  static Message createStatusResponse(
-      Group group, List<String> clientOrderIds, @Nullable Outcome outcome) {
+  static OutgoingMessage createGroupStatus(
+      int statusType, Group group, List<String> clientOrderIds, @Nullable Outcome outcome) {
     String text = "PENDING";
     char orderStatus = OrdStatus.PENDING_NEW;
     List<Fill> fills = List.of();
@@ -109,10 +105,10 @@ final class ListReports {
       orderStatus = outcome.isCommitted() ? OrdStatus.FILLED : OrdStatus.CANCELED;
       fills = outcome.fills();
     }
-    Message status =
+    OutgoingMessage status =
         createListStatus(
             group.id().text(),
-            ListStatusType.RESPONSE,
+            statusType,
             outcome == null ? ListOrderStatus.EXECUTING : ListOrderStatus.ALL_DONE,
             text,
             clientOrderIds.size());
@@ -131,13 +127,13 @@ final class ListReports {
    * Returns the replies to a list that has no outcome. If it may have traded, that is one alert and
    * no ExecutionReport, so that the initiator keeps its orders open. Otherwise they are rejected.
    */
-  static List<Message> createFailure(ListSummary list, ErrorCode code, String detail) {
+  static List<OutgoingMessage> createFailure(ListSummary list, ErrorCode code, String detail) {
     List<String> clientOrderIds = list.clientOrderIds();
     if (clientOrderIds.isEmpty() || list.listId().length() > MAX_TEXT_LENGTH) {
       return List.of(createBusinessReject(MsgType.ORDER_LIST, list.listId(), code, detail));
     }
     if (code == ErrorCode.UNKNOWN || (code.isRefusal() && list.isResent())) {
-      Message alert =
+      OutgoingMessage alert =
           createListStatus(
               list.listId(),
               ListStatusType.ALERT,
@@ -155,10 +151,10 @@ final class ListReports {
             code == ErrorCode.NOT_FOUND
                 ? "REFUSED: STALE: the list is too old to start, by tag 52, 122 or 60"
                 : (code.isRefusal() ? "REFUSED: " : "REJECTED: ") + code + ": " + detail);
-    Message status =
+    OutgoingMessage status =
         createListStatus(
             list.listId(), ListStatusType.ACK, ListOrderStatus.REJECT, text, clientOrderIds.size());
-    List<Message> reports = new ArrayList<>();
+    List<OutgoingMessage> reports = new ArrayList<>();
     for (ListSummary.Order order : list.orders()) {
       addOrder(status, clientOrderIds.get(reports.size()), OrdStatus.REJECTED, 0, FillTotal.ZERO);
       reports.add(
@@ -168,12 +164,12 @@ final class ListReports {
     return reports;
   }
 
-  static Message createBusinessReject(
+  static OutgoingMessage createBusinessReject(
       String requestType, String listId, ErrorCode code, String detail) {
-    Message reject = new BusinessMessageReject();
-    reject.setString(RefMsgType.FIELD, requestType);
-    reject.setString(BusinessRejectRefID.FIELD, listId);
-    reject.setInt(
+    OutgoingMessage reject = new OutgoingMessage(MsgType.BUSINESS_MESSAGE_REJECT);
+    reject.addString(RefMsgType.FIELD, requestType);
+    reject.addString(BusinessRejectRefID.FIELD, listId);
+    reject.addNumber(
         BusinessRejectReason.FIELD,
         switch (code) {
           case NOT_FOUND -> BusinessRejectReason.UNKNOWN_ID;
@@ -181,7 +177,7 @@ final class ListReports {
           case INVALID -> BusinessRejectReason.OTHER;
           default -> BusinessRejectReason.APPLICATION_NOT_AVAILABLE;
         });
-    reject.setString(Text.FIELD, sanitizeText(code + ": " + detail));
+    reject.addString(Text.FIELD, sanitizeText(code + ": " + detail));
     return reject;
   }
 
@@ -192,33 +188,33 @@ final class ListReports {
   }
 
   /** The ExecID depends only on the stored outcome, so every gateway reports the same one. */
-  private static Message createLegReport(
+  private static OutgoingMessage createLegReport(
       Group group, Leg leg, String clientOrderId, String orderId, int fillNumber) {
-    Message report = new ExecutionReport();
-    report.setString(OrderID.FIELD, orderId);
-    report.setString(ExecID.FIELD, orderId + ":" + fillNumber);
-    report.setString(ClOrdID.FIELD, clientOrderId);
-    report.setString(ListID.FIELD, group.id().text());
-    report.setString(Account.FIELD, NameFormat.ACCOUNT.format(group.id().account()));
-    report.setString(Symbol.FIELD, NameFormat.SYMBOL.format(leg.symbol()));
-    report.setString(SIDE_TAG, leg.side() == Side.BUY ? "1" : "2");
-    report.setString(OrderQty.FIELD, Long.toString(leg.quantity()));
-    report.setString(Price.FIELD, Prices.toDecimal(leg.limitTicks()).toString());
+    OutgoingMessage report = new OutgoingMessage(MsgType.EXECUTION_REPORT);
+    report.addString(OrderID.FIELD, orderId);
+    report.addString(ExecID.FIELD, orderId + ":" + fillNumber);
+    report.addString(ClOrdID.FIELD, clientOrderId);
+    report.addString(ListID.FIELD, group.id().text());
+    report.addString(Account.FIELD, NameFormat.ACCOUNT.format(group.id().account()));
+    report.addString(Symbol.FIELD, NameFormat.SYMBOL.format(leg.symbol()));
+    report.addString(SIDE_TAG, leg.side() == Side.BUY ? "1" : "2");
+    report.addNumber(OrderQty.FIELD, leg.quantity());
+    report.addString(Price.FIELD, Prices.toDecimal(leg.limitTicks()).toString());
     return report;
   }
 
   /** A rejection is not an outcome and can recur, so each has a new ExecID. */
-  private static Message createOrderReject(
+  private static OutgoingMessage createOrderReject(
       String listId, String clientOrderId, ListSummary.Order order, ErrorCode code, String text) {
-    Message report = new ExecutionReport();
-    report.setString(ClOrdID.FIELD, clientOrderId);
-    report.setString(Symbol.FIELD, order.symbol());
-    report.setChar(SIDE_TAG, order.side());
-    report.setString(OrderID.FIELD, "NONE");
-    report.setString(ExecID.FIELD, "R" + Long.toHexString(ThreadLocalRandom.current().nextLong()));
-    report.setString(ListID.FIELD, listId);
-    report.setChar(ExecType.FIELD, ExecType.REJECTED);
-    report.setInt(
+    OutgoingMessage report = new OutgoingMessage(MsgType.EXECUTION_REPORT);
+    report.addString(ClOrdID.FIELD, clientOrderId);
+    report.addString(Symbol.FIELD, order.symbol());
+    report.addChar(SIDE_TAG, order.side());
+    report.addString(OrderID.FIELD, "NONE");
+    report.addString(ExecID.FIELD, "R" + Long.toHexString(ThreadLocalRandom.current().nextLong()));
+    report.addString(ListID.FIELD, listId);
+    report.addChar(ExecType.FIELD, ExecType.REJECTED);
+    report.addNumber(
         OrdRejReason.FIELD,
         switch (code) {
           case VENUE_UNAVAILABLE, HALTED -> OrdRejReason.EXCHANGE_CLOSED;
@@ -228,39 +224,46 @@ final class ListReports {
           case NOT_FOUND -> OrdRejReason.STALE_ORDER;
           default -> OrdRejReason.OTHER;
         });
-    report.setString(Text.FIELD, text);
-    setOrderState(report, OrdStatus.REJECTED, 0, FillTotal.ZERO);
+    report.addString(Text.FIELD, text);
+    addOrderState(report, OrdStatus.REJECTED, 0, FillTotal.ZERO);
     return report;
   }
 
-  private static Message createListStatus(
+  private static OutgoingMessage createListStatus(
       String listId, int statusType, int listOrderStatus, String text, int orderCount) {
-    Message status = new ListStatus();
-    status.setString(ListID.FIELD, listId);
-    status.setInt(ListStatusType.FIELD, statusType);
-    status.setInt(ListOrderStatus.FIELD, listOrderStatus);
-    status.setString(ListStatusText.FIELD, text);
-    status.setInt(NoRpts.FIELD, 1);
-    status.setInt(RptSeq.FIELD, 1);
-    status.setInt(TotNoOrders.FIELD, orderCount);
+    OutgoingMessage status = new OutgoingMessage(MsgType.LIST_STATUS);
+    status.addString(ListID.FIELD, listId);
+    status.addNumber(ListStatusType.FIELD, statusType);
+    status.addNumber(ListOrderStatus.FIELD, listOrderStatus);
+    status.addString(ListStatusText.FIELD, text);
+    status.addNumber(NoRpts.FIELD, 1);
+    status.addNumber(RptSeq.FIELD, 1);
+    status.addNumber(TotNoOrders.FIELD, orderCount);
+    status.addNumber(NoOrders.FIELD, orderCount);
     return status;
   }
 
   private static void addOrder(
-      Message status, String clientOrderId, char orderStatus, long quantity, FillTotal total) {
-    ListStatus.NoOrders order = new ListStatus.NoOrders();
-    order.setString(ClOrdID.FIELD, clientOrderId);
-    order.setString(CxlQty.FIELD, Long.toString(orderStatus == OrdStatus.CANCELED ? quantity : 0));
-    setOrderState(order, orderStatus, orderStatus == OrdStatus.PENDING_NEW ? quantity : 0, total);
-    status.addGroupRef(order);
+      OutgoingMessage status,
+      String clientOrderId,
+      char orderStatus,
+      long quantity,
+      FillTotal total) {
+    // The dictionary fixes the order of a repeating group's fields.
+    status.addString(ClOrdID.FIELD, clientOrderId);
+    status.addNumber(CumQty.FIELD, total.quantity());
+    status.addChar(OrdStatus.FIELD, orderStatus);
+    status.addNumber(LeavesQty.FIELD, orderStatus == OrdStatus.PENDING_NEW ? quantity : 0);
+    status.addNumber(CxlQty.FIELD, orderStatus == OrdStatus.CANCELED ? quantity : 0);
+    status.addString(AvgPx.FIELD, total.formatAveragePrice());
   }
 
-  private static void setOrderState(
-      FieldMap fields, char orderStatus, long leavesQuantity, FillTotal total) {
-    fields.setChar(OrdStatus.FIELD, orderStatus);
-    fields.setString(LeavesQty.FIELD, Long.toString(leavesQuantity));
-    fields.setString(CumQty.FIELD, Long.toString(total.quantity()));
-    fields.setString(AvgPx.FIELD, total.formatAveragePrice());
+  private static void addOrderState(
+      OutgoingMessage fields, char orderStatus, long leavesQuantity, FillTotal total) {
+    fields.addChar(OrdStatus.FIELD, orderStatus);
+    fields.addNumber(LeavesQty.FIELD, leavesQuantity);
+    fields.addNumber(CumQty.FIELD, total.quantity());
+    fields.addString(AvgPx.FIELD, total.formatAveragePrice());
   }
 
   private record FillTotal(int fillCount, long quantity, long notionalTicks) {

@@ -25,9 +25,9 @@ import java.util.function.Supplier;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.field.ListID;
+import quickfix.field.ListStatusType;
 import quickfix.field.MsgType;
 import quickfix.field.OnBehalfOfSubID;
-import quickfix.field.PossResend;
 import quickfix.field.SendingTime;
 
 /**
@@ -54,7 +54,7 @@ final class ListService {
   }
 
   /** Returns the replies to a NewOrderList, which {@code eventLoop} builds. */
-  CompletableFuture<List<Message>> submitList(Message request, Executor eventLoop)
+  CompletableFuture<List<OutgoingMessage>> submitList(Message request, Executor eventLoop)
       throws FieldNotFound {
     OrderList parsed = new OrderList(request);
     ListSummary list = parsed.createSummary();
@@ -86,11 +86,11 @@ final class ListService {
               if (result.errorCode() != null) {
                 return ListReports.createFailure(list, result.errorCode(), result.detail());
               }
-              List<Message> reports =
+              List<OutgoingMessage> reports =
                   ListReports.createOutcome(
                       group, clientOrderIds, Objects.requireNonNull(result.outcome()));
               if (isRepeated) {
-                reports.forEach(report -> report.getHeader().setBoolean(PossResend.FIELD, true));
+                reports.forEach(OutgoingMessage::markPossibleResend);
               }
               return reports;
             },
@@ -98,7 +98,7 @@ final class ListService {
   }
 
   /** Returns the reply to a ListStatusRequest or a ListCancelRequest. */
-  CompletableFuture<List<Message>> readStatus(Message request, Executor eventLoop)
+  CompletableFuture<List<OutgoingMessage>> readStatus(Message request, Executor eventLoop)
       throws FieldNotFound {
     String requestType = request.getHeader().getString(MsgType.FIELD);
     String listId = request.getString(ListID.FIELD);
@@ -125,8 +125,11 @@ final class ListService {
               }
               Group group = Objects.requireNonNull(result.group());
               return List.of(
-                  ListReports.createStatusResponse(
-                      group, recentLists.findClientOrderIds(group), result.outcome()));
+                  ListReports.createGroupStatus(
+                      ListStatusType.RESPONSE,
+                      group,
+                      recentLists.findClientOrderIds(group),
+                      result.outcome()));
             },
             eventLoop);
   }

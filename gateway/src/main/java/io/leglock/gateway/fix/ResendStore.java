@@ -29,16 +29,25 @@ final class ResendStore implements MessageStore {
 
   @Override
   public synchronized boolean set(int sequence, String text) {
+    storeMessage(sequence, text.getBytes(StandardCharsets.ISO_8859_1));
+    return true;
+  }
+
+  /** Stores {@code message} under the next outgoing sequence number, and increments that. */
+  synchronized void appendMessage(byte[] message) {
+    storeMessage(nextSenderSequence++, message);
+  }
+
+  private void storeMessage(int sequence, byte[] message) {
     ByteBuffer chunk = chunks.peekLast();
-    if (chunk == null || chunk.remaining() < RECORD_HEADER_BYTES + text.length()) {
+    if (chunk == null || chunk.remaining() < RECORD_HEADER_BYTES + message.length) {
       chunk =
           chunks.size() < MAX_BYTES / CHUNK_BYTES
               ? ByteBuffer.allocate(CHUNK_BYTES)
               : chunks.remove().clear();
       chunks.add(chunk);
     }
-    chunk.putInt(sequence).putInt(text.length()).put(text.getBytes(StandardCharsets.ISO_8859_1));
-    return true;
+    chunk.putInt(sequence).putInt(message.length).put(message);
   }
 
   @Override

@@ -13,7 +13,6 @@ import quickfix.FixVersions;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.RejectLogon;
-import quickfix.Responder;
 import quickfix.SessionID;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgSeqNum;
@@ -43,7 +42,8 @@ final class SessionRegistry {
     this.metrics = metrics;
   }
 
-  synchronized FixSession attachSession(String logonText, Responder connection, Executor eventLoop)
+  synchronized FixSession attachSession(
+      String logonText, FixConnection connection, Executor eventLoop)
       throws RejectLogon, InvalidMessage, ConfigError {
     try {
       Message logon = new Message(logonText);

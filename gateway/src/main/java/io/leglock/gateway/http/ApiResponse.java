@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** An immutable response, which any thread may create. */
 final class ApiResponse {
@@ -24,7 +25,7 @@ final class ApiResponse {
 
   private final HttpResponseStatus status;
   private final String contentType;
-  private final byte[] body;
+  private final Supplier<byte[]> bodyEncoder;
   private final Map<CharSequence, String> extraHeaders;
 
   ApiResponse(
@@ -32,9 +33,17 @@ final class ApiResponse {
       String contentType,
       byte[] body,
       Map<CharSequence, String> extraHeaders) {
+    this(status, contentType, () -> body, extraHeaders);
+  }
+
+  private ApiResponse(
+      HttpResponseStatus status,
+      String contentType,
+      Supplier<byte[]> bodyEncoder,
+      Map<CharSequence, String> extraHeaders) {
     this.status = status;
     this.contentType = contentType;
-    this.body = body;
+    this.bodyEncoder = bodyEncoder;
     this.extraHeaders = extraHeaders;
   }
 
@@ -44,6 +53,11 @@ final class ApiResponse {
 
   static ApiResponse ofJson(JsonWriter writer) {
     return ofBytes(JSON_TYPE, encodeJson(writer));
+  }
+
+  /** The connection's event loop runs {@code writer}, which spares the client's single thread. */
+  static ApiResponse ofDeferredJson(JsonWriter writer) {
+    return new ApiResponse(HttpResponseStatus.OK, JSON_TYPE, () -> encodeJson(writer), Map.of());
   }
 
   static byte[] encodeJson(JsonWriter writer) {
@@ -58,6 +72,7 @@ final class ApiResponse {
   }
 
   FullHttpResponse toHttpResponse(boolean includeBody) {
+    byte[] body = bodyEncoder.get();
     FullHttpResponse response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,

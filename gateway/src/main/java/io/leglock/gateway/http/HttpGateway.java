@@ -18,8 +18,6 @@ import java.util.function.Supplier;
 /** The HTTP server of a coordinator or a venue. It shares no thread with the node's actors. */
 public final class HttpGateway implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 16_384;
-  private static final int MAX_EVENT_LOOPS = 4;
-  private static final int CORES_PER_EVENT_LOOP = 8;
   private static final int WORKER_COUNT = 4;
 
   private final TcpServer server;
@@ -44,9 +42,8 @@ public final class HttpGateway implements AutoCloseable {
       NodeInfo node,
       LeglockClient client,
       Supplier<List<ShardStatus>> shardStatuses) {
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    HttpGateway gateway =
-        new HttpGateway(Math.min(1 + coreCount / CORES_PER_EVENT_LOOP, MAX_EVENT_LOOPS));
+
+    HttpGateway gateway = new HttpGateway(TcpServer.TRADING_EVENT_LOOP_COUNT);
     Executor workers = gateway.workers;
     List<Route> routes =
         new ArrayList<>(

@@ -170,7 +170,7 @@ final class TradingRoutes {
       return ProblemException.ofClusterError(result.errorCode(), result.detail()).toResponse();
     }
     Group group = Objects.requireNonNull(result.group());
-    return ApiResponse.ofJson(out -> GroupJson.writeStatus(out, group, result.outcome()));
+    return ApiResponse.ofDeferredJson(out -> GroupJson.writeStatus(out, group, result.outcome()));
   }
 
   private static ApiResponse encodeFeed(FeedBatch batch, IntPredicate isVisible) {

@@ -76,7 +76,7 @@ function renderReasons(reasons) {
     ["Reason", (row) => row.key],
     ["Groups/s", (row) => formatNumber(row.rate, 1), "numeric"],
     ["Total", (row) => formatNumber(row.total), "numeric"],
-  ], reasons, "No group has been aborted or refused."));
+  ], reasons, "No reachable node has aborted or refused a group."));
 }
 
 function createVenueTile(venue) {

@@ -35,11 +35,12 @@ import java.util.concurrent.TimeUnit;
 /** Posts groups over a pool of keep-alive connections, with one open request on each. */
 final class HttpSender implements GroupSender {
   private static final int CONNECTION_COUNT = 512;
+  private static final int EVENT_LOOP_COUNT = 2;
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final EventLoopGroup eventLoop =
-      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+      new MultiThreadIoEventLoopGroup(EVENT_LOOP_COUNT, NioIoHandler.newFactory());
   private final BlockingDeque<Connection> idleConnections = new LinkedBlockingDeque<>();
   private final String host;
   private final String authorization;

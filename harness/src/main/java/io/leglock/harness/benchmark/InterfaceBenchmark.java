@@ -46,11 +46,17 @@ public final class InterfaceBenchmark implements AutoCloseable {
   private static final int MAX_CONTROL_RATE = 2_000;
   private static final String SUBMIT_HEAP_OPTION = "-Xmx96m";
 
-  /** The interfaces that take an open-loop load. */
+  /**
+   * The interfaces that take an open-loop load. HTTP, FIX and QUICKFIX go to a gateway process, and
+   * the NODE variants to node C0.
+   */
   public enum Protocol {
     JAVA,
     HTTP,
-    FIX
+    FIX,
+    NODE_HTTP,
+    NODE_FIX,
+    QUICKFIX
   }
 
   private final List<LoadStream> streams = new ArrayList<>();
@@ -59,9 +65,15 @@ public final class InterfaceBenchmark implements AutoCloseable {
   private final Path directory;
   private final SplittableRandom random;
   private final LocalCluster cluster;
+  private final CliLauncher launcher;
+  private final GatewayProcess gateway;
 
-  /** Starts the cluster of {@code scenario} in {@code directory}. */
-  public InterfaceBenchmark(Scenario scenario, Path directory) throws IOException {
+  /**
+   * Starts the cluster of {@code scenario} in {@code directory}, and a gateway through {@code
+   * cliClass}.
+   */
+  public InterfaceBenchmark(Scenario scenario, Path directory, Class<?> cliClass)
+      throws IOException {
     if (!scenario.faults().isEmpty() || scenario.chaos() != null) {
       throw new IllegalArgumentException("the scenario has faults: expected none");
     }
@@ -73,6 +85,9 @@ public final class InterfaceBenchmark implements AutoCloseable {
         LocalCluster.create(
             directory.resolve("cluster"), ScenarioRunner.createSpec(scenario).setFix(true));
     cluster.startAll();
+    launcher = new CliLauncher(cliClass);
+    gateway = new GatewayProcess(launcher, cluster);
+    gateway.awaitListening();
   }
 
   /** Offers {@code rate} groups/s to one Java client or to one gateway, and returns a summary. */
@@ -80,19 +95,11 @@ public final class InterfaceBenchmark implements AutoCloseable {
     List<GroupSender> senders = new ArrayList<>();
     try (LeglockClient client = connectClient();
         LeglockClient controlClient = connectClient()) {
-      ProcessConfig node = cluster.getConfig().coordinators().get(0);
+
       List<LoadStream> measured = new ArrayList<>();
       for (int index = 0; index < SENDER_COUNT; index++) {
         measured.add(createStream());
-        senders.add(
-            switch (protocol) {
-              case JAVA -> GroupSender.ofClient(client);
-              case HTTP ->
-                  new HttpSender(
-                      new Endpoint(node.host(), node.httpPort()), cluster.getAdminToken());
-              case FIX ->
-                  new FixSender(new Endpoint(node.host(), node.fixPort()), cluster.getAdminToken());
-            });
+        senders.add(createSender(protocol, client));
       }
       RunClock clock =
           RunClock.ofOrigin(Instant.now().plusNanos(RunClock.toNanos(scenario.warmUpSeconds())));
@@ -132,9 +139,8 @@ public final class InterfaceBenchmark implements AutoCloseable {
     }
   }
 
-  /** Times the whole {@code submit} command of {@code cliClass} on a JSON Lines file. */
-  public String measureSubmit(Class<?> cliClass, int groupCount)
-      throws IOException, InterruptedException {
+  /** Times the whole {@code submit} command on a JSON Lines file. */
+  public String measureSubmit(int groupCount) throws IOException, InterruptedException {
     Path inputFile = directory.resolve("groups.jsonl");
     Path outputFile = directory.resolve("results.jsonl");
     LoadStream stream = createStream();
@@ -145,13 +151,8 @@ public final class InterfaceBenchmark implements AutoCloseable {
       }
     }
     ProcessBuilder command =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:+UseSerialGC",
-            SUBMIT_HEAP_OPTION,
-            "-cp",
-            System.getProperty("java.class.path"),
-            cliClass.getName(),
+        launcher.createBuilder(
+            List.of("-XX:+UseSerialGC", SUBMIT_HEAP_OPTION),
             "submit",
             inputFile.toString(),
             "--dir=" + cluster.getDirectory().root(),
@@ -208,7 +209,21 @@ public final class InterfaceBenchmark implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
+    gateway.close();
     cluster.close();
+  }
+
+  private GroupSender createSender(Protocol protocol, LeglockClient client) throws Exception {
+    ProcessConfig node = cluster.getConfig().coordinators().get(0);
+    String token = cluster.getAdminToken();
+    return switch (protocol) {
+      case JAVA -> GroupSender.ofClient(client);
+      case HTTP -> new HttpSender(gateway.httpEndpoint, token);
+      case FIX -> new FixSender(gateway.fixEndpoint, token);
+      case QUICKFIX -> new QuickFixSender(gateway.fixEndpoint, token);
+      case NODE_HTTP -> new HttpSender(new Endpoint(node.host(), node.httpPort()), token);
+      case NODE_FIX -> new FixSender(new Endpoint(node.host(), node.fixPort()), token);
+    };
   }
 
   private @Nullable String describeOpenLocks(String venue) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A sequence of new groups, whose answers it records for the checker and times. */
 final class LoadStream implements AutoCloseable {
+  private static final long RAMP_NS = RunClock.toNanos(5);
+
   /** The latencies of the committed groups that were scheduled at or after the clock's origin. */
   final Histogram commitLatenciesMicros = new Histogram(3);
 
@@ -46,9 +48,12 @@ final class LoadStream implements AutoCloseable {
    */
   void sendGroups(GroupSender sender, double rate, RunClock clock, long endNs)
       throws IOException, InterruptedException {
-    for (long nextNs = clock.getOffsetNs();
+    long startNs = clock.getOffsetNs();
+    long rampEndNs = Math.min(0, startNs + RAMP_NS);
+    for (long nextNs = startNs;
         nextNs < endNs && clock.getOffsetNs() < endNs;
-        nextNs += RunClock.toNanos(random.nextExponential() / computeRate(rate, nextNs))) {
+        nextNs +=
+            RunClock.toNanos(random.nextExponential() / computeRate(rate, nextNs - rampEndNs))) {
       Group group = drawGroup();
       clock.sleepUntil(nextNs);
       long scheduledMicros = clock.originMicros() + Math.floorDiv(nextNs, 1_000);
@@ -104,8 +109,11 @@ final class LoadStream implements AutoCloseable {
     history.close();
   }
 
-  /** During warm-up the rate doubles every second, and reaches {@code rate} 2 s before its end. */
-  private static double computeRate(double rate, long offsetNs) {
-    return rate * Math.max(0.05, Math.min(1, Math.pow(2, offsetNs / 1e9 + 2)));
+  /**
+   * The rate doubles every second until it is {@code rate}. The rest of the warm-up runs at that
+   * rate, so that hot code is compiled before the measured period.
+   */
+  private static double computeRate(double rate, long sinceRampEndNs) {
+    return rate * Math.max(0.05, Math.min(1, Math.pow(2, sinceRampEndNs / 1e9)));
   }
 }

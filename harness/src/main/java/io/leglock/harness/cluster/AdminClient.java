@@ -91,9 +91,14 @@ public final class AdminClient {
     try {
       NodeStatus status = fetchNodeStatus(name);
       return new ProcessReport(
-          true, status.waitReason(), http.fetchConfigRevision(getUrl(name)), status.shards());
+          true,
+          status.waitReason(),
+          http.fetchConfigRevision(getUrl(name)),
+          status.shards(),
+          status.metrics().stream()
+              .anyMatch(sample -> sample.name().equals("kill_switches") && sample.value() > 0));
     } catch (IOException e) {
-      return new ProcessReport(false, String.valueOf(e.getMessage()), 0, List.of());
+      return new ProcessReport(false, String.valueOf(e.getMessage()), 0, List.of(), false);
     }
   }
 

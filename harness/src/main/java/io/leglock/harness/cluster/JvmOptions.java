@@ -7,8 +7,8 @@ import java.util.Set;
 
 /**
  * The JVM options of every Leglock process. The environment variables {@code
- * LEGLOCK_COORDINATOR_OPTIONS}, {@code LEGLOCK_VENUE_OPTIONS} and, for other commands, {@code
- * LEGLOCK_OPTIONS} append to them.
+ * LEGLOCK_COORDINATOR_OPTIONS}, {@code LEGLOCK_VENUE_OPTIONS}, {@code LEGLOCK_GATEWAY_OPTIONS} and,
+ * for other commands, {@code LEGLOCK_OPTIONS} append to them.
  */
 public final class JvmOptions {
   private static final List<String> COMMON =
@@ -39,7 +39,7 @@ public final class JvmOptions {
           "-XX:-OmitStackTraceInFastThrow");
 
   private static final Set<String> LATENCY_SENSITIVE_COMMANDS =
-      Set.of("coordinator", "fix-gateway", "venue", "run", "load", "benchmark");
+      Set.of("coordinator", "gateway", "venue", "run", "load", "benchmark");
 
   /** A larger young generation makes pauses rarer. */
   private static final List<String> BUSY_VENUE = List.of("-Xms384m", "-Xmn256m");
@@ -79,6 +79,17 @@ public final class JvmOptions {
           "-XX:CICompilerCount=2",
           SERVER_LOGGING);
 
+  /** Every request waits for a gateway's pauses. Little survives, so they are short and rare. */
+  private static final List<String> GATEWAY =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xms1g",
+          "-Xmx3g",
+          "-Xmn768m",
+          "-XX:MaxTenuringThreshold=1",
+          PRE_TOUCH,
+          SERVER_LOGGING);
+
   /** The load generator and the checker allocate quickly on several threads. */
   private static final List<String> BULK_COMMAND =
       List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=4", "-Xmn1g", "-Xms1500m", PRE_TOUCH);
@@ -99,7 +110,7 @@ public final class JvmOptions {
   }
 
   /** Returns the options for a {@code leglock} command, such as {@code venue} or {@code run}. */
-  static List<String> listOptions(String command) {
+  public static List<String> listOptions(String command) {
     List<String> options = listCommandOptions(command);
     if (LATENCY_SENSITIVE_COMMANDS.contains(command)) {
       options.addAll(0, NO_SPECULATION);
@@ -109,7 +120,8 @@ public final class JvmOptions {
 
   private static List<String> listCommandOptions(String command) {
     return switch (command) {
-      case "coordinator", "fix-gateway" -> mergeOptions(COORDINATOR, "LEGLOCK_COORDINATOR_OPTIONS");
+      case "gateway" -> mergeOptions(GATEWAY, "LEGLOCK_GATEWAY_OPTIONS");
+      case "coordinator" -> mergeOptions(COORDINATOR, "LEGLOCK_COORDINATOR_OPTIONS");
       case "venue" -> mergeOptions(VENUE, "LEGLOCK_VENUE_OPTIONS");
       case "run", "load", "benchmark", "check", "simulate" ->
           mergeOptions(BULK_COMMAND, "LEGLOCK_OPTIONS");

@@ -38,7 +38,7 @@ public record ProcessConfig(
     boolean drained,
     @Nullable String dataDirectory,
     Map<String, Object> settings) {
-  static final int MAX_PORT = 65_535;
+  public static final int MAX_PORT = 65_535;
 
   public ProcessConfig {
     requirePresent("name", name);

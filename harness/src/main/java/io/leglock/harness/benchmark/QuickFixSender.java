@@ -1,0 +1,37 @@
+package io.leglock.harness.benchmark;
+
+import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.group.Group;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import quickfix.ConfigError;
+
+/** Sends groups through a stock initiator, which takes several times the gateway's CPU time. */
+final class QuickFixSender implements GroupSender {
+  private final OpenLists openLists = new OpenLists();
+  private final FixInitiator initiator;
+
+  QuickFixSender(Endpoint gateway, String token) throws ConfigError {
+    initiator =
+        new FixInitiator(
+            gateway,
+            UUID.randomUUID().toString(),
+            token,
+            Map.of("PersistMessages", "N"),
+            message -> openLists.receiveReply(tag -> message.getOptionalString(tag).orElse("")));
+    initiator.awaitLogon();
+  }
+
+  @Override
+  public CompletableFuture<Answer> submitGroup(Group group) {
+    CompletableFuture<Answer> answer = openLists.openList(group.id().text());
+    initiator.getSession().send(FixInitiator.createOrderList(group));
+    return answer;
+  }
+
+  @Override
+  public void close() {
+    initiator.close();
+  }
+}
