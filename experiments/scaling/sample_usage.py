@@ -7,6 +7,7 @@ from collections import defaultdict
 from pathlib import Path
 
 BUSIEST_THREAD = "busiestEventLoopCores"
+EVENT_LOOP_PREFIXES = ("leglock", "sockets", "engine")
 INTERVAL_SECONDS = 5
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
@@ -17,7 +18,7 @@ def read_tcp_statistics() -> dict[str, int]:
     return dict(zip(names, map(int, values)))
 
 
-def read_stat_files(pattern: str, name_prefix: str) -> dict[str, list[str]]:
+def read_stat_files(pattern: str, name_prefix: str | tuple[str, ...]) -> dict[str, list[str]]:
     """Returns the fields after the name of each matching /proc stat file, by path."""
     fields_by_path = {}
     for path in Path("/proc").glob(pattern):
@@ -47,7 +48,7 @@ def read_counters(jvms: dict[str, list[str]]) -> dict[tuple[str, str], float]:
     }
     for path, fields in jvms.items():
         counters["jvmCores", path] = get_cpu_seconds(fields)
-        threads = read_stat_files(f"{Path(path).parent.name}/task/*/stat", "leglock")
+        threads = read_stat_files(f"{Path(path).parent.name}/task/*/stat", EVENT_LOOP_PREFIXES)
         for thread_path, thread_fields in threads.items():
             counters[BUSIEST_THREAD, thread_path] = get_cpu_seconds(thread_fields)
     return counters

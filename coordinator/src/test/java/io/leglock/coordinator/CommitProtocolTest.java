@@ -102,6 +102,38 @@ class CommitProtocolTest {
   }
 
   @Test
+  void startsTheLeaseWhenAPacedNetworkWrites() {
+    script.isWriteDue = false;
+    script.submitGroup(GROUP);
+    script.commitLog();
+    assertThat(script.takeVenueMessages(1)).isEmpty();
+
+    script.isWriteDue = true;
+    script.advanceTime(10);
+    assertThat(script.takeVenueMessages(1)).singleElement().isInstanceOf(Reserve.class);
+
+    script.advanceTime(45);
+    script.receiveYesVote(0, 0);
+    script.receiveYesVote(1, 0);
+    script.commitLog();
+    assertThat(script.takeVenueMessages(1)).containsExactly(new Confirm(0, 0));
+  }
+
+  @Test
+  void sendsNoReserveForAGroupThatAbortedWhileItWasHeld() {
+    script.isWriteDue = false;
+    script.submitGroup(GROUP);
+    script.commitLog();
+    script.receiveFrom(1, new Prepare(0, 0, BALLOT));
+
+    script.isWriteDue = true;
+    script.commitLog();
+
+    assertThat(script.takeVenueMessages(0)).isEmpty();
+    assertThat(script.takeMessages(CLIENT)).singleElement().isInstanceOf(SubmitReply.class);
+  }
+
+  @Test
   void countsADuplicatedVoteOnce() {
     beginGroup();
     script.receiveYesVote(1, 0);

@@ -6,6 +6,7 @@ import io.leglock.consensus.ReplicatedStateMachine;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.Topology;
@@ -48,6 +49,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   final LaneContext lane;
   final ShardReplica shard;
   int term;
+  boolean isWriteDue = true;
   int windowLimit = 500;
 
   ScriptedShard(AccountLimits... limits) {
@@ -66,7 +68,17 @@ final class ScriptedShard implements ReplicaHost, Replica {
             topology,
             new AccessPolicy(Map.of(), List.of(limits)),
             new ShardSettings(50),
-            this::recordMessage,
+            new Network() {
+              @Override
+              public void send(Address receiver, Message message) {
+                recordMessage(receiver, message);
+              }
+
+              @Override
+              public boolean isWriteDue() {
+                return isWriteDue;
+              }
+            },
             log,
             new Metrics());
     lane.nowNs = 1_000 * MILLISECOND_NS;

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   private static final long MAX_TASK_TIME_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
   /** A second host that owns the sockets of all peers of one role. */
-  private record Offload(Role role, ActorHost host, Mailbox mailbox) {}
+  private record Offload(Role role, ActorHost host, Mailbox mailbox, BitSet peersWithOutput) {}
 
   private final HostSettings settings;
   private final LinkTimeouts timeouts;
@@ -53,6 +54,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   private final Thread thread;
   private final ManualIoEventLoop loop;
   private final Router router;
+  private final @Nullable WritePacer pacer;
   private final GuardedActor actor;
   private final AtomicBoolean isWakeUpPending = new AtomicBoolean();
   private final CompletableFuture<Runnable> startupTask = new CompletableFuture<>();
@@ -97,6 +99,11 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     loop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
     router = new Router(settings, timeouts, loop, metrics);
     actor = router.actor;
+    // A sibling writes in the rounds of the host that created it.
+    pacer =
+        hasListener && settings.maxWritesPerSecond() > 0
+            ? new WritePacer(settings.maxWritesPerSecond())
+            : null;
   }
 
   /** Returns the positive monotonic time that every actor of this process receives. */
@@ -159,7 +166,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     }
     Mailbox mailbox =
         new Mailbox(sibling, (peer, message, sentNs) -> sibling.send(peer, message), metrics);
-    offload = new Offload(role, sibling, mailbox);
+    offload = new Offload(role, sibling, mailbox, new BitSet());
     router.offloadedRole = role;
   }
 
@@ -202,9 +209,15 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     }
     if (offload != null && receiver.role() == offload.role()) {
       offload.mailbox().send(receiver, message);
+      offload.peersWithOutput().set(receiver.index());
     } else {
       router.queueMessage(receiver, message);
     }
+  }
+
+  @Override
+  public boolean isWriteDue() {
+    return pacer == null || pacer.isRoundOpen();
   }
 
   /** Has the actor polled soon. Calls made before that poll share one wake-up. */
@@ -326,13 +339,33 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     long nextDeadlineNs;
     long taskDelayNs;
     do {
-      long actorDeadlineNs = Math.max(0, actor.poll(getNowNs()));
+      long actorDeadlineNs = Math.max(0, pacer == null ? actor.poll(getNowNs()) : pollPaced(pacer));
       nextDeadlineNs = Math.min(actorDeadlineNs, flushOutput());
       taskDelayNs = batchEndTask.getAsLong();
     } while (taskDelayNs == 0 && getNowNs() < nextDeadlineNs);
     return taskDelayNs == Actor.NO_DEADLINE
         ? nextDeadlineNs
         : Math.min(nextDeadlineNs, getNowNs() + taskDelayNs);
+  }
+
+  /** Polls the actor and, if a round of writes is due, releases its output. Returns a deadline. */
+  private long pollPaced(WritePacer writePacer) {
+    long nowNs = getNowNs();
+    writePacer.openRoundIfDue(nowNs);
+    long deadlineNs = actor.poll(nowNs);
+    int offloadedCount = offload == null ? 0 : offload.peersWithOutput().cardinality();
+    int writeCount = router.getPacedPeerCount() + offloadedCount;
+    if (!writePacer.isRoundOpen()) {
+      return writeCount == 0 ? deadlineNs : Math.min(deadlineNs, writePacer.getNextRoundNs());
+    }
+    writePacer.closeRound(writeCount);
+    router.releasePacedPeers();
+    if (offload != null && offloadedCount > 0) {
+      offload.peersWithOutput().clear();
+      offload.mailbox().flush();
+      offload.host().execute(offload.host().router::releasePacedPeers);
+    }
+    return deadlineNs;
   }
 
   private long flushOutput() {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId empty for a client, which adopts the ID of the first node that it reaches
  * @param topology null for a client that has not yet learned it from one of {@code seeds}
  * @param bindHost the interface to listen on, or null for the host named in {@code topology}
+ * @param maxWritesPerSecond the limit of the {@link WritePacer}, or 0 for none
  */
 public record HostSettings(
     String clusterId,
@@ -20,7 +21,8 @@ public record HostSettings(
     List<Endpoint> seeds,
     @Nullable String bindHost,
     @Nullable TlsSettings tls,
-    @Nullable LinkFaults linkFaults) {
+    @Nullable LinkFaults linkFaults,
+    int maxWritesPerSecond) {
 
   /** Returns the settings of a coordinator lane or a venue, which listens on its endpoint. */
   public static HostSettings forNode(String clusterId, Address self, Topology topology) {
@@ -29,7 +31,15 @@ public record HostSettings(
           "expected a non-empty clusterId and an address in the topology, but got \"%s\" and %s"
               .formatted(clusterId, self));
     }
-    return new HostSettings(clusterId, self, topology, List.of(), null, null, null);
+    return new HostSettings(
+        clusterId,
+        self,
+        topology,
+        List.of(),
+        null,
+        null,
+        null,
+        NetworkProperties.readMaxWritesPerSecond());
   }
 
   /** Returns the settings of a client, which has no listener. */
@@ -37,18 +47,33 @@ public record HostSettings(
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException("seeds is empty: expected a coordinator endpoint");
     }
-    return new HostSettings("", Address.ofClient(0), null, List.copyOf(seeds), null, null, null);
+    return new HostSettings(
+        "",
+        Address.ofClient(0),
+        null,
+        List.copyOf(seeds),
+        null,
+        null,
+        null,
+        NetworkProperties.readMaxWritesPerSecond());
   }
 
   public HostSettings withBindHost(@Nullable String newBindHost) {
-    return new HostSettings(clusterId, self, topology, seeds, newBindHost, tls, linkFaults);
+    return new HostSettings(
+        clusterId, self, topology, seeds, newBindHost, tls, linkFaults, maxWritesPerSecond);
+  }
+
+  HostSettings withMaxWritesPerSecond(int newLimit) {
+    return new HostSettings(clusterId, self, topology, seeds, bindHost, tls, linkFaults, newLimit);
   }
 
   public HostSettings withTls(@Nullable TlsSettings newTls) {
-    return new HostSettings(clusterId, self, topology, seeds, bindHost, newTls, linkFaults);
+    return new HostSettings(
+        clusterId, self, topology, seeds, bindHost, newTls, linkFaults, maxWritesPerSecond);
   }
 
   public HostSettings withLinkFaults(@Nullable LinkFaults newLinkFaults) {
-    return new HostSettings(clusterId, self, topology, seeds, bindHost, tls, newLinkFaults);
+    return new HostSettings(
+        clusterId, self, topology, seeds, bindHost, tls, newLinkFaults, maxWritesPerSecond);
   }
 }

@@ -41,7 +41,7 @@ final class Router {
   private final Set<Connection> unidentifiedConnections = new LinkedHashSet<>();
   private final ArrayDeque<Peer> peersWithOutput = new ArrayDeque<>();
   private final ArrayDeque<Peer> pacedPeers = new ArrayDeque<>();
-  private final WritePacer pacer = new WritePacer(NetworkProperties.readMaxWritesPerSecond());
+  private final boolean isPaced;
   private long nextTickNs;
   private List<Peer> standbyPeers = List.of();
   private int nextStandbyIndex;
@@ -55,6 +55,7 @@ final class Router {
   Router(HostSettings settings, LinkTimeouts timeouts, EventLoop loop, Metrics processMetrics) {
     this.timeouts = timeouts;
     self = settings.self();
+    isPaced = settings.maxWritesPerSecond() > 0;
     faults = settings.linkFaults();
     directory = new PeerDirectory(settings);
     metrics = new LinkMetrics(self, processMetrics);
@@ -74,14 +75,14 @@ final class Router {
     if (peer.output.getByteCount() == 0) {
       // Raft keeps one entry in flight, so it batches by itself.
       boolean isReplication = self.role() == Role.COORDINATOR && receiver.role() == self.role();
-      (isReplication ? peersWithOutput : pacedPeers).add(peer);
+      (isPaced && !isReplication ? pacedPeers : peersWithOutput).add(peer);
     }
     peer.output.appendMessage(message);
   }
 
   /** Writes queued output, dials and applies timeouts. Returns when to call it again. */
   long flushOutput(long nowNs) {
-    long deadlineNs = releasePacedPeers(nowNs);
+    long deadlineNs = Actor.NO_DEADLINE;
     for (int count = peersWithOutput.size(); count > 0 && actor.isRunning(); count--) {
       Peer peer = peersWithOutput.remove();
       Connection connection = peer.getActiveConnection();
@@ -122,15 +123,14 @@ final class Router {
     }
   }
 
-  /** Starts a round of paced writes if one is due. Returns the time of a pending round. */
-  private long releasePacedPeers(long nowNs) {
-    if (nowNs >= pacer.getNextRoundNs()) {
-      pacer.recordRound(pacedPeers.size(), nowNs);
-      while (!pacedPeers.isEmpty()) {
-        peersWithOutput.add(pacedPeers.remove());
-      }
-    }
-    return pacedPeers.isEmpty() ? Actor.NO_DEADLINE : pacer.getNextRoundNs();
+  int getPacedPeerCount() {
+    return pacedPeers.size();
+  }
+
+  /** Lets the next flush write the output that waits for a {@link WritePacer} round. */
+  void releasePacedPeers() {
+    peersWithOutput.addAll(pacedPeers);
+    pacedPeers.clear();
   }
 
   void deliverMessages(Address sender, Decoder payload) {

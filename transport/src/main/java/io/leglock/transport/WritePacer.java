@@ -11,25 +11,33 @@ import java.util.concurrent.TimeUnit;
  * overlay network with many shards and venues. journal/scaling.md has the gain.
  */
 final class WritePacer {
-  /** A RESERVE and its vote may each wait this long, out of a lease of about 50 ms. */
+  /** A vote may wait this long, out of a lease of about 50 ms. */
   static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final long writeIntervalNs;
   private long nextRoundNs;
+  private boolean isRoundOpen;
 
-  /** A {@code maxWritesPerSecond} of 0 sets no limit. */
   WritePacer(int maxWritesPerSecond) {
-    writeIntervalNs =
-        maxWritesPerSecond == 0 ? 0 : TimeUnit.SECONDS.toNanos(1) / maxWritesPerSecond;
+    writeIntervalNs = TimeUnit.SECONDS.toNanos(1) / maxWritesPerSecond;
   }
 
   long getNextRoundNs() {
     return nextRoundNs;
   }
 
-  void recordRound(int writeCount, long nowNs) {
-    if (writeCount > 0) {
-      nextRoundNs = nowNs + Math.min(writeCount * writeIntervalNs, MAX_DELAY_NS);
-    }
+  /** A round is open during one poll, in which the actor can add the messages that it has held. */
+  void openRoundIfDue(long nowNs) {
+    isRoundOpen = nowNs >= nextRoundNs;
+    nextRoundNs = Math.max(nextRoundNs, nowNs);
+  }
+
+  boolean isRoundOpen() {
+    return isRoundOpen;
+  }
+
+  void closeRound(int writeCount) {
+    isRoundOpen = false;
+    nextRoundNs += Math.min(writeCount * writeIntervalNs, MAX_DELAY_NS);
   }
 }

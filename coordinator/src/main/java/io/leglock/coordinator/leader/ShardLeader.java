@@ -225,6 +225,7 @@ public final class ShardLeader implements GroupListener {
       settlement.poll();
       handover.poll();
     }
+    voting.startHeldVotes();
     log.poll();
     boolean isIdle = attempts.size() == 0 && log.isEmpty() && !handover.isInProgress();
     return isIdle ? Math.max(nextTickNs, nextHeartbeatNs) : nextTickNs;

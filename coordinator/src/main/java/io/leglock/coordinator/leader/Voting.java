@@ -14,6 +14,7 @@ import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Vote;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 
 /**
@@ -34,6 +35,10 @@ final class Voting {
   private final LaneContext lane;
   private final CommandLog log;
   private final Attempts attempts;
+
+  /** In sequence order. The limit on open groups bounds it. */
+  private final ArrayDeque<Attempt> heldAttempts = new ArrayDeque<>();
+
   private final TimeoutQueue leases;
   private final TimeoutQueue deferrals;
   private final BookContention contention = new BookContention();
@@ -52,6 +57,21 @@ final class Voting {
 
   /** Starts the vote on a group whose BEGIN this leader proposed and has now applied. */
   void startVote(Attempt attempt) {
+    heldAttempts.add(attempt);
+    startHeldVotes();
+  }
+
+  /** While the network delays writes, a lease would run before its RESERVEs had left. */
+  void startHeldVotes() {
+    while (!heldAttempts.isEmpty() && lane.getNetwork().isWriteDue()) {
+      Attempt attempt = heldAttempts.remove();
+      if (attempt.proposal == Proposal.BEGIN) {
+        startLease(attempt);
+      }
+    }
+  }
+
+  private void startLease(Attempt attempt) {
     if (lane.getNowNs() > attempt.startDeadlineNs) {
       abortIfUndecided(attempt, AbortReason.of(AbortCode.START_TIMEOUT));
       return;
