@@ -78,9 +78,14 @@ final class ShardLink {
     return epoch;
   }
 
-  /** Returns how long the leader's connection has been closed with no new logon, or 0. */
+  /**
+   * Returns how long the leader's connection has been closed with no new logon. It returns 0 while
+   * a majority may be up, because a new leader finishes the locks with far fewer messages than
+   * ballots.
+   */
   long getOutageNs(long nowNs) {
-    return connected ? 0 : nowNs - disconnectedNs;
+    boolean mayElectLeader = 2 * unreachableNodes.size() < replicas.size();
+    return connected || mayElectLeader ? 0 : nowNs - disconnectedNs;
   }
 
   /**

@@ -134,9 +134,20 @@ class BallotTest extends GroupScript {
   }
 
   @Test
-  void startsABallotAtTheTtlWhenNoLeaderFollowsADisconnect() {
+  void awaitsTheInquiryWhileAMajorityMayElectALeader() {
     venue.requestVote(GROUP, 0, 1);
     venue.participant.onDisconnect(LEADER, venue.nowNs);
+    assertThat(ScriptedVenue.selectMessages(venue.advanceMs(ScriptedVenue.TTL_MS + 140), PEER))
+        .isEmpty();
+    assertThat(ScriptedVenue.selectMessages(venue.advanceMs(30), PEER))
+        .hasAtLeastOneElementOfType(Prepare.class);
+  }
+
+  @Test
+  void startsABallotAtTheTtlWhenAMajorityIsUnreachable() {
+    venue.requestVote(GROUP, 0, 1);
+    venue.participant.onDisconnect(LEADER, venue.nowNs);
+    venue.participant.onDisconnect(Address.ofCoordinator(1, 0), venue.nowNs);
     assertThat(advanceMs(ScriptedVenue.TTL_MS - 1)).isEmpty();
     assertThat(ScriptedVenue.selectMessages(venue.advanceMs(11), PEER))
         .hasAtLeastOneElementOfType(Prepare.class);

@@ -76,7 +76,10 @@ class CoordinatorDownTest {
           venues.get(venue).requestVote(sequence, participants);
         }
       }
-      venues.forEach(venue -> venue.participant.onDisconnect(ScriptedVenue.LEADER, venue.nowNs));
+      for (int node = 0; node < 3; node++) {
+        Address replica = Address.ofCoordinator(node, 0);
+        venues.forEach(venue -> venue.participant.onDisconnect(replica, venue.nowNs));
+      }
     }
 
     /** Returns the milliseconds until no venue holds a lock, or 60,000 if that takes longer. */

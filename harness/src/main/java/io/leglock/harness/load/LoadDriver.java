@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,16 @@ final class LoadDriver extends ClientDriver {
   /** Timers fire on multiples of this, so that a high rate does not wake the thread per group. */
   private static final long TIMER_RESOLUTION_NS = 500_000;
 
+  /** A histogram that resizes itself does so by an exception, which deoptimizes the send loop. */
+  private static final long MAX_SEND_LAG_MICROS = TimeUnit.DAYS.toMicros(365);
+
   private final Queue<Iterator<Arrival>> phases;
   private final OutcomeProber prober;
   private final double probeRatio;
   private final int latestGroupLimit;
   private final Queue<Group> latestGroups = new ArrayDeque<>();
   private final LoadCounters counters;
-  private final Histogram sendLagMicros = new Histogram(3);
+  private final Histogram sendLagMicros = new Histogram(MAX_SEND_LAG_MICROS, 3);
   private @Nullable Arrival nextArrival;
   private double probeCredit;
 
