@@ -48,8 +48,7 @@ explains 0.2% of them at most, and the sessions had 3.5 times the needed capacit
 network happens at any load. One unaudited 30-machine run without TLS stayed at 46% committed with
 under 1% aborted, and already refused a third of 27,000 groups/s.
 
-`experiments/scaling/late-vote-baseline.patch` subtracts a link's usual ratio of late votes. The
-comparison was never run, so the diagnosis is unconfirmed and the patch is not in the product.
+Simulation later confirmed this, and [the limit was replaced](admission.md).
 
 Even with no refusal, 15% of the groups would abort at 300 machines. Each leader talks to each venue,
 and a batch can wait only a fraction of the lease, so packets per machine grow with the cluster.

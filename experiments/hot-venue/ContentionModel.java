@@ -4,9 +4,10 @@ import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
-import io.leglock.harness.load.GroupSampler;
+import io.leglock.harness.load.ModelArrivals;
 import io.leglock.harness.scenario.Scenario;
 import io.leglock.harness.scenario.ScenarioReader;
+import io.leglock.harness.scenario.Workload;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
@@ -16,36 +17,39 @@ import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.archive.MemoryArchive;
 import io.leglock.venue.SimulatedVenue;
 import io.leglock.venue.VenueSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
 /**
- * Runs a scenario's workload on the production actors in simulated time, with unlimited CPU and no
- * faults or checker. Arguments: a scenario file, then overrides such as {@code seed=2}.
+ * Runs a scenario's workload on the production actors in simulated time, with no checker.
+ * Arguments: a scenario file, then overrides such as {@code seed=2}.
  */
 public final class ContentionModel {
   private static final long SECOND_NS = 1_000_000_000;
   private static final long ELECTION_NS = 4 * SECOND_NS;
-  private static final long WARM_UP_NS = SECOND_NS;
-  private static final long MEASURED_NS = 2 * SECOND_NS;
-  
+  private static final long WARM_UP_NS = 2 * SECOND_NS;
+  private static final long MEASURED_NS = Long.getLong("seconds", 2) * SECOND_NS;
+  private static final long TIMELINE_STEP_NS = SECOND_NS / 10;
+
   /** The default makes the log_entry_micros counter about 1.7 ms for each entry. */
   private static final long LOG_SYNC_NS = Long.getLong("logSyncMicros", 400) * 1_000;
 
   private static final long LEDGER_SYNC_NS = 1_000_000;
   private static final int COORDINATOR_COUNT = 3;
-  private static final int LANE_COUNT = 2;
+  private static final int LANE_COUNT = 3;
+  private static final int SHARD_COUNT = Integer.getInteger("shards", 3);
   private static final String TOKEN = "model";
 
   private final TimedCluster cluster = new TimedCluster();
@@ -54,6 +58,7 @@ public final class ContentionModel {
   private final Map<String, Integer> offeredByClass = new TreeMap<>();
   private final Map<String, Integer> committedByClass = new TreeMap<>();
   private final Map<String, Integer> failuresByCause = new TreeMap<>();
+  private final int[] commitTimeline = new int[(int) (MEASURED_NS / TIMELINE_STEP_NS)];
 
   public static void main(String[] arguments) {
     Map<String, String> overrides = new TreeMap<>();
@@ -69,7 +74,7 @@ public final class ContentionModel {
 
   private static Topology createTopology(Scenario scenario) {
     List<ShardPlacement> shards = new ArrayList<>();
-    for (int shard = 0; shard < COORDINATOR_COUNT * LANE_COUNT; shard++) {
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
       List<Integer> nodes =
           List.of(
               shard % COORDINATOR_COUNT,
@@ -140,32 +145,58 @@ public final class ContentionModel {
   }
 
   private void runLoad(Scenario scenario, ClientActor client) {
-    SplittableRandom random = new SplittableRandom(scenario.seed());
-    GroupSampler sampler =
-        new GroupSampler(scenario.workload(), scenario.cluster().venueCount(), random);
-    int hotVenue = scenario.workload().getHotVenueIndex();
-    long arrivalNs = cluster.getNowNs() + ELECTION_NS;
-    long measuredFromNs = arrivalNs + WARM_UP_NS;
-    long endNs = measuredFromNs + MEASURED_NS;
-    while (cluster.getNowNs() < endNs + 2 * SECOND_NS) {
-      while (arrivalNs <= Math.min(cluster.getNowNs(), endNs)) {
-        Group group = sampler.drawGroup();
-        long scheduledNs = arrivalNs;
-        List<String> classes =
-            scheduledNs < measuredFromNs ? List.of() : classifyGroup(group, hotVenue);
-        classes.forEach(name -> offeredByClass.merge(name, 1, Integer::sum));
-        client.submit(
-            group,
-            SECOND_NS,
-            (result, nowNs) -> recordResult(classes, result, nowNs - scheduledNs),
-            cluster.getNowNs());
-        arrivalNs += Math.round(random.nextExponential() * SECOND_NS / scenario.workload().rate());
-      }
+    Workload workload = scenario.workload();
+    long originNs = cluster.getNowNs() + ELECTION_NS + WARM_UP_NS;
+    ModelArrivals.generateArrivals(
+        scenario,
+        WARM_UP_NS,
+        MEASURED_NS,
+        (group, offsetNs) -> {
+          long scheduledNs = originNs + offsetNs;
+          while (cluster.getNowNs() < scheduledNs) {
+            injectFaults(cluster.getNowNs() - originNs, workload.getHotVenueIndex());
+            cluster.runStep();
+          }
+          List<String> classes = offsetNs < 0 ? List.of() : classifyGroup(group, workload);
+          classes.forEach(name -> offeredByClass.merge(name, 1, Integer::sum));
+          client.submit(
+              group,
+              SECOND_NS,
+              (result, nowNs) -> recordResult(classes, result, offsetNs, nowNs - scheduledNs),
+              cluster.getNowNs());
+        });
+    while (cluster.getNowNs() < originNs + MEASURED_NS + 2 * SECOND_NS) {
       cluster.runStep();
     }
   }
 
-  private static List<String> classifyGroup(Group group, int hotVenue) {
+  /** Starts the faults 0.5 s into the measured period, and ends a slowdown 0.5 s later. */
+  private void injectFaults(long offsetNs, int hotVenueIndex) {
+    TimedCluster.Node hotVenue = cluster.getNode(Address.ofVenue(hotVenueIndex));
+    if (offsetNs == SECOND_NS / 2) {
+      for (int lane = 0; lane < LANE_COUNT; lane++) {
+        cluster.getNode(Address.ofCoordinator(2, lane)).pausedUntilNs =
+            cluster.getNowNs() + getMillisPropertyNs("pauseMs");
+      }
+      hotVenue.pausedUntilNs = cluster.getNowNs() + getMillisPropertyNs("hotPauseMs");
+      hotVenue.extraOutputDelayNs = getMillisPropertyNs("hotDelayMs");
+      hotVenue.cpuFactor = Integer.getInteger("hotSlowdown", 1);
+    } else if (offsetNs == SECOND_NS) {
+      hotVenue.cpuFactor = 1;
+    }
+  }
+
+  private static long getMillisPropertyNs(String name) {
+    return Long.getLong(name, 0) * 1_000_000;
+  }
+
+  private static List<String> classifyGroup(Group group, Workload workload) {
+    for (Workload.ExtraAccount extra : workload.extraAccounts()) {
+      if (NameFormat.ACCOUNT.parse(extra.account()) == group.id().account()) {
+        return List.of("extra");
+      }
+    }
+    int hotVenue = workload.getHotVenueIndex();
     List<String> classes = new ArrayList<>(List.of("all"));
     if (group.legs().size() == 6) {
       classes.add("sixLegs");
@@ -189,22 +220,28 @@ public final class ContentionModel {
     return classes;
   }
 
-  private void recordResult(List<String> classes, GroupResult result, long latencyNs) {
+  private void recordResult(
+      List<String> classes, GroupResult result, long offsetNs, long latencyNs) {
     if (classes.isEmpty()) {
       return;
     }
     if (result.status() == GroupStatus.COMMITTED) {
       latenciesNs.recordValue(latencyNs);
+      commitTimeline[(int) (offsetNs / TIMELINE_STEP_NS)]++;
       classes.forEach(name -> committedByClass.merge(name, 1, Integer::sum));
-    } else {
+    } else if (classes.contains("all")) {
       boolean isAborted = result.status() == GroupStatus.ABORTED;
-      Enum<?> cause = isAborted ? result.outcome().abortReason().code() : result.status();
-      failuresByCause.merge(cause.name(), 1, Integer::sum);
+      String cause =
+          isAborted
+              ? result.outcome().abortReason().code().name()
+              : "[" + result.detail().replaceFirst("^venue \\S+ ", "") + "]";
+      failuresByCause.merge(cause, 1, Integer::sum);
     }
   }
 
   private void printResults() {
     StringBuilder line = new StringBuilder();
+    line.append("goodput=" + Arrays.stream(commitTimeline).sum() * SECOND_NS / MEASURED_NS + " ");
     offeredByClass.forEach(
         (name, count) ->
             line.append(formatShare(name, committedByClass.getOrDefault(name, 0), count)));
@@ -212,6 +249,8 @@ public final class ContentionModel {
       line.append(
           "p%s=%.1f ".formatted(percentile, latenciesNs.getValueAtPercentile(percentile) / 1e6));
     }
+    long slowCount = latenciesNs.getCountBetweenValues(62_000_000, latenciesNs.getMaxValue());
+    line.append(formatShare("over62ms", (int) slowCount, (int) latenciesNs.getTotalCount()));
     failuresByCause.forEach(
         (cause, count) -> line.append(formatShare(cause, count, offeredByClass.get("all"))));
     double entryMicros = metrics.getCounter("log_entry_micros").get();
@@ -220,6 +259,9 @@ public final class ContentionModel {
         line,
         entryMicros / 1_000 / metrics.getCounter("log_entries").get(),
         metrics.getCounter("session_messages").get());
+    if (Boolean.getBoolean("timeline")) {
+      System.out.println(Arrays.stream(commitTimeline).mapToObj(count -> count / 100).toList());
+    }
   }
 
   private static String formatShare(String name, int count, int totalCount) {

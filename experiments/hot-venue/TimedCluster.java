@@ -2,42 +2,74 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.client.Submit;
 import io.leglock.storage.log.MemoryLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 
-/** Runs actors in simulated time, with a fixed network delay and a fixed sync time for each log. */
+/**
+ * Runs actors in simulated time. As an event loop does, a node handles all of its input, is busy
+ * for the CPU time of that input, and then writes its output and polls its actor.
+ */
 final class TimedCluster {
-  private static final long STEP_NS = 100_000;
-  private static final long NETWORK_DELAY_NS = 100_000;
+  static final long STEP_NS = 100_000;
+  private static final long NETWORK_DELAY_NS = Long.getLong("networkMicros", 100) * 1_000;
+  private static final long MEAN_JITTER_NS = Long.getLong("jitterMicros", 0) * 1_000;
+  private static final long JITTER_INTERVAL_NS = 5_000_000;
+  private static final long SUBMIT_CPU_NS = Long.getLong("submitCpuNs", 0);
+  private static final long LANE_CPU_NS = Long.getLong("laneCpuNs", 0);
+  private static final long VENUE_CPU_NS = Long.getLong("venueCpuNs", 0);
+  private static final int MAX_SUBMITS_PER_ITERATION = 1_000;
 
-  private record Delivery(long dueNs, Address sender, Address receiver, Message message) {}
+  private record Delivery(Address sender, Address receiver, Message message) {}
 
-  private static final class Node {
-    final MemoryLog log = new MemoryLog();
-    Actor actor;
-    long syncNs;
-    long pollDeadlineNs;
-    Runnable pendingSync;
-    long syncEndNs;
+  private static final class Link {
+    long jitterNs;
+    long nextJitterDrawNs;
+    long lastArrivalStep;
+  }
+
+  static final class Node {
+    private final MemoryLog log = new MemoryLog();
+    private final ArrayDeque<Delivery> input = new ArrayDeque<>();
+    private final ArrayDeque<Delivery> submits = new ArrayDeque<>();
+    private final ArrayDeque<Delivery> output = new ArrayDeque<>();
+    private final Map<Address, Link> links = new HashMap<>();
+    private Actor actor;
+    private long syncNs;
+    private long pollDeadlineNs;
+    private Runnable pendingSync;
+    private long syncEndNs;
+    private long pendingCpuNs;
+    long pausedUntilNs;
+    long extraOutputDelayNs;
+    int cpuFactor = 1;
   }
 
   private final Map<Address, Node> nodes = new LinkedHashMap<>();
-  private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
+  private final Map<Long, List<Delivery>> deliveriesByStep = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom(1);
   private long nowNs = 3_600_000_000_000L;
 
   long getNowNs() {
     return nowNs;
   }
 
+  Node getNode(Address address) {
+    return nodes.get(address);
+  }
+
   <A extends Actor> A addActor(
       Address address, long syncNs, BiFunction<Network, MemoryLog, A> factory) {
     Node node = new Node();
     Network network =
-        (receiver, message) ->
-            deliveries.add(new Delivery(nowNs + NETWORK_DELAY_NS, address, receiver, message));
+        (receiver, message) -> node.output.add(new Delivery(address, receiver, message));
     A actor = factory.apply(network, node.log);
     node.actor = actor;
     node.syncNs = syncNs;
@@ -46,14 +78,51 @@ final class TimedCluster {
   }
 
   void runStep() {
-    while (!deliveries.isEmpty() && deliveries.peek().dueNs() <= nowNs) {
-      Delivery delivery = deliveries.remove();
+    for (Delivery delivery : deliveriesByStep.getOrDefault(nowNs / STEP_NS, List.of())) {
       Node node = nodes.get(delivery.receiver());
+      (delivery.message() instanceof Submit ? node.submits : node.input).add(delivery);
+    }
+    deliveriesByStep.remove(nowNs / STEP_NS);
+    nodes.forEach(this::runNode);
+    nowNs += STEP_NS;
+  }
+
+  private void runNode(Address address, Node node) {
+    if (nowNs < node.pausedUntilNs) {
+      return;
+    }
+    if (node.pendingCpuNs <= 0) {
+      handleInput(node, node.input, Integer.MAX_VALUE);
+      handleInput(node, node.submits, MAX_SUBMITS_PER_ITERATION);
+    }
+    if (node.pendingCpuNs > 0) {
+      node.pendingCpuNs -= STEP_NS;
+    }
+    if (node.pendingCpuNs <= 0) {
+      pollNode(address, node);
+      while (!node.output.isEmpty()) {
+        scheduleDelivery(node, node.output.remove());
+      }
+    }
+  }
+
+  private void handleInput(Node node, ArrayDeque<Delivery> queue, int maxCount) {
+    for (int count = 0; count < maxCount && !queue.isEmpty(); count++) {
+      Delivery delivery = queue.remove();
       node.actor.onMessage(delivery.sender(), delivery.message(), nowNs);
+      node.pendingCpuNs += node.cpuFactor * getCpuNs(delivery);
       node.pollDeadlineNs = nowNs;
     }
-    nodes.forEach(this::pollNode);
-    nowNs += STEP_NS;
+  }
+
+  private static long getCpuNs(Delivery delivery) {
+    if (delivery.message() instanceof Submit) {
+      return SUBMIT_CPU_NS;
+    }
+    if (delivery.receiver().role() == Address.Role.VENUE) {
+      return VENUE_CPU_NS;
+    }
+    return delivery.sender().role() == Address.Role.VENUE ? LANE_CPU_NS : 0;
   }
 
   private void pollNode(Address address, Node node) {
@@ -69,5 +138,18 @@ final class TimedCluster {
       node.pendingSync = node.log.startSync();
       node.syncEndNs = nowNs + node.syncNs;
     }
+  }
+
+  private void scheduleDelivery(Node sender, Delivery delivery) {
+    Link link = sender.links.computeIfAbsent(delivery.receiver(), unused -> new Link());
+    if (nowNs >= link.nextJitterDrawNs) {
+      link.nextJitterDrawNs = nowNs + JITTER_INTERVAL_NS;
+      link.jitterNs = Math.round(random.nextExponential() * MEAN_JITTER_NS);
+    }
+    long arrivalNs = nowNs + NETWORK_DELAY_NS + link.jitterNs + sender.extraOutputDelayNs;
+    link.lastArrivalStep = Math.max(link.lastArrivalStep, arrivalNs / STEP_NS);
+    deliveriesByStep
+        .computeIfAbsent(link.lastArrivalStep, unused -> new ArrayList<>())
+        .add(delivery);
   }
 }

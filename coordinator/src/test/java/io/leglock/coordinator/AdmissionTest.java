@@ -67,7 +67,40 @@ class AdmissionTest {
   }
 
   @Test
-  void limitsUndecidedGroupsAfterLateVotesAndFreesTheLimitAtEachDecision() {
+  void startsTheBacklogOfALeaderChangeAsBudgetBecomesFree() {
+    ScriptedShard script = new ScriptedShard();
+    script.windowLimit = 9;
+    script.startNextTerm();
+    for (int account = 0; account < 6; account++) {
+      script.submitGroup(createGroup(account, "a"));
+    }
+    script.answerLogons();
+    script.commitLog();
+    assertThat(script.takeVenueMessages(0)).hasSize(4);
+
+    for (int heartbeat = 0; heartbeat < 10; heartbeat++) {
+      script.advanceTime(50);
+      script.answerLogons();
+      script.commitLog();
+    }
+    assertThat(script.takeVenueMessages(0)).filteredOn(Reserve.class::isInstance).hasSize(2);
+  }
+
+  @Test
+  void takesAVenueAsSilentOnlyIfNoAnswerFollowsItsOwnPause() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    script.advanceTime(1);
+    script.advanceTime(200);
+    script.submitGroup(createGroup(1, "a"));
+    assertThat(script.takeErrorCodes()).isEmpty();
+
+    script.advanceTime(10);
+    script.submitGroup(createGroup(1, "b"));
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.VENUE_UNAVAILABLE);
+  }
+
+  @Test
+  void limitsTheRateWhileEveryVoteIsDelayed() {
     ScriptedShard script = new ScriptedShard().electLeader();
     int groupCount = 0;
     for (int round = 0; round < 5; round++) {

@@ -97,14 +97,18 @@ final class ScriptedShard implements ReplicaHost, Replica {
 
   /** Starts a new term, in which entries that were proposed and not committed are lost. */
   ScriptedShard electLeader() {
+    startNextTerm();
+    answerLogons();
+    return this;
+  }
+
+  void startNextTerm() {
     if (term > 0) {
       shard.onLeadershipLost();
     }
     proposedEntries.clear();
     pendingReads.clear();
     shard.onLeadershipAcquired(++term);
-    answerLogons();
-    return this;
   }
 
   void answerLogons() {

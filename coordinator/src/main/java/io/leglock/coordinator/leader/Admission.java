@@ -4,24 +4,18 @@ import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.Attempt.Proposal;
-import io.leglock.coordinator.session.LinkRefusal;
+import io.leglock.coordinator.session.FairShare;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.session.VenueLinks;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.Leg;
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
-import java.util.ArrayDeque;
-import java.util.EnumMap;
-import java.util.List;
-import java.util.Map;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,34 +26,44 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
   private static final int MAX_REQUESTERS_PER_GROUP = 64;
+  private static final long MAX_QUEUE_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
   private static final Refusal HALTED = new Refusal(ErrorCode.HALTED, "the kill switch is on");
   private static final Refusal START_TIMEOUT =
       new Refusal(ErrorCode.START_TIMEOUT, "timeoutMs passed before the group could start");
   private static final Refusal DISK_FULL =
       new Refusal(ErrorCode.DISK_FULL, "the shard leader is low on disk space");
   private static final Refusal LOG_DELAYED =
-      new Refusal(ErrorCode.OVERLOADED, "the shard's log is delayed");
+      new Refusal(ErrorCode.OVERLOADED, "the shard's log is delayed", "LOG_DELAYED");
+  private static final Refusal SHARD_CONGESTED =
+      new Refusal(ErrorCode.OVERLOADED, "the shard is at its capacity", "SHARD_CONGESTED");
+  private static final Refusal FAIR_SHARE_EXCEEDED =
+      new Refusal(
+          ErrorCode.RATE_LIMITED,
+          "the account exceeds its fair share of the shard",
+          "SHARD_FAIR_SHARE");
   private static final Refusal SHARD_FULL =
       new Refusal(
           ErrorCode.OVERLOADED, "the shard has " + ShardState.MAX_OPEN_GROUPS + " open groups");
   private static final Refusal ABORT_THROTTLED =
       new Refusal(
-          ErrorCode.RATE_LIMITED, "most recent groups of the account aborted with NO_LIQUIDITY");
+          ErrorCode.RATE_LIMITED,
+          "most recent groups of the account aborted with NO_LIQUIDITY",
+          "ABORT_THROTTLED");
 
   private final ShardContext context;
   private final LaneContext lane;
   private final CommandLog log;
   private final Attempts attempts;
   private final VenueLinks venueLinks;
+  private final VenueAdmission venueAdmission;
   private final LeaderMetrics metrics;
   private final PreTradeLimits preTradeLimits;
   private final AbortThrottle abortThrottle = new AbortThrottle();
 
-  /** By cause and then by venue, so that each message is built once. */
-  private final Map<LinkRefusal, Int2ObjectHashMap<Refusal>> venueRefusals =
-      new EnumMap<>(LinkRefusal.class);
+  /** Its groups are among the attempts, so {@link ShardState#MAX_OPEN_GROUPS} bounds it. */
+  private final StartQueue<Attempt> startQueue = new StartQueue<>();
 
-  private final ArrayDeque<Attempt> awaitingLogon = new ArrayDeque<>();
+  private final FairShare fairShare = new FairShare();
   private boolean suspended;
 
   Admission(
@@ -73,6 +77,7 @@ final class Admission {
     this.log = log;
     this.attempts = attempts;
     this.venueLinks = venueLinks;
+    this.venueAdmission = new VenueAdmission(venueLinks);
     this.metrics = metrics;
     this.preTradeLimits = new PreTradeLimits(lane);
   }
@@ -96,10 +101,8 @@ final class Admission {
     if (known.hasBegun()) {
       requester.sendConflict(known.group.id());
     } else {
-      metrics.countRefusal(ErrorCode.OVERLOADED);
-      requester.sendError(
-          ErrorCode.OVERLOADED,
-          "id \"" + known.group.id().text() + "\" is being started with different legs");
+      String detail = "id \"" + known.group.id().text() + "\" is being started with different legs";
+      refuseRequest(requester, new Refusal(ErrorCode.OVERLOADED, detail));
     }
   }
 
@@ -113,9 +116,7 @@ final class Admission {
   }
 
   void poll() {
-    for (int remaining = awaitingLogon.size(); remaining > 0; remaining--) {
-      admitQueuedAttempt(awaitingLogon.remove());
-    }
+    startQueue.poll(lane.getNowNs(), log.isDelayed(), this::tryAdmitQueuedAttempt);
   }
 
   /** Checks the group before it has any state, so that a refusal costs only its reply. */
@@ -124,41 +125,73 @@ final class Admission {
       redirectRequester(requester);
       return;
     }
-    Refusal refusal = findRefusal(submit.group(), submit.startDeadlineNs());
+    boolean mustWait =
+        startQueue.isTickFull()
+            || log.isDelayed()
+            || venueAdmission.isAnyLinkLoggingOn(submit.group());
+    Refusal loadRefusal = checkShardLoad(submit.group().id().account(), mustWait);
+    Refusal refusal = findRefusal(submit.group(), submit.startDeadlineNs(), loadRefusal);
     if (refusal != null) {
-      metrics.countRefusal(refusal.code());
-      requester.sendError(refusal.code(), refusal.detail());
+      refuseRequest(requester, refusal);
       return;
     }
     Attempt attempt = new Attempt(submit.group(), venueLinks);
     attempt.startDeadlineNs = submit.startDeadlineNs();
     attempt.requesters.add(requester);
     attempts.add(attempt);
-    beginOrAwaitLogon(attempt);
-  }
-
-  private void admitQueuedAttempt(Attempt attempt) {
-    if (suspended) {
-      attempts.remove(attempt);
-      redirectRequesters(attempt);
-      return;
-    }
-    Refusal refusal = findRefusal(attempt.group, attempt.startDeadlineNs);
-    if (refusal == null) {
-      beginOrAwaitLogon(attempt);
-      return;
-    }
-    attempts.remove(attempt);
-    metrics.countRefusal(refusal.code());
-    attempt.requesters.forEach(requester -> requester.sendError(refusal.code(), refusal.detail()));
-  }
-
-  private void beginOrAwaitLogon(Attempt attempt) {
-    if (isAnyLinkLoggingOn(attempt)) {
-      awaitingLogon.add(attempt);
+    if (mustWait) {
+      attempt.admittedNs = lane.getNowNs();
+      startQueue.addGroup(attempt);
     } else {
       proposeBegin(attempt);
     }
+  }
+
+  /** Returns null if a new group of {@code account} may start, or wait if {@code mustWait}. */
+  private @Nullable Refusal checkShardLoad(int account, boolean mustWait) {
+    if (!fairShare.checkRequest(account, startQueue.getLoad(), lane.getNowNs())) {
+      return FAIR_SHARE_EXCEEDED;
+    }
+    if (log.getDelayNs() > LogDelayLimit.MAX_LIMIT_NS || context.archive().isBacklogged()) {
+      return LOG_DELAYED;
+    }
+    if (mustWait && startQueue.isOverloaded()) {
+      startQueue.countExcess();
+      return getOverloadRefusal();
+    }
+    return attempts.size() >= ShardState.MAX_OPEN_GROUPS ? SHARD_FULL : null;
+  }
+
+  private Refusal getOverloadRefusal() {
+    return log.isDelayed() ? LOG_DELAYED : SHARD_CONGESTED;
+  }
+
+  /** Begins, refuses or redirects {@code attempt}, or returns false if it must wait longer. */
+  private boolean tryAdmitQueuedAttempt(Attempt attempt) {
+    if (suspended) {
+      attempts.remove(attempt);
+      redirectRequesters(attempt);
+      return true;
+    }
+    long deadlineNs = Math.min(attempt.startDeadlineNs, attempt.admittedNs + MAX_QUEUE_WAIT_NS);
+    boolean mayStart = !startQueue.isOverloaded() && lane.getNowNs() <= deadlineNs;
+    if (mayStart && (log.isDelayed() || VenueAdmission.isAnyLinkBusy(attempt))) {
+      return false;
+    }
+    Refusal refusal =
+        findRefusal(attempt.group, attempt.startDeadlineNs, mayStart ? null : getOverloadRefusal());
+    if (refusal == null) {
+      proposeBegin(attempt);
+      return true;
+    }
+    attempts.remove(attempt);
+    attempt.requesters.forEach(requester -> refuseRequest(requester, refusal));
+    return true;
+  }
+
+  private void refuseRequest(Requester requester, Refusal refusal) {
+    metrics.countRefusal(refusal);
+    requester.sendError(refusal.code(), refusal.detail());
   }
 
   /** Tells the clients of an attempt that was never proposed to find the next leader. */
@@ -172,6 +205,8 @@ final class Admission {
 
   private void proposeBegin(Attempt attempt) {
     abortThrottle.onAdmitted(attempt.group.id().account(), lane.getNowNs());
+    startQueue.countStart();
+    fairShare.onAdmitted();
     preTradeLimits.chargeRate(attempt.group.id().account());
     for (VenueLink link : attempt.links) {
       link.setAsideGroupBudget();
@@ -182,7 +217,11 @@ final class Admission {
     log.append(new Command.Begin(Encoded.of(attempt.group)));
   }
 
-  private @Nullable Refusal findRefusal(Group group, long startDeadlineNs) {
+  /**
+   * Returns the first failed check. {@code loadRefusal} is the result of the shard's load check.
+   */
+  private @Nullable Refusal findRefusal(
+      Group group, long startDeadlineNs, @Nullable Refusal loadRefusal) {
     int account = group.id().account();
     if (context.state().isHalted(account)) {
       return HALTED;
@@ -193,12 +232,8 @@ final class Admission {
     if (!lane.hasDiskSpace()) {
       return DISK_FULL;
     }
-    if (log.isDelayed() || context.archive().isBacklogged()) {
-      lane.getMetrics().countEvent("refused_for_log_delay");
-      return LOG_DELAYED;
-    }
-    if (attempts.size() >= ShardState.MAX_OPEN_GROUPS) {
-      return SHARD_FULL;
+    if (loadRefusal != null) {
+      return loadRefusal;
     }
     Refusal refusal = preTradeLimits.checkGroup(group);
     if (refusal != null) {
@@ -206,50 +241,6 @@ final class Admission {
     }
     return abortThrottle.isThrottled(account, lane.getNowNs())
         ? ABORT_THROTTLED
-        : checkVenues(group);
-  }
-
-  private @Nullable Refusal checkVenues(Group group) {
-    List<Leg> legs = group.legs();
-    for (int index = 0; index < legs.size(); index++) {
-      VenueLink link = venueLinks.getLink(legs.get(index).venue());
-      if (isFirstLegOnVenue(legs, index) && !link.isLoggingOn()) {
-        LinkRefusal cause = link.checkGroup(group.id().account());
-        if (cause != null) {
-          return getVenueRefusal(cause, link.getVenue());
-        }
-      }
-    }
-    return null;
-  }
-
-  private static boolean isFirstLegOnVenue(List<Leg> legs, int index) {
-    for (int earlier = 0; earlier < index; earlier++) {
-      if (legs.get(earlier).venue() == legs.get(index).venue()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private Refusal getVenueRefusal(LinkRefusal cause, int venue) {
-    Int2ObjectHashMap<Refusal> refusalsByVenue =
-        venueRefusals.computeIfAbsent(cause, unused -> new Int2ObjectHashMap<>());
-    Refusal refusal = refusalsByVenue.get(venue);
-    if (refusal == null) {
-      String detail = "venue " + NameFormat.VENUE.format(venue) + " " + cause.getCause();
-      refusal = new Refusal(cause.getCode(), detail);
-      refusalsByVenue.put(venue, refusal);
-    }
-    return refusal;
-  }
-
-  private static boolean isAnyLinkLoggingOn(Attempt attempt) {
-    for (VenueLink link : attempt.links) {
-      if (link.isLoggingOn()) {
-        return true;
-      }
-    }
-    return false;
+        : venueAdmission.checkGroup(group);
   }
 }

@@ -2,10 +2,9 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +21,7 @@ final class LeaderMetrics {
   private final AtomicLong committedGroups;
   private final List<AtomicLong> latencyBuckets = new ArrayList<>();
   private final int[] unpublishedCounts = new int[LATENCY_BOUNDS_MS.length + 1];
-  private final Map<ErrorCode, AtomicLong> refusalsByCode = new EnumMap<>(ErrorCode.class);
+  private final Map<String, AtomicLong> refusalsByCause = new HashMap<>();
 
   LeaderMetrics(Metrics metrics, int shard) {
     this.metrics = metrics;
@@ -60,10 +59,13 @@ final class LeaderMetrics {
     }
   }
 
-  void countRefusal(ErrorCode code) {
-    refusalsByCode
+  void countRefusal(Refusal refusal) {
+    refusalsByCause
         .computeIfAbsent(
-            code, unused -> metrics.getCounter("groups_refused", "reason", code.name()))
+            refusal.cause(),
+            cause ->
+                metrics.getCounter(
+                    "groups_refused", "reason", refusal.code().name(), "cause", cause))
         .incrementAndGet();
   }
 

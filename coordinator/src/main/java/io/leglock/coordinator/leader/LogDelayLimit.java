@@ -11,7 +11,7 @@ final class LogDelayLimit {
   private static final long MIN_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A decision delayed this long still reaches its venues before they start ballots. */
-  private static final long MAX_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(80);
+  static final long MAX_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(80);
 
   private static final int LIMIT_PER_FASTEST_ENTRY = 30;
 

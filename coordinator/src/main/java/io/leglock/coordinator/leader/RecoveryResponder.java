@@ -34,6 +34,10 @@ final class RecoveryResponder {
   }
 
   void onInquiry(VenueLink link, Address route, long sequence) {
+    if (route.role() == Address.Role.VENUE && link.hasMessageInFlight(sequence)) {
+      // The inquiry crossed the decision. Repeating that would add load when queues are longest.
+      return;
+    }
     sendAppliedState(link, route, sequence, /* isBallot= */ false);
   }
 

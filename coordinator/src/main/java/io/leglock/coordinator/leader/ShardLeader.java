@@ -134,9 +134,6 @@ public final class ShardLeader implements GroupListener {
       return;
     }
     link.onMessage(route, message);
-    if (message instanceof Vote vote) {
-      link.recordVote(voting.hasLeaseEnded(vote.sequence()), log.getDelayNs());
-    }
     GroupMessage answer = message.asGroupMessage();
     if (message instanceof Inquiry inquiry) {
       recovery.onInquiry(link, route, inquiry.sequence());

@@ -42,7 +42,6 @@ final class Voting {
   private final TimeoutQueue leases;
   private final TimeoutQueue deferrals;
   private final BookContention contention = new BookContention();
-  private long lastExpiredSequence = -1;
 
   Voting(ShardContext context, CommandLog log, Attempts attempts) {
     this.shard = context.shard();
@@ -164,13 +163,7 @@ final class Voting {
     }
   }
 
-  /** Leases end in sequence order, so this also holds for groups that have left memory. */
-  boolean hasLeaseEnded(long sequence) {
-    return sequence <= lastExpiredSequence;
-  }
-
   private void onLeaseEnd(long sequence) {
-    lastExpiredSequence = sequence;
     Attempt attempt = attempts.findBySequence(sequence);
     if (attempt != null && attempt.proposal == Proposal.BEGIN) {
       int firstMissingVoter = Integer.numberOfTrailingZeros(~attempt.yesVoteMask);

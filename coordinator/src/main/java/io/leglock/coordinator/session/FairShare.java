@@ -4,77 +4,118 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
- * Keeps headroom on a congested link for the accounts that send little.
+ * Confines flooding accounts to the capacity that the other accounts leave on a link or a shard.
  *
- * <p>The larger an account's share of the requests, the lower the utilization at which it is
- * refused. So a flooding account gets only what the others leave, and they find the link below its
- * limit. Refused requests count too, because admissions alone cannot tell a throttled flood from an
- * ordinary large account. Nothing is counted or refused until the link reaches a limit.
+ * <p>An account floods if it sends over a quarter of the requests, and over four times the mean of
+ * the others. Refused requests count too. The flooding accounts share one rate, which falls quickly
+ * while the resource is nearly full and rises slowly otherwise, so the others rarely find it full.
+ * Nothing is counted or refused until the resource has been full.
  */
-final class FairShare {
-  private static final double MAX_HEADROOM = 0.3;
-  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+public final class FairShare {
+  /** How much of the resource is in use. */
+  public enum Load {
+    NORMAL,
+    NEARLY_FULL,
+    FULL
+  }
+
+  private static final double MIN_FLOOD_SHARE = 0.25;
+  private static final int MIN_FLOOD_TO_MEAN_RATIO = 4;
+  private static final int MIN_FLOOD_REQUEST_COUNT = 16;
+  private static final double DECREASE_SHARE = 0.1;
+  private static final double INCREASE_SHARE = 0.015;
+  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long ACTIVE_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** The counts of one interval. */
   private static final class Demand {
     final Int2IntCounterMap requestsByAccount = new Int2IntCounterMap(0);
     int requestCount;
-    int admittedCount;
+
+    boolean isFlooding(int account) {
+      long ownCount = requestsByAccount.get(account);
+      return ownCount > Math.max(MIN_FLOOD_REQUEST_COUNT, MIN_FLOOD_SHARE * requestCount)
+          && ownCount * (requestsByAccount.size() - 1)
+              > MIN_FLOOD_TO_MEAN_RATIO * (requestCount - ownCount);
+    }
   }
 
   private Demand current = new Demand();
   private Demand previous = new Demand();
-  private long intervalEndNs = Long.MIN_VALUE;
+  private long intervalEndNs;
   private long activeUntilNs = Long.MIN_VALUE;
+  private boolean wasNearlyFull;
+  private int maxAccountRequestCount;
+  private int floodPassCount;
+  private int admittedCount;
+  private double floodGroupsPerInterval;
 
-  void onLimitReached(long nowNs) {
+  /** The generic cell rate algorithm's theoretical arrival time for the flooding accounts. */
+  private long floodArrivalNs;
+
+  /** Counts a request, and returns whether it is within the share of {@code account}. */
+  public boolean checkRequest(int account, Load load, long nowNs) {
     if (nowNs >= activeUntilNs) {
+      if (load != Load.FULL) {
+        return true;
+      }
       // Discards both intervals of the last congestion.
       startInterval(nowNs);
       startInterval(nowNs);
-    }
-    activeUntilNs = nowNs + ACTIVE_NS;
-  }
-
-  /** Counts a request, and returns whether {@code account} may start it at {@code utilization}. */
-  boolean checkRequest(int account, double utilization, long nowNs) {
-    if (nowNs >= activeUntilNs) {
-      return true;
-    }
-    if (nowNs >= intervalEndNs) {
+    } else if (nowNs >= intervalEndNs) {
+      adjustFloodRate();
       startInterval(nowNs);
     }
-    current.requestsByAccount.incrementAndGet(account);
+    maxAccountRequestCount =
+        Math.max(maxAccountRequestCount, current.requestsByAccount.incrementAndGet(account));
     current.requestCount++;
-    if (utilization <= 1 - MAX_HEADROOM || utilization <= 1 - computeHeadroom(account)) {
+    wasNearlyFull |= load != Load.NORMAL;
+    boolean isWithinShare = tryPassRequest(account, nowNs);
+    if (!isWithinShare || load == Load.FULL) {
+      activeUntilNs = nowNs + ACTIVE_NS;
+    }
+    return isWithinShare;
+  }
+
+  public void onAdmitted() {
+    admittedCount++;
+  }
+
+  private boolean tryPassRequest(int account, long nowNs) {
+    if (!previous.isFlooding(account)) {
       return true;
     }
-    activeUntilNs = nowNs + ACTIVE_NS;
-    return false;
-  }
-
-  void onAdmitted(long nowNs) {
-    if (nowNs < activeUntilNs) {
-      current.admittedCount++;
+    if (floodArrivalNs - nowNs > BURST_NS) {
+      return false;
     }
+    floodArrivalNs =
+        Math.max(floodArrivalNs, nowNs) + (long) (INTERVAL_NS / floodGroupsPerInterval);
+    floodPassCount++;
+    return true;
   }
 
-  /** Returns the fraction of the link that {@code account} must leave free: 0 for a sole user. */
-  private double computeHeadroom(int account) {
-    double ownCount = previous.requestsByAccount.get(account);
-    double ownShare = ownCount / Math.max(1, previous.requestCount);
-    double otherLoad = (previous.requestCount - ownCount) / Math.max(1, previous.admittedCount);
-    return MAX_HEADROOM * ownShare * Math.min(1, otherLoad);
+  private void adjustFloodRate() {
+    if (floodPassCount == 0) {
+      // A new flood starts from half of what the admissions exceeded the others' requests by.
+      floodGroupsPerInterval =
+          (admittedCount - (current.requestCount - maxAccountRequestCount)) / 2.0;
+    }
+    double step = admittedCount * (wasNearlyFull ? -DECREASE_SHARE : INCREASE_SHARE);
+    floodGroupsPerInterval =
+        Math.max(0, Math.min(floodGroupsPerInterval, admittedCount) + step) + 2;
   }
 
   private void startInterval(long nowNs) {
     Demand recycled = previous;
     recycled.requestsByAccount.clear();
     recycled.requestCount = 0;
-    recycled.admittedCount = 0;
     previous = current;
     current = recycled;
     intervalEndNs = nowNs + INTERVAL_NS;
+    wasNearlyFull = false;
+    floodPassCount = 0;
+    admittedCount = 0;
+    maxAccountRequestCount = 0;
   }
 }

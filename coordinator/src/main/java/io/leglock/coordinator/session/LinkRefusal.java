@@ -7,7 +7,7 @@ public enum LinkRefusal {
   UNAVAILABLE(ErrorCode.VENUE_UNAVAILABLE, "is unreachable or takes no new locks"),
   SLOW(ErrorCode.VENUE_UNAVAILABLE, "has a round trip above the lock TTL"),
   NO_BUDGET(ErrorCode.OVERLOADED, "has no session budget left"),
-  CONCURRENCY_LIMIT(ErrorCode.OVERLOADED, "is at its concurrency limit after late votes"),
+  CONGESTED(ErrorCode.OVERLOADED, "is at its measured capacity"),
   FAIR_SHARE(ErrorCode.RATE_LIMITED, "is congested and the account exceeds its fair share");
 
   private final ErrorCode code;

@@ -9,12 +9,18 @@ import java.util.concurrent.TimeUnit;
  * <p>The venue counts a message when it arrives, which is after it was sent and before it was
  * answered. So a message occupies the budget from its sending until one window after its answer,
  * and no delay or pause can put more than the capacity into one window.
+ *
+ * <p>A new group sends its messages a log entry and a round trip after its admission. So admission
+ * uses a forecast, which omits the messages that are about to leave the window.
  */
 final class SessionBudget {
   private static final long SLOT_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** One window, a slot for rounding and a slot for the drift of the venue's clock. */
   private static final int SLOT_COUNT = (int) (LogonReply.WINDOW_NS / SLOT_NS) + 2;
+
+  /** Also bounds how long a message waits if it is ready before the forecast expiries. */
+  private static final int FORECAST_SLOT_COUNT = 12;
 
   /** A message is taken as lost once a heartbeat sent this much later has been answered. */
   private static final long MAX_REORDERING_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -23,26 +29,40 @@ final class SessionBudget {
   private UnansweredMessages recentUnanswered = new UnansweredMessages();
   private UnansweredMessages olderUnanswered = new UnansweredMessages();
   private long olderSentBeforeNs;
-  private long currentSlot;
-  private int usage;
+  private long slotEndNs;
+  private int slotIndex;
+  private int sentCount;
+  private int setAsideCount;
 
-  /** Returns the messages that are set aside, unanswered, or answered within the last window. */
+  /** The part of {@code sentCount} that expires within {@link #FORECAST_SLOT_COUNT} slots. */
+  private int expiringCount;
+
+  /** Returns the messages that are unanswered, or were answered within the last window. */
   int getUsage(long nowNs) {
     expireSlots(nowNs);
-    return usage;
+    return sentCount;
+  }
+
+  /** Returns the usage {@link #FORECAST_SLOT_COUNT} slots from now, with all that is set aside. */
+  int getForecastUsage(long nowNs) {
+    return getUsage(nowNs) - expiringCount + setAsideCount;
   }
 
   void setAside(int messageCount) {
-    usage += messageCount;
+    setAsideCount += messageCount;
   }
 
   void cancelSetAside(int messageCount) {
-    usage -= messageCount;
+    setAsideCount -= messageCount;
   }
 
-  /** Records the sending of a message that was set aside. */
   void onSent(long sequence) {
+    sentCount++;
     recentUnanswered.addMessage(sequence);
+  }
+
+  boolean isUnanswered(long sequence) {
+    return recentUnanswered.containsMessage(sequence) || olderUnanswered.containsMessage(sequence);
   }
 
   void onAnswered(long sequence, long nowNs) {
@@ -53,7 +73,7 @@ final class SessionBudget {
 
   /** Counts the messages that an earlier leader left in the venue's current window. */
   void inheritUsage(int messageCount, long nowNs) {
-    setAside(messageCount);
+    sentCount += messageCount;
     startWindow(messageCount, nowNs);
   }
 
@@ -71,16 +91,18 @@ final class SessionBudget {
 
   private void startWindow(int messageCount, long nowNs) {
     expireSlots(nowNs);
-    answeredBySlot[(int) (currentSlot % SLOT_COUNT)] += messageCount;
+    answeredBySlot[slotIndex] += messageCount;
   }
 
   private void expireSlots(long nowNs) {
-    long slot = nowNs / SLOT_NS;
-    currentSlot = Math.max(currentSlot, slot - SLOT_COUNT);
-    while (currentSlot < slot) {
-      int index = (int) (++currentSlot % SLOT_COUNT);
-      usage -= answeredBySlot[index];
-      answeredBySlot[index] = 0;
+    slotEndNs = Math.max(slotEndNs, nowNs - SLOT_COUNT * SLOT_NS);
+    for (; slotEndNs <= nowNs; slotEndNs += SLOT_NS) {
+      slotIndex = (slotIndex + 1) % SLOT_COUNT;
+      int expiredCount = answeredBySlot[slotIndex];
+      answeredBySlot[slotIndex] = 0;
+      sentCount -= expiredCount;
+      expiringCount +=
+          answeredBySlot[(slotIndex + FORECAST_SLOT_COUNT) % SLOT_COUNT] - expiredCount;
     }
   }
 }

@@ -25,12 +25,16 @@ final class UnansweredMessages {
     count++;
   }
 
+  boolean containsMessage(long sequence) {
+    return (words[getWordIndex(sequence)] & (1L << sequence)) != 0;
+  }
+
   /** Returns false if no message about {@code sequence} awaited an answer. */
   boolean removeMessage(long sequence) {
-    int index = getWordIndex(sequence);
-    if ((words[index] & (1L << sequence)) == 0) {
+    if (!containsMessage(sequence)) {
       return false;
     }
+    int index = getWordIndex(sequence);
     long[] marked = (repeatWords[index] & (1L << sequence)) == 0 ? words : repeatWords;
     marked[index] &= ~(1L << sequence);
     count--;

@@ -8,6 +8,7 @@ import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.replica.Relay;
 import io.leglock.protocol.message.session.Logon;
@@ -24,16 +25,17 @@ public final class VenueLink {
   private static final int MESSAGES_PER_GROUP = 2;
 
   /** Messages go round the sessions in turn. The rest of the capacity absorbs their reordering. */
-  private static final double USABLE_SHARE = 0.96;
+  private static final double USABLE_SHARE = 0.98;
 
   /** The part of the capacity that new groups may fill, so that recovery always has some. */
-  private static final double ADMISSION_SHARE = 0.92;
+  private static final double ADMISSION_SHARE = 0.95;
 
   /** The part of the capacity that optional messages may fill, so that they displace no group. */
   private static final double OPTIONAL_SHARE = 0.86;
 
   private static final int MAX_BACKLOG_MESSAGES = 8_192;
   private static final long RELAY_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long UNREAD_INPUT_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long NOT_AWAITING = Long.MAX_VALUE;
 
   private record QueuedMessage(Address route, GroupMessage message) {}
@@ -54,6 +56,7 @@ public final class VenueLink {
   private boolean silent;
   private boolean usedSinceLogon;
   private long awaitingSinceNs = NOT_AWAITING;
+  private long overdueSinceNs = NOT_AWAITING;
   private Address relay;
   private long relayDeadlineNs;
 
@@ -96,17 +99,20 @@ public final class VenueLink {
     return sessionCount > 0 && backlog.isEmpty() && (!silent || hasRelay());
   }
 
+  /** Returns whether a message about {@code sequence} is unanswered, with no sign of its loss. */
+  public boolean hasMessageInFlight(long sequence) {
+    return !silent && budget.isUnanswered(sequence);
+  }
+
   /** Counts a request of {@code account}, and returns null if this link can take its group. */
   public @Nullable LinkRefusal checkGroup(int account) {
     if (!isAvailable()) {
       return LinkRefusal.UNAVAILABLE;
     }
-    if (!backlog.isEmpty()) {
-      // Queued messages for open groups go first.
-      return LinkRefusal.NO_BUDGET;
-    }
-    int usage = budget.getUsage(lane.getNowNs()) + MESSAGES_PER_GROUP;
-    return admission.checkGroup(account, usage / (capacity * ADMISSION_SHARE), lane.getNowNs());
+    int usage = budget.getForecastUsage(lane.getNowNs()) + backlog.size() + MESSAGES_PER_GROUP;
+    double limit = capacity * ADMISSION_SHARE;
+    return admission.checkGroup(
+        account, usage / limit, limit / MESSAGES_PER_GROUP, lane.getNowNs());
   }
 
   public void setAsideGroupBudget() {
@@ -114,24 +120,22 @@ public final class VenueLink {
     admission.onAdmitted(lane.getNowNs());
   }
 
-  /** Records whether a vote arrived after the lease of its group had ended. */
-  public void recordVote(boolean isLate, long logDelayNs) {
-    admission.onVote(isLate, logDelayNs, lane.getNowNs());
-  }
-
   /** Returns the budget of a group that sent nothing to this venue. */
   public void cancelGroupBudget() {
     budget.cancelSetAside(MESSAGES_PER_GROUP);
-    admission.onDecided();
   }
 
   /** Sends one of the two messages for which the group's budget was set aside. */
   public void sendBudgeted(GroupMessage message) {
-    transmit(getRoute(), message);
-    if (message instanceof Reserve) {
-      awaitAnswer();
+    budget.cancelSetAside(1);
+    if (backlog.isEmpty() && hasBudget()) {
+      transmit(getRoute(), message);
     } else {
-      admission.onDecided();
+      sendPaced(getRoute(), message);
+    }
+    if (message instanceof Reserve reserve) {
+      admission.onReserveSent(reserve.sequence(), lane.getNowNs());
+      awaitAnswer();
     }
   }
 
@@ -146,10 +150,16 @@ public final class VenueLink {
     drainBacklog();
   }
 
+  /** Returns whether the link can take more than new groups may need. */
+  public boolean hasSpareCapacity() {
+    return backlog.isEmpty()
+        && !admission.hasQueue(lane.getNowNs())
+        && budget.getForecastUsage(lane.getNowNs()) < capacity * OPTIONAL_SHARE;
+  }
+
   /** Sends an optional message, or drops it if new groups may need the budget. */
   public void sendIfBudgetIsSpare(GroupMessage message) {
-    if (backlog.isEmpty() && budget.getUsage(lane.getNowNs()) < capacity * OPTIONAL_SHARE) {
-      budget.setAside(1);
+    if (hasSpareCapacity()) {
       transmit(getRoute(), message);
     }
   }
@@ -168,16 +178,22 @@ public final class VenueLink {
     } else if (message instanceof Vote || message instanceof LogonReply) {
       // Only these prove that both directions work.
       awaitingSinceNs = NOT_AWAITING;
+      overdueSinceNs = NOT_AWAITING;
       silent = false;
     }
-    if (message instanceof Vote
-        || message instanceof Resolved
+    if (message instanceof Vote vote) {
+      admission.onVote(vote.sequence(), nowNs);
+      budget.onAnswered(vote.sequence(), nowNs);
+    } else if (message instanceof Resolved
         || message instanceof BallotReply
         || message instanceof Forgotten) {
       budget.onAnswered(
           java.util.Objects.requireNonNull(message.asGroupMessage()).sequence(), nowNs);
     } else if (message instanceof LogonReply reply && reply.term() == term) {
       onLogonReply(reply, nowNs);
+    } else if (message instanceof Throttled) {
+      // The venue has lowered its limit. Nothing is sent until a heartbeat reports the new one.
+      capacity = 0;
     }
   }
 
@@ -221,19 +237,27 @@ public final class VenueLink {
     awaitAnswer();
   }
 
-  /** Runs after pending messages were read, so that this node's own pause silences no venue. */
   void poll() {
-    silent |= lane.getNowNs() - awaitingSinceNs > silenceTimeoutNs;
+    long nowNs = lane.getNowNs();
+    // A later poll confirms the timeout, since after this node's own pause the answer may be
+    // unread.
+    silent |= nowNs - overdueSinceNs >= UNREAD_INPUT_NS;
+    if (nowNs - awaitingSinceNs > silenceTimeoutNs) {
+      overdueSinceNs = Math.min(overdueSinceNs, nowNs);
+    }
     drainBacklog();
   }
 
   private void drainBacklog() {
-    while (!backlog.isEmpty() && budget.getUsage(lane.getNowNs()) < capacity * USABLE_SHARE) {
+    while (!backlog.isEmpty() && hasBudget()) {
       QueuedMessage oldest = backlog.iterator().next();
       backlog.remove(oldest);
-      budget.setAside(1);
       transmit(oldest.route(), oldest.message());
     }
+  }
+
+  private boolean hasBudget() {
+    return budget.getUsage(lane.getNowNs()) < capacity * USABLE_SHARE;
   }
 
   private void awaitAnswer() {

@@ -67,6 +67,29 @@ class LinkAdmissionTest {
     assertThat(link.offerLoad(1_000, 50).refusedCount).isZero();
   }
 
+  @Test
+  void admitsEveryGroupWhenJitterMakesManyVotesLate() {
+    link.maxJitterMs = 60;
+    Counts counts = link.offerLoad(2_000, 50);
+    assertThat(counts.lateCount).isGreaterThan(counts.timelyCount / 3);
+    assertThat(counts.refusedCount).isZero();
+  }
+
+  @Test
+  void adoptsALastingRiseInLatencyAsTheBaseline() {
+    link.offerLoad(1_000, 50);
+    link.roundTripMs = 40;
+    link.offerLoad(5_000, 50);
+    assertThat(link.offerLoad(5_000, 50).refusedCount).isZero();
+  }
+
+  @Test
+  void neverAdoptsTheQueueOfALongOverloadAsTheBaseline() {
+    link.votesPerMs = 10;
+    link.offerLoad(60_000, 30);
+    assertThat(link.offerLoad(10_000, 30).timelyCount).isGreaterThan(95_000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {30, 100, 200, 1_000})
   void setsNoLimitAfterAPause(int pauseMs) {

@@ -3,7 +3,9 @@ package io.leglock.coordinator.session;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Random;
 
 /** Drives a link's admission and budget in steps of 1 ms, against a venue with one FIFO queue. */
@@ -16,7 +18,7 @@ final class LinkModel {
   /** A group occupies the budget for its round trip and 102 ms, so this sustains 100 per ms. */
   private static final double GROUPS_PER_WINDOW = 11_200;
 
-  private record Request(long sequence, long sentNs) {}
+  private record Request(long sequence, long sentNs, long dueNs) {}
 
   /** The results of one call to {@link #offerLoad}. */
   static final class Counts {
@@ -28,13 +30,17 @@ final class LinkModel {
 
   private final SessionBudget budget = new SessionBudget();
   private final LinkAdmission admission = new LinkAdmission(LEASE_NS, 0);
-  private final ArrayDeque<Request> requests = new ArrayDeque<>();
+  private final PriorityQueue<Request> requests =
+      new PriorityQueue<>(Comparator.comparingLong(Request::dueNs));
   private final ArrayDeque<Long> heartbeatsSentNs = new ArrayDeque<>();
   private final Random random = new Random(1);
   private long nowNs;
   private long nextSequence;
 
   int roundTripMs = 10;
+
+  /** Each vote takes a uniformly distributed extra time of up to this much. */
+  int maxJitterMs;
 
   /** The venue's throughput. At 0 the venue is paused. */
   int votesPerMs = Integer.MAX_VALUE;
@@ -57,16 +63,18 @@ final class LinkModel {
   }
 
   private void submitGroup(int account, Counts counts) {
-    if (admission.checkGroup(account, (budget.getUsage(nowNs) + 1) / GROUPS_PER_WINDOW, nowNs)
+    if (admission.checkGroup(
+            account, (budget.getUsage(nowNs) + 1) / GROUPS_PER_WINDOW, GROUPS_PER_WINDOW, nowNs)
         != null) {
       counts.refusedByAccount[account]++;
       counts.refusedCount++;
       return;
     }
     admission.onAdmitted(nowNs);
-    budget.setAside(1);
+    admission.onReserveSent(nextSequence, nowNs);
     budget.onSent(nextSequence);
-    requests.add(new Request(nextSequence++, nowNs));
+    long delayNs = (roundTripMs + random.nextLong(maxJitterMs + 1L)) * MILLISECOND_NS;
+    requests.add(new Request(nextSequence++, nowNs, nowNs + delayNs));
   }
 
   private void exchangeHeartbeats() {
@@ -82,13 +90,12 @@ final class LinkModel {
 
   private void deliverVotes(Counts counts) {
     for (int count = 0;
-        count < votesPerMs && !requests.isEmpty() && isAnswerDue(requests.element().sentNs());
+        count < votesPerMs && !requests.isEmpty() && requests.element().dueNs() <= nowNs;
         count++) {
       Request request = requests.remove();
       boolean isLate = nowNs - request.sentNs() >= LEASE_NS;
       budget.onAnswered(request.sequence(), nowNs);
-      admission.onVote(isLate, 0, nowNs);
-      admission.onDecided();
+      admission.onVote(request.sequence(), nowNs);
       counts.lateCount += isLate ? 1 : 0;
       counts.timelyCount += isLate ? 0 : 1;
     }

@@ -1,0 +1,30 @@
+package io.leglock.coordinator.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SessionBudgetTest {
+  private static final long MILLISECOND_NS = 1_000_000;
+
+  private final SessionBudget budget = new SessionBudget();
+
+  @Test
+  void countsAMessageUntilOneWindowAfterItsAnswer() {
+    budget.onSent(7);
+    assertThat(budget.getUsage(5_000 * MILLISECOND_NS)).isOne();
+    budget.onAnswered(7, 5_000 * MILLISECOND_NS);
+    assertThat(budget.getUsage(5_101 * MILLISECOND_NS)).isOne();
+    assertThat(budget.getUsage(5_102 * MILLISECOND_NS)).isZero();
+  }
+
+  @Test
+  void forecastAddsSetAsideMessagesAndOmitsExpiringOnes() {
+    budget.inheritUsage(10, 1_000 * MILLISECOND_NS);
+    budget.setAside(2);
+    assertThat(budget.getForecastUsage(1_089 * MILLISECOND_NS)).isEqualTo(12);
+    assertThat(budget.getForecastUsage(1_090 * MILLISECOND_NS)).isEqualTo(2);
+    assertThat(budget.getUsage(1_090 * MILLISECOND_NS)).isEqualTo(10);
+    assertThat(budget.getForecastUsage(9_000 * MILLISECOND_NS)).isEqualTo(2);
+  }
+}
