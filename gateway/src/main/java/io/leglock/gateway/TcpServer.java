@@ -1,6 +1,4 @@
 package io.leglock.gateway;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.channel.ChannelOption;
 
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.metrics.Metrics;
@@ -8,8 +6,10 @@ import io.leglock.transport.ClientSocketBudget;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The event loops and the listening socket of a gateway, with a limit on its connections. */
 public final class TcpServer implements AutoCloseable {
-  /** Outcomes arrive in bursts, which several threads send sooner. A thread starts when used. */
+  /** Outcomes arrive in bursts, which several threads send sooner. */
   public static final int TRADING_EVENT_LOOP_COUNT =
       Math.min(1 + Runtime.getRuntime().availableProcessors() / 4, 8);
 
@@ -55,7 +55,9 @@ public final class TcpServer implements AutoCloseable {
             .group(eventLoops)
             .channel(NioServerSocketChannel.class)
             // Each iteration empties the accept queue, where InputDelay cannot see a request wait.
-            .option(ChannelOption.RECVBUF_ALLOCATOR, new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(maxConnections))
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(maxConnections))
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
