@@ -118,10 +118,12 @@ final class StartQueue<T> {
   }
 
   private void endInterval() {
-    growthIntervalCount = queue.size() > previousSize ? growthIntervalCount + 1 : 0;
+    int toleratedCount = intervalStartCount / STARTS_PER_TOLERATED_EXCESS;
+    growthIntervalCount =
+        queue.size() - previousSize > toleratedCount ? growthIntervalCount + 1 : 0;
     overloaded =
         overloaded
-            ? intervalExcessCount > intervalStartCount / STARTS_PER_TOLERATED_EXCESS
+            ? intervalExcessCount > toleratedCount
             : growthIntervalCount >= GROWTH_INTERVALS_TO_OVERLOAD;
     previousSize = queue.size();
     intervalStartCount = 0;
