@@ -7,6 +7,7 @@ import io.leglock.consensus.PeerMessage.VoteRequest;
 import io.leglock.protocol.actor.Actor;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a replica gives up on its leader, when it campaigns, and which votes it considers.
@@ -19,6 +20,8 @@ final class Election {
   private static final int PRE_VOTES_PER_DOUBLING = 8;
   private static final int MAX_PRE_VOTE_DOUBLINGS = 3;
   private static final int MAX_VOTE_DOUBLINGS = 5;
+
+  private record PreVote(int candidate, VoteRequest request) {}
 
   private final ConsensusContext context;
   private final LaneClock clock;
@@ -36,6 +39,9 @@ final class Election {
   private int disconnectedNode = -1;
   private long disconnectNs;
 
+  /** A pre-vote from a replica that lost the leader before this one did. */
+  private @Nullable PreVote earlyPreVote;
+
   Election(
       ConsensusContext context,
       RaftCore core,
@@ -52,6 +58,7 @@ final class Election {
 
   void onLeaderContact() {
     leaderContactTick = clock.getTick();
+    earlyPreVote = null;
     preVoteCount = 0;
     leaderlessTermCount = 0;
     hasRepeatedElection = false;
@@ -83,6 +90,11 @@ final class Election {
     int rank = successors.indexOf(context.getNode());
     campaignDeadlineNs = clock.getNowNs() + (rank < 0 ? successors.size() : rank) * RANK_DELAY_NS;
     core.becomeFollower(core.getTerm());
+    PreVote pending = earlyPreVote;
+    earlyPreVote = null;
+    if (pending != null) {
+      onVoteRequest(pending.candidate(), pending.request());
+    }
   }
 
   /** Gives the election of a new term time for two syncs, and more after each one that failed. */
@@ -116,15 +128,20 @@ final class Election {
       sender.send(candidate, new HeartbeatReply(core.getTerm(), 0, true));
       return;
     }
+    if (request.isPreVote() && core.getLeaderNode() >= 0) {
+      earlyPreVote = new PreVote(candidate, request);
+      return;
+    }
     LogPosition last = entries.getLastPosition();
     if (!probe.permitsVote(request) || request.last().isBefore(last)) {
       context.metrics().countEvent(probe.isRecovered() ? "raft_vote_refused" : "raft_vote_fenced");
+      if (request.isPreVote() && preVoteCount == 0 && leaderlessTermCount == 0) {
+        // A replica of a better rank cannot get this vote, so there is nothing to wait for.
+        campaignDeadlineNs = clock.getNowNs();
+      }
       return;
     }
     if (request.isPreVote()) {
-      if (core.getLeaderNode() >= 0) {
-        return;
-      }
       // Of two concurrent pre-votes only one continues, which avoids a split vote.
       isPreVoting &= last.equals(request.last()) && context.getNode() < candidate;
     }

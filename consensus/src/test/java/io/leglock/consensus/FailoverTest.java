@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.consensus.PeerMessage.HeartbeatReply;
 import io.leglock.consensus.PeerMessage.VoteRequest;
+import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.codec.Encoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,40 @@ class FailoverTest {
     leader.kill();
 
     assertThat(cluster.awaitNewLeader()).isLessThan(50);
+  }
+
+  @Test
+  void earlyPreVoteIsAnsweredWhenTheVoterLosesTheLeader() {
+    List<Integer> successors = nodes.stream().skip(1).sorted().toList();
+    cluster.setLoadedShardCount(0);
+    cluster.runFor(100);
+    leader.pause(2000);
+
+    for (int node : successors) {
+      cluster
+          .getNode(node)
+          .deliverEvent(
+              host ->
+                  host.onDisconnect(Address.ofCoordinator(nodes.get(0), 0), cluster.getNowNs()));
+      cluster.runFor(3);
+    }
+
+    assertThat(cluster.getStatus(successors.get(0)).term()).isEqualTo(term + 1);
+  }
+
+  @Test
+  void longerLogCampaignsWithoutItsRankDelay() {
+    List<Integer> successors = nodes.stream().skip(1).sorted().toList();
+    cluster.setFilter(
+        (sender, receiver, message) -> sender == nodes.get(0) && receiver == successors.get(0));
+    cluster.runFor(50);
+    cluster.setLoadedShardCount(0);
+    cluster.runFor(30);
+
+    leader.kill();
+    cluster.runFor(6);
+
+    assertThat(cluster.getStatus(successors.get(1)).term()).isEqualTo(term + 1);
   }
 
   @Test

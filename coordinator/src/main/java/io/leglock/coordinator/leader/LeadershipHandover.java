@@ -17,6 +17,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class LeadershipHandover {
   private static final long MIN_STABLE_NS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Longer than a restart of the preferred node, after which the shard would move once more. */
+  private static final long MIN_STABLE_SUBSTITUTE_NS = TimeUnit.SECONDS.toNanos(60);
+
   private static final long STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int STAGGER_STEPS = 8;
   private static final long STEP_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(350);
@@ -70,8 +74,9 @@ final class LeadershipHandover {
       successor = candidate;
       successorSinceNs = lane.getNowNs();
     }
+    long minStableNs = successor == nodes.get(0) ? MIN_STABLE_NS : MIN_STABLE_SUBSTITUTE_NS;
     // Shards move at different times, so that only a small part of the traffic waits at once.
-    long stableNs = mustLeave ? 0 : MIN_STABLE_NS + context.shard() % STAGGER_STEPS * STAGGER_NS;
+    long stableNs = mustLeave ? 0 : minStableNs + context.shard() % STAGGER_STEPS * STAGGER_NS;
     if (successor >= 0 && lane.getNowNs() - successorSinceNs >= stableNs) {
       enterStep(Step.DRAINING);
     }
