@@ -1,10 +1,12 @@
 package io.leglock.coordinator;
 
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.protocol.message.replica.ArchiveRequest;
 import io.leglock.storage.archive.OutcomeArchive;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -45,7 +47,10 @@ final class ArchiveTransfer {
   }
 
   void onRequest(Address sender, ArchiveRequest request) {
-    List<FinalGroup> groups = archive.read(request.position(), PAGE_GROUPS);
+    // Not decoded, because this runs on the thread of a leader that has groups waiting.
+    List<Encoded<FinalGroup>> groups = new ArrayList<>();
+    archive.scanGroups(
+        request.position(), PAGE_GROUPS, in -> groups.add(Encoded.copyRemaining(in)));
     lane.getNetwork().send(sender, new ArchivePage(shard, request.position(), groups));
   }
 
@@ -54,7 +59,9 @@ final class ArchiveTransfer {
       return;
     }
     lane.getMetrics().countEvent("archive_page_received");
-    page.groups().forEach(archive::append);
+    for (Encoded<FinalGroup> group : page.groups()) {
+      archive.append(FinalGroup.decodeId(group.createDecoder()), group::copyTo);
+    }
     if (archive.getSize() < targetSize) {
       requestPage(sender);
     } else {

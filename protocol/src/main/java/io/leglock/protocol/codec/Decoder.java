@@ -107,6 +107,11 @@ public final class Decoder {
     return readList(Decoder::readInt);
   }
 
+  public byte[] readRemainingBytes() {
+    int start = skipBytes(limit - position);
+    return Arrays.copyOfRange(buffer, start, position);
+  }
+
   public boolean hasRemaining() {
     return position < limit;
   }

@@ -19,6 +19,11 @@ public final class Encoded<T extends Encodable> implements Encodable {
     return new Encoded<>(ENCODER.get().clear().write(value).toByteArray());
   }
 
+  /** Copies the rest of {@code in}, which holds exactly one value. */
+  public static <T extends Encodable> Encoded<T> copyRemaining(Decoder in) {
+    return new Encoded<>(in.readRemainingBytes());
+  }
+
   public T toValue(Function<Decoder, T> valueDecoder) {
     return valueDecoder.apply(createDecoder());
   }

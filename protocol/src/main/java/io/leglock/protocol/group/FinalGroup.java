@@ -19,6 +19,12 @@ public record FinalGroup(long sequence, Group group, Outcome outcome) implements
     return out -> outcome.copyTo(group.copyTo(out.writeLong(sequence)));
   }
 
+  /** Decodes a final group only as far as its ID. */
+  public static GroupId decodeId(Decoder in) {
+    in.readLong();
+    return GroupId.decode(in);
+  }
+
   public static FinalGroup decode(Decoder in) {
     return new FinalGroup(in.readLong(), Group.decode(in), Outcome.decode(in));
   }

@@ -1,6 +1,7 @@
 package io.leglock.protocol.message.replica;
 
 import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.message.MessageType;
@@ -8,7 +9,7 @@ import io.leglock.protocol.message.ShardMessage;
 import java.util.List;
 
 /** Replica to replica: consecutive archived outcomes, starting at {@code position}. */
-public record ArchivePage(int shard, long position, List<FinalGroup> groups)
+public record ArchivePage(int shard, long position, List<Encoded<FinalGroup>> groups)
     implements ShardMessage {
 
   @Override
@@ -22,6 +23,6 @@ public record ArchivePage(int shard, long position, List<FinalGroup> groups)
   }
 
   public static ArchivePage decode(Decoder in) {
-    return new ArchivePage(in.readInt(), in.readLong(), in.readList(FinalGroup::decode));
+    return new ArchivePage(in.readInt(), in.readLong(), in.readList(Encoded::decode));
   }
 }
