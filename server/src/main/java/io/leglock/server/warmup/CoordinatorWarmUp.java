@@ -4,6 +4,7 @@ import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
+import io.leglock.consensus.ConsensusSettings;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.protocol.access.AccessPolicy;
@@ -20,7 +21,6 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.storage.archive.MemoryArchive;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,17 +31,23 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * Runs a throwaway shard through commits, aborts, a failover and a handover. It shares no state,
- * file or socket with the real shards.
+ * Runs a throwaway shard through commits, aborts, a crash, a catch-up and a handover. It shares no
+ * state, file or socket with the real shards.
  */
 public final class CoordinatorWarmUp {
-  private static final int STARTUP_GROUP_COUNT = 300;
+  static final int STARTUP_GROUP_COUNT = 300;
+  private static final int GROUPS_PER_RETRY = 10;
   private static final int LOAD_STEP_COUNT = 300;
   private static final int FAILOVER_STEP = 100;
   private static final int REJOIN_STEP = 150;
   private static final int HANDOVER_STEP = 200;
-  private static final int LOCK_TTL_MS = 50;
+
   private static final long START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The log limits are low enough to cause checkpoints and a snapshot transfer. */
+  private static final ShardSettings SETTINGS =
+      new ShardSettings(50, new ConsensusSettings(16 << 10, 16, 1 << 20));
+
   private static final String TOKEN = "warm-up";
   private static final Catalog CATALOG = new Catalog(6, 1_000, 1_000);
   private static final List<Integer> NODES = List.of(0, 1, 2);
@@ -60,17 +66,19 @@ public final class CoordinatorWarmUp {
   private final Random random = new Random(0);
   private final Metrics metrics;
   private final List<CoordinatorLane> lanes = new ArrayList<>();
+  private final List<Group> groups = new ArrayList<>();
   private final ClientActor client;
   private int commitCount;
 
   CoordinatorWarmUp(Metrics metrics) {
     this.metrics = metrics;
-    ADDRESSES.forEach(this::addLane);
+    ADDRESSES.forEach(address -> lanes.add(startLane(address)));
     IntStream.range(0, CATALOG.venueCount())
         .forEach(
             venue ->
                 cluster.addActor(
-                    Address.ofVenue(venue), network -> new WarmUpVenue(venue, network, random)));
+                    Address.ofVenue(venue),
+                    network -> new WarmUpVenue(venue, ADDRESSES, network, random)));
     client =
         cluster.addActor(
             Address.ofClient(0),
@@ -99,17 +107,29 @@ public final class CoordinatorWarmUp {
         cluster.isolateActor(ADDRESSES.get(firstLeader));
       } else if (step == REJOIN_STEP) {
         cluster.endIsolation();
+        lanes.set(firstLeader, startLane(ADDRESSES.get(firstLeader)));
         lanes.get(firstLeader).setWarmingUp(true);
       } else if (step == HANDOVER_STEP && findLeader(observer) >= 0) {
         lanes.get(findLeader(observer)).beginShutdown();
       }
       for (int count = 0; count < groupCount / LOAD_STEP_COUNT; count++) {
-        client.submit(drawGroup(), START_TIMEOUT_NS, this::onResult, cluster.getNowNs());
+        submitGroup(drawGroup());
       }
       cluster.runStep();
     }
     return cluster.runUntil(() -> client.getOpenRequestCount() == 0)
         && commitCount > groupCount / 2;
+  }
+
+  private void submitGroup(Group group) {
+    client.submit(group, START_TIMEOUT_NS, this::onResult, cluster.getNowNs());
+    groups.add(group);
+    if (random.nextInt(GROUPS_PER_RETRY) == 0) {
+      Group earlier = groups.get(random.nextInt(groups.size()));
+      client.submit(earlier, START_TIMEOUT_NS, (result, nowNs) -> {}, cluster.getNowNs());
+      client.queryStatus(
+          group.id(), random.nextInt(NODES.size()), (result, nowNs) -> {}, cluster.getNowNs());
+    }
   }
 
   private void onResult(GroupResult result, long nowNs) {
@@ -122,24 +142,23 @@ public final class CoordinatorWarmUp {
     return statuses.isEmpty() ? -1 : statuses.get(0).leaderNode();
   }
 
-  private void addLane(Address address) {
+  private CoordinatorLane startLane(Address address) {
     Grant grant = new Grant(TOKEN, List.of(AccountRange.ALL), false);
     AccessPolicy policy = new AccessPolicy(Map.of(AccessPolicy.hashToken(TOKEN), grant), List.of());
-    lanes.add(
-        cluster.addActor(
-            address,
-            network ->
-                new CoordinatorLane(
-                    address,
-                    TOPOLOGY,
-                    policy,
-                    new ShardSettings(LOCK_TTL_MS),
-                    network,
-                    cluster.createLog(),
-                    shard -> new MemoryArchive(),
-                    random,
-                    metrics,
-                    cluster.getNowNs())));
+    return cluster.addActor(
+        address,
+        network ->
+            new CoordinatorLane(
+                address,
+                TOPOLOGY,
+                policy,
+                SETTINGS,
+                network,
+                cluster.createLog(),
+                shard -> cluster.createArchive(),
+                random,
+                metrics,
+                cluster.getNowNs()));
   }
 
   /** Draws half of the legs on venue 0, so that some groups have several legs at one venue. */

@@ -9,6 +9,8 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.commit.Accept;
+import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
@@ -37,12 +39,14 @@ final class WarmUpVenue implements Actor {
   private static final int REQUESTS_PER_FAILURE = 100;
 
   private final int venue;
+  private final List<Address> replicas;
   private final Network network;
   private final Random random;
   private long epoch;
 
-  WarmUpVenue(int venue, Network network, Random random) {
+  WarmUpVenue(int venue, List<Address> replicas, Network network, Random random) {
     this.venue = venue;
+    this.replicas = replicas;
     this.network = network;
     this.random = random;
   }
@@ -56,7 +60,9 @@ final class WarmUpVenue implements Actor {
           new LogonReply(
               logon.shard(), logon.term(), logon.sentNs(), true, SESSION_COUNT, WINDOW_LIMIT, 0));
     } else if (message instanceof SessionMessage envelope) {
-      network.send(sender, createReply(envelope.body()));
+      GroupMessage reply = createReply(envelope.body());
+      boolean isRelayed = reply instanceof Prepare;
+      network.send(isRelayed ? replicas.get(random.nextInt(replicas.size())) : sender, reply);
     }
   }
 
@@ -73,6 +79,9 @@ final class WarmUpVenue implements Actor {
     }
     if (request instanceof Confirm && draw == 0) {
       return new Prepare(shard, sequence, new Ballot(1, venue, 0));
+    }
+    if (request instanceof BallotReply && draw % 2 == 0) {
+      return new Accept(shard, sequence, new Ballot(1, venue, 0), Verdict.COMMIT);
     }
     boolean isAborted = request instanceof Release || request instanceof Forgotten;
     return new Resolved(shard, sequence, isAborted ? Verdict.ABORT : Verdict.COMMIT, epoch);

@@ -13,17 +13,21 @@ class CoordinatorWarmUpTest {
   }
 
   @Test
-  void coversAFailoverAHandoverAndABallot() {
+  void coversTheFailurePaths() {
     Metrics metrics = new Metrics();
 
-    assertThat(new CoordinatorWarmUp(metrics).runGroups(3_000)).isTrue();
+    assertThat(new CoordinatorWarmUp(metrics).runGroups(CoordinatorWarmUp.STARTUP_GROUP_COUNT))
+        .isTrue();
 
     assertThat(
             List.of(
                 "raft_leader_disconnected",
                 "leadership_handover",
                 "commit_decision_inherited",
-                "shard_prepare"))
+                "shard_prepare",
+                "venue_message_relayed",
+                "raft_checkpoint",
+                "raft_snapshot_installed"))
         .allMatch(event -> metrics.getCounter("events", "event", event).get() > 0);
   }
 }
