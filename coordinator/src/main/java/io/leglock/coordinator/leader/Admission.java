@@ -116,7 +116,7 @@ final class Admission {
   }
 
   void poll() {
-    startQueue.poll(lane.getNowNs(), log.isDelayed(), this::tryAdmitQueuedAttempt);
+    startQueue.poll(lane.getNowNs(), this::tryAdmitQueuedAttempt);
   }
 
   /** Checks the group before it has any state, so that a refusal costs only its reply. */

@@ -3,12 +3,12 @@ package io.leglock.coordinator.leader;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The log delay above which a shard refuses new groups. It follows the fastest entry of this
+ * The log delay above which new groups wait. It follows the fastest entry of this
  * leadership, which measures the network and the disks without queueing. So distant replicas raise
  * the limit, and overload does not.
  */
 final class LogDelayLimit {
-  private static final long MIN_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long MIN_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
   /** A decision delayed this long still reaches its venues before they start ballots. */
   static final long MAX_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(80);

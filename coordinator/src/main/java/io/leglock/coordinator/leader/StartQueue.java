@@ -20,14 +20,16 @@ import java.util.function.Predicate;
  */
 final class StartQueue<T> {
   static final int MAX_STARTS_PER_TICK = 256;
-  static final int MIN_STARTS_PER_TICK = 16;
+  static final int MIN_STARTS_PER_TICK = 32;
 
-  /** Longer ticks keep locks past their TTL, and the resulting inquiries add to the load. */
-  private static final long TARGET_TICK_NS = TimeUnit.MILLISECONDS.toNanos(3);
+  /** Only a saturated loop has longer ticks. They keep locks past their TTL, and the resulting inquiries add to the load. */
+  private static final long BUSY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(2) ;
 
-  private static final double DECREASE_FACTOR = 0.97;
-  private static final double OVERLOADED_INCREMENT = 0.1;
-  private static final double NORMAL_INCREMENT = 2;
+  private static final double DECREASE_FACTOR = 0.85;
+  private static final double INCREASE_FACTOR = 1.1;
+
+  /** Under overload, the unused starts of this many ticks carry over, because clients send in batches. */
+  private static final int MAX_CREDIT_TICKS = 4;
 
   /**
    * Waiting groups fill a tick up to this many starts, or add a quarter to the new arrivals of a
@@ -35,7 +37,6 @@ final class StartQueue<T> {
    */
   private static final int DRAIN_STARTS_PER_TICK = 48;
 
-  private static final long BUSY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int ARRIVALS_PER_DRAINED_GROUP = 4;
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final int GROWTH_INTERVALS_TO_OVERLOAD = 4;
@@ -43,9 +44,11 @@ final class StartQueue<T> {
 
   private final ArrayDeque<T> queue = new ArrayDeque<>();
   private double startLimit = MAX_STARTS_PER_TICK;
+  private int startCredit = MAX_STARTS_PER_TICK;
   private long tickStartNs;
   private int tickStartCount;
-  private long intervalEndNs;
+  private long intervalStartNs;
+  private int intervalTickCount;
   private int intervalStartCount;
   private int intervalExcessCount;
   private int previousSize;
@@ -53,7 +56,7 @@ final class StartQueue<T> {
   private boolean overloaded;
 
   boolean isTickFull() {
-    return tickStartCount >= startLimit;
+    return tickStartCount >= startCredit;
   }
 
   /** One burst can span two intervals, so only longer growth shows that the shard is full. */
@@ -85,16 +88,16 @@ final class StartQueue<T> {
   }
 
   /** Starts a tick. {@code handler} returns false for a group that must wait longer. */
-  void poll(long nowNs, boolean isLogDelayed, Predicate<T> handler) {
+  void poll(long nowNs, Predicate<T> handler) {
     long tickNs = nowNs - tickStartNs;
-    adjustStartLimit(isLogDelayed || tickNs > TARGET_TICK_NS);
+    intervalTickCount++;
     tickStartNs = nowNs;
     if (queue.isEmpty()) {
       growthIntervalCount = 0;
     }
-    if (nowNs >= intervalEndNs) {
-      intervalEndNs = nowNs + INTERVAL_NS;
-      endInterval();
+    if (nowNs - intervalStartNs >= INTERVAL_NS) {
+      endInterval((nowNs - intervalStartNs) / intervalTickCount);
+      intervalStartNs = nowNs;
     }
     int extraCount = tickNs < BUSY_TICK_NS ? tickStartCount / ARRIVALS_PER_DRAINED_GROUP : 1;
     int drainCount = Math.max(DRAIN_STARTS_PER_TICK - tickStartCount, extraCount);
@@ -105,19 +108,12 @@ final class StartQueue<T> {
         queue.add(group);
       }
     }
+    int carriedCount = overloaded ? Math.max(0, startCredit - tickStartCount) : 0;
+    startCredit = Math.min(MAX_CREDIT_TICKS * (int) startLimit, carriedCount + (int) startLimit);
     tickStartCount = 0;
   }
 
-  private void adjustStartLimit(boolean isSlow) {
-    if (isSlow && (overloaded || isTickFull())) {
-      startLimit = Math.max(MIN_STARTS_PER_TICK, startLimit * DECREASE_FACTOR);
-    } else {
-      double increment = overloaded ? OVERLOADED_INCREMENT : NORMAL_INCREMENT;
-      startLimit = Math.min(MAX_STARTS_PER_TICK, startLimit + increment);
-    }
-  }
-
-  private void endInterval() {
+  private void endInterval(long meanTickNs) {
     int toleratedCount = intervalStartCount / STARTS_PER_TOLERATED_EXCESS;
     growthIntervalCount =
         queue.size() - previousSize > toleratedCount ? growthIntervalCount + 1 : 0;
@@ -125,7 +121,10 @@ final class StartQueue<T> {
         overloaded
             ? intervalExcessCount > toleratedCount
             : growthIntervalCount >= GROWTH_INTERVALS_TO_OVERLOAD;
+    double factor = meanTickNs > BUSY_TICK_NS && getLoad() == FairShare.Load.FULL ? DECREASE_FACTOR : INCREASE_FACTOR;
+    startLimit = Math.max(MIN_STARTS_PER_TICK, Math.min(MAX_STARTS_PER_TICK, startLimit * factor));
     previousSize = queue.size();
+    intervalTickCount = 0;
     intervalStartCount = 0;
     intervalExcessCount = 0;
   }

@@ -11,14 +11,14 @@ class LogDelayLimitTest {
   void followsTheFastestEntryWithinItsBounds() {
     assertThat(applyEntry(10_000)).isEqualTo(80);
     assertThat(applyEntry(2_000)).isEqualTo(60);
-    assertThat(applyEntry(300)).isEqualTo(20);
+    assertThat(applyEntry(300)).isEqualTo(30);
   }
 
   @Test
   void queueingDoesNotRaiseTheLimit() {
-    applyEntry(1_000);
+    applyEntry(1_500);
 
-    assertThat(applyEntry(50_000)).isEqualTo(30);
+    assertThat(applyEntry(50_000)).isEqualTo(45);
   }
 
   /** Returns the resulting limit in milliseconds. */

@@ -43,7 +43,7 @@ class StartQueueTest {
   @Test
   void startsFewerGroupsPerTickWhileFullTicksAreLong() {
     tickMs = 5;
-    offerLoad(100, 300);
+    offerLoad(300, 300);
     refusedCount = 0;
     offerLoad(1, 300);
     assertThat(refusedCount).isEqualTo(300 - StartQueue.MIN_STARTS_PER_TICK);
@@ -55,7 +55,7 @@ class StartQueueTest {
         submitGroup();
       }
       nowNs += tickMs * MILLISECOND_NS;
-      queue.poll(nowNs, /* isLogDelayed= */ false, this::handleWaitingGroup);
+      queue.poll(nowNs, this::handleWaitingGroup);
     }
   }
 
