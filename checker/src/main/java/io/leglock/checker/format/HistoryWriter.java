@@ -7,15 +7,22 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Writes a binary client history from one thread. A file that was not closed fails the audit. */
 public final class HistoryWriter implements Closeable {
   private static final int BLOCK_BYTES = 1 << 16;
+  private static final int MAX_PENDING_BLOCK_COUNT = 256;
 
   private final OutputStream stream;
   private final BlockOutput output;
-  private final ByteWriter block = new ByteWriter();
   private final ByteWriter record = new ByteWriter();
+  private final Queue<CompletableFuture<Void>> pendingWrites = new ArrayDeque<>();
+  private CompletableFuture<Void> lastWrite = CompletableFuture.allOf();
+  private ByteWriter block = new ByteWriter();
 
   public HistoryWriter(Path file) throws IOException {
     stream = Files.newOutputStream(file);
@@ -27,20 +34,37 @@ public final class HistoryWriter implements Closeable {
     RecordCodec.writeRequest(request, record);
     block.putSlice(record.getBytes(), 0, record.getLength());
     if (block.getLength() >= BLOCK_BYTES) {
-      try {
-        output.writeBlock(block);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      block.clear();
+      submitBlock();
     }
   }
 
   @Override
   public void close() throws IOException {
     try (stream) {
-      output.writeBlock(block);
+      submitBlock();
+      lastWrite.join();
       output.finishStream();
+    } catch (CompletionException e) {
+      throw new IOException("cannot write the history: " + e.getCause().getMessage(), e);
+    }
+  }
+
+  /** A write can block for tens of milliseconds, which would distort the load's schedule. */
+  private void submitBlock() {
+    ByteWriter fullBlock = block;
+    block = new ByteWriter();
+    lastWrite = lastWrite.thenRunAsync(() -> writeBlock(fullBlock));
+    pendingWrites.add(lastWrite);
+    if (pendingWrites.size() > MAX_PENDING_BLOCK_COUNT) {
+      pendingWrites.remove().join();
+    }
+  }
+
+  private void writeBlock(ByteWriter fullBlock) {
+    try {
+      output.writeBlock(fullBlock);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

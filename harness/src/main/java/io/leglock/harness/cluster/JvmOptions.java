@@ -41,15 +41,33 @@ public final class JvmOptions {
   private static final Set<String> LATENCY_SENSITIVE_COMMANDS =
       Set.of("coordinator", "gateway", "venue", "run", "load", "benchmark");
 
-  /** A larger young generation makes pauses rarer. */
-  private static final List<String> BUSY_VENUE = List.of("-Xms384m", "-Xmn256m");
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final String GC_THREADS = "-XX:ParallelGCThreads=" + Math.min(4, CORE_COUNT);
+
+  /** The metaspace size avoids a full collection when late classes load. */
+  private static final List<String> PARALLEL_GC =
+      List.of("-XX:+UseParallelGC", GC_THREADS, "-XX:MetaspaceSize=128m", PRE_TOUCH);
+
+  /** Nearly every group waits for this venue's pauses, so they must be rare and short. */
+  private static final List<String> BUSY_VENUE =
+      joinLists(
+          PARALLEL_GC, "-Xms1g", "-Xmx2g", "-Xmn768m", "-XX:SurvivorRatio=22", SERVER_LOGGING);
 
   /**
-   * Less inlining, started earlier. The code is slower, but with the defaults dozens of venues
-   * compile at once for a minute; see journal/jvm-options.md.
+   * Dozens share a machine, so each keeps few JVM threads. Less inlining, started earlier, makes
+   * slower code, but with the defaults they all compile at once for a minute; see
+   * journal/jvm-options.md.
    */
   private static final List<String> QUIET_VENUE =
       List.of(
+          "-XX:+UseSerialGC",
+          "-Xms128m",
+          "-Xmx2g",
+          "-Xmn64m",
+          "-XX:MaxTenuringThreshold=1",
+          PRE_TOUCH,
+          SERVER_LOGGING,
+          "-XX:CICompilerCount=2",
           "-XX:CompileThresholdScaling=0.2",
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=600",
@@ -58,25 +76,14 @@ public final class JvmOptions {
   private static final List<String> COORDINATOR =
       List.of(
           "-XX:+UseG1GC",
-          "-Xms768m",
+          "-Xms1g",
           "-Xmx3g",
           // G1 would grow the heap under overload, and pre-touch the new regions inside a pause.
           "-XX:GCTimeRatio=1",
           PRE_TOUCH,
-          "-Xmn256m",
+          "-Xmn512m",
           "-XX:MaxTenuringThreshold=2",
-          "-XX:ParallelGCThreads=" + Math.min(4, Runtime.getRuntime().availableProcessors()),
-          SERVER_LOGGING);
-
-  /** A venue has one busy thread, and dozens share a machine, so each keeps few JVM threads. */
-  private static final List<String> VENUE =
-      List.of(
-          "-XX:+UseSerialGC",
-          "-Xms128m",
-          "-Xmx2g",
-          "-Xmn64m",
-          PRE_TOUCH,
-          "-XX:CICompilerCount=2",
+          GC_THREADS,
           SERVER_LOGGING);
 
   /** Every request waits for a gateway's pauses. Little survives, so they are short and rare. */
@@ -91,8 +98,7 @@ public final class JvmOptions {
           SERVER_LOGGING);
 
   /** The load generator and the checker allocate quickly on several threads. */
-  private static final List<String> BULK_COMMAND =
-      List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=4", "-Xmn1g", "-Xms1500m", PRE_TOUCH);
+  private static final List<String> BULK_COMMAND = joinLists(PARALLEL_GC, "-Xmn1g", "-Xms1500m");
 
   /**
    * These mostly wait, often beside loaded servers, from which the C2 compiler would take cores.
@@ -111,18 +117,22 @@ public final class JvmOptions {
 
   /** Returns the options for a {@code leglock} command, such as {@code venue} or {@code run}. */
   public static List<String> listOptions(String command) {
-    List<String> options = listCommandOptions(command);
+    return listOptions(command, QUIET_VENUE);
+  }
+
+  private static List<String> listOptions(String command, List<String> venueOptions) {
+    List<String> options = listCommandOptions(command, venueOptions);
     if (LATENCY_SENSITIVE_COMMANDS.contains(command)) {
       options.addAll(0, NO_SPECULATION);
     }
     return options;
   }
 
-  private static List<String> listCommandOptions(String command) {
+  private static List<String> listCommandOptions(String command, List<String> venueOptions) {
     return switch (command) {
       case "gateway" -> mergeOptions(GATEWAY, "LEGLOCK_GATEWAY_OPTIONS");
       case "coordinator" -> mergeOptions(COORDINATOR, "LEGLOCK_COORDINATOR_OPTIONS");
-      case "venue" -> mergeOptions(VENUE, "LEGLOCK_VENUE_OPTIONS");
+      case "venue" -> mergeOptions(venueOptions, "LEGLOCK_VENUE_OPTIONS");
       case "run", "load", "benchmark", "check", "simulate" ->
           mergeOptions(BULK_COMMAND, "LEGLOCK_OPTIONS");
       case "demo", "cluster", "node", "token", "limit", "kill-switch" ->
@@ -132,15 +142,11 @@ public final class JvmOptions {
   }
 
   static List<String> listServerOptions(ProcessConfig process) {
-    List<String> options = listOptions(process.getRole());
-    if (!process.isCoordinator()) {
-      boolean isBusy = process.getVenueSettings().books().expectsHeavyLoad();
-      // After the defaults that they replace, and before the environment's options.
-      options.addAll(options.indexOf(PRE_TOUCH), isBusy ? BUSY_VENUE : QUIET_VENUE);
-    }
+    boolean isBusyVenue =
+        !process.isCoordinator() && process.getVenueSettings().books().expectsHeavyLoad();
+    List<String> options = listOptions(process.getRole(), isBusyVenue ? BUSY_VENUE : QUIET_VENUE);
     // With a whole cluster on two cores, the C2 compilers would delay groups past their TTL.
-    boolean lacksCores =
-        ProcessConfig.isLoopback(process.host()) && Runtime.getRuntime().availableProcessors() <= 2;
+    boolean lacksCores = ProcessConfig.isLoopback(process.host()) && CORE_COUNT <= 2;
     if (lacksCores) {
       options.add(0, "-XX:TieredStopAtLevel=1");
     }
@@ -173,6 +179,12 @@ public final class JvmOptions {
       }
       options.addAll(overrides);
     }
+    return options;
+  }
+
+  private static List<String> joinLists(List<String> first, String... others) {
+    List<String> options = new ArrayList<>(first);
+    options.addAll(List.of(others));
     return options;
   }
 

@@ -94,6 +94,7 @@ public final class LoadGenerator implements Closeable {
     HistoryRecorder history = new HistoryRecorder(file, number, topology.shards().size());
     Metrics metrics = new Metrics();
     ActorHost host = new ActorHost(hostSettings, metrics, error -> failure = error);
+    host.enableUnixSockets();
     ClientActor actor =
         new ClientActor(
             host.getSeedAddresses(),
