@@ -73,6 +73,47 @@ class CommitProtocolTest {
   }
 
   @Test
+  void repeatsOnlyAnUnansweredReserveAndOnlyOnce() {
+    beginGroup();
+    script.receiveYesVote(0, 0);
+    script.advanceTime(19);
+    assertThat(script.takeVenueMessages(1)).isEmpty();
+
+    script.advanceTime(1);
+    script.advanceTime(25);
+    assertThat(script.takeVenueMessages(0)).isEmpty();
+    assertThat(script.takeVenueMessages(1))
+        .containsExactly(new Reserve(0, 0, GROUP.toVenueOrder(1), 50, List.of(0, 1)));
+
+    script.receiveYesVote(1, 0);
+    script.receiveYesVote(1, 0);
+    script.commitLog();
+    acknowledgeExecution(0);
+    script.commitLog();
+    assertThat(script.takeMessages(CLIENT)).containsExactly(new SubmitReply(1, COMMITTED));
+  }
+
+  @Test
+  void aRepeatedReserveExtendsNoLease() {
+    beginGroup();
+    script.receiveYesVote(0, 0);
+    script.advanceTime(20);
+    script.lane.nowNs += 29 * ScriptedShard.MILLISECOND_NS;
+    script.receiveYesVote(1, 0);
+    assertAborted(new AbortReason(AbortCode.LEASE_EXPIRED, 1, 1));
+  }
+
+  @Test
+  void aRepeatedReserveHidesNoAbortReason() {
+    beginGroup();
+    script.advanceTime(20);
+    AbortReason reason = new AbortReason(AbortCode.NO_LIQUIDITY, 1, 1);
+    script.receiveFrom(1, new Vote(0, 0, new AbortReason(AbortCode.LOCK_EXPIRED, 1, 1), List.of()));
+    script.receiveFrom(1, new Vote(0, 0, reason, List.of()));
+    assertAborted(reason);
+  }
+
+  @Test
   void abortsWhenTheLastVoteIsReadAfterAPauseLongerThanTheLease() {
     beginGroup();
     script.receiveYesVote(0, 0);
@@ -113,6 +154,7 @@ class CommitProtocolTest {
     assertThat(script.takeVenueMessages(1)).singleElement().isInstanceOf(Reserve.class);
 
     script.advanceTime(45);
+    script.discardMessages();
     script.receiveYesVote(0, 0);
     script.receiveYesVote(1, 0);
     script.commitLog();

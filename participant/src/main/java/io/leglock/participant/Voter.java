@@ -22,13 +22,13 @@ final class Voter {
   private final VenueContext context;
   private final Liquidity liquidity;
   private final LockTimers timers;
-  private final AtomicLong duplicateReservations;
+  private final AtomicLong repeatedReserves;
 
   Voter(VenueContext context, Liquidity liquidity, LockTimers timers) {
     this.context = context;
     this.liquidity = liquidity;
     this.timers = timers;
-    this.duplicateReservations = context.metrics().getCounter("duplicate_reservations");
+    this.repeatedReserves = context.metrics().getCounter("repeated_reserves");
   }
 
   /** Returns null, with no effect, if {@code mayWait} and other groups hold the liquidity. */
@@ -40,7 +40,7 @@ final class Voter {
     }
     Verdict verdict = shard.finishedGroups.findVerdict(sequence);
     if (verdict == Verdict.COMMIT) {
-      duplicateReservations.incrementAndGet();
+      repeatedReserves.incrementAndGet();
       return shard.createResolved(sequence, Verdict.COMMIT);
     }
     if (verdict == Verdict.ABORT) {
@@ -54,7 +54,7 @@ final class Voter {
     }
     Lock lock = shard.openLocks.get(sequence);
     if (lock != null) {
-      duplicateReservations.incrementAndGet();
+      repeatedReserves.incrementAndGet();
       return createYesVote(lock, context.lockTable().decodeTerms(lock));
     }
     return castFirstVote(shard, reserve, mayWait, nowNs);

@@ -39,7 +39,7 @@ class VotingTest extends GroupScript {
     assertThat(venue.readEvents(GROUP)).containsExactly(RESERVED, EXECUTED);
     assertThat(venue.liquidity.executedCount).isEqualTo(1);
     assertThat(venue.liquidity.heldCount).isZero();
-    assertThat(venue.metrics.getCounter("duplicate_reservations")).hasValue(2);
+    assertThat(venue.metrics.getCounter("repeated_reserves")).hasValue(2);
     assertThat(venue.participant.poll(venue.nowNs)).isEqualTo(Actor.NO_DEADLINE);
   }
 

@@ -45,7 +45,7 @@ public final class HistoryWriter implements Closeable {
       lastWrite.join();
       output.finishStream();
     } catch (CompletionException e) {
-      throw new IOException("cannot write the history: " + e.getCause().getMessage(), e);
+      throw new IOException("cannot write the history: " + e.getCause(), e);
     }
   }
 

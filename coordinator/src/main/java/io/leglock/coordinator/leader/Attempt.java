@@ -38,6 +38,7 @@ final class Attempt {
   long leaseDeadlineNs;
   int budgetedMask;
   int reservedMask;
+  int hedgedMask;
   int yesVoteMask;
   int acknowledgedMask;
 

@@ -3,9 +3,9 @@ package io.leglock.coordinator.leader;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The log delay above which new groups wait. It follows the fastest entry of this
- * leadership, which measures the network and the disks without queueing. So distant replicas raise
- * the limit, and overload does not.
+ * The log delay above which new groups wait. It follows the fastest entry of this leadership, which
+ * measures the network and the disks without queueing. So distant replicas raise the limit, and
+ * overload does not.
  */
 final class LogDelayLimit {
   private static final long MIN_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(30);

@@ -22,13 +22,19 @@ final class StartQueue<T> {
   static final int MAX_STARTS_PER_TICK = 256;
   static final int MIN_STARTS_PER_TICK = 32;
 
-  /** Only a saturated loop has longer ticks. They keep locks past their TTL, and the resulting inquiries add to the load. */
-  private static final long BUSY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(2) ;
+  /**
+   * Only a saturated loop has longer ticks. They keep locks past their TTL, and the resulting
+   * inquiries add to the load.
+   */
+  private static final long BUSY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final double DECREASE_FACTOR = 0.85;
   private static final double INCREASE_FACTOR = 1.1;
 
-  /** Under overload, the unused starts of this many ticks carry over, because clients send in batches. */
+  /**
+   * Under overload, the unused starts of this many ticks carry over, because clients send in
+   * batches.
+   */
   private static final int MAX_CREDIT_TICKS = 4;
 
   /**
@@ -121,7 +127,10 @@ final class StartQueue<T> {
         overloaded
             ? intervalExcessCount > toleratedCount
             : growthIntervalCount >= GROWTH_INTERVALS_TO_OVERLOAD;
-    double factor = meanTickNs > BUSY_TICK_NS && getLoad() == FairShare.Load.FULL ? DECREASE_FACTOR : INCREASE_FACTOR;
+    double factor =
+        meanTickNs > BUSY_TICK_NS && getLoad() == FairShare.Load.FULL
+            ? DECREASE_FACTOR
+            : INCREASE_FACTOR;
     startLimit = Math.max(MIN_STARTS_PER_TICK, Math.min(MAX_STARTS_PER_TICK, startLimit * factor));
     previousSize = queue.size();
     intervalTickCount = 0;

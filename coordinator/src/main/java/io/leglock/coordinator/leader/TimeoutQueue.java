@@ -23,9 +23,17 @@ final class TimeoutQueue {
   }
 
   void expireTimers(long nowNs) {
-    while (!deadlinesNs.isEmpty() && deadlinesNs.peekLong() <= nowNs) {
-      deadlinesNs.pollLong();
-      expiryHandler.accept(sequences.pollLong());
+    while (hasDueTimer(nowNs)) {
+      expireFirstTimer();
     }
+  }
+
+  boolean hasDueTimer(long nowNs) {
+    return !deadlinesNs.isEmpty() && deadlinesNs.peekLong() <= nowNs;
+  }
+
+  void expireFirstTimer() {
+    deadlinesNs.pollLong();
+    expiryHandler.accept(sequences.pollLong());
   }
 }

@@ -3,7 +3,6 @@ package io.leglock.coordinator.leader;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.Attempt.Proposal;
-import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.state.Command;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.AbortCode;
@@ -41,6 +40,7 @@ final class Voting {
 
   private final TimeoutQueue leases;
   private final TimeoutQueue deferrals;
+  private final HedgeTimers hedges;
   private final BookContention contention = new BookContention();
 
   Voting(ShardContext context, CommandLog log, Attempts attempts) {
@@ -52,6 +52,7 @@ final class Voting {
     this.deferrals =
         new TimeoutQueue(
             lane.getSettings().getLeaseNs() / LEASE_TO_DEFERRAL_RATIO, this::onDeferralEnd);
+    this.hedges = new HedgeTimers(lane.getSettings().getLeaseNs(), this::hedgeReserves);
   }
 
   /** Starts the vote on a group whose BEGIN this leader proposed and has now applied. */
@@ -77,6 +78,7 @@ final class Voting {
     }
     // No lock is older than the first RESERVE, so a lease that starts here ends before every TTL.
     attempt.leaseDeadlineNs = leases.startTimer(attempt.getSequence(), lane.getNowNs());
+    hedges.startTimer(attempt.getSequence(), attempt.links.length, lane.getNowNs());
     contention.recordAttempt(attempt);
     boolean isDeferred =
         attempt.conflictShare >= MIN_DEFERRAL_CONFLICT_SHARE && attempt.links.length > 1;
@@ -97,12 +99,29 @@ final class Voting {
   }
 
   private void sendReserve(Attempt attempt, int participant) {
-    VenueLink link = attempt.links[participant];
-    VenueOrder order = attempt.group.toVenueOrder(link.getVenue());
     attempt.reservedMask |= 1 << participant;
-    link.sendBudgeted(
-        new Reserve(
-            shard, attempt.getSequence(), order, lane.getSettings().lockTtlMs(), attempt.venues));
+    attempt.links[participant].sendBudgeted(createReserve(attempt, participant));
+  }
+
+  /** Repeats each unanswered RESERVE. A venue locks once, however many copies it receives. */
+  private void hedgeReserves(long sequence) {
+    Attempt attempt = attempts.findBySequence(sequence);
+    if (attempt == null || attempt.proposal != Proposal.BEGIN) {
+      return;
+    }
+    attempt.hedgedMask = attempt.reservedMask & ~attempt.yesVoteMask;
+    for (int participant = 0; participant < attempt.links.length; participant++) {
+      if (Attempt.hasParticipant(attempt.hedgedMask, participant)) {
+        hedges.recordOverdueReserve();
+        attempt.links[participant].sendIfBudgetIsSpare(createReserve(attempt, participant));
+      }
+    }
+  }
+
+  private Reserve createReserve(Attempt attempt, int participant) {
+    VenueOrder order = attempt.group.toVenueOrder(attempt.links[participant].getVenue());
+    return new Reserve(
+        shard, attempt.getSequence(), order, lane.getSettings().lockTtlMs(), attempt.venues);
   }
 
   void onVote(Attempt attempt, int participant, Vote vote) {
@@ -111,6 +130,13 @@ final class Voting {
       return;
     }
     AbortReason refusal = vote.refusal();
+    if (refusal != null
+        && refusal.code() == AbortCode.LOCK_EXPIRED
+        && Attempt.hasParticipant(attempt.hedgedMask, participant)) {
+      // The second copy found the group aborted. The vote on the first copy says why.
+      attempt.hedgedMask &= ~(1 << participant);
+      return;
+    }
     if (refusal != null) {
       contention.recordRefusal(attempt.group, refusal);
       abortIfUndecided(attempt, refusal);
@@ -153,6 +179,7 @@ final class Voting {
   void poll() {
     leases.expireTimers(lane.getNowNs());
     deferrals.expireTimers(lane.getNowNs());
+    hedges.expireTimers(lane.getNowNs());
     contention.decayCounts(lane.getNowNs());
   }
 

@@ -16,6 +16,7 @@ import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.SessionMessage;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -187,8 +188,7 @@ public final class VenueLink {
     } else if (message instanceof Resolved
         || message instanceof BallotReply
         || message instanceof Forgotten) {
-      budget.onAnswered(
-          java.util.Objects.requireNonNull(message.asGroupMessage()).sequence(), nowNs);
+      budget.onAnswered(Objects.requireNonNull(message.asGroupMessage()).sequence(), nowNs);
     } else if (message instanceof LogonReply reply && reply.term() == term) {
       onLogonReply(reply, nowNs);
     } else if (message instanceof Throttled) {
