@@ -36,7 +36,7 @@ final class BallotSchedule {
 
   private static final long BACKOFF_JITTER_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final int MAX_BACKOFF_FACTOR = 16;
+  private static final int MAX_PROBE_ROUND_COUNT = 32;
 
   private final Random random;
   private final long staggerNs;
@@ -110,14 +110,21 @@ final class BallotSchedule {
    */
   void onPeerPhase(long nowNs) {
     backingOff = true;
-    // A third preemption shows that round trips exceed the backoff, so the backoff grows.
-    int factor = Math.max(1, Math.min(preemptionCount - 1, MAX_BACKOFF_FACTOR));
-    scheduleAfter(factor * BACKOFF_NS, BACKOFF_JITTER_NS, nowNs);
+    scheduleAfter(BACKOFF_NS, BACKOFF_JITTER_NS, nowNs);
     outcomeQueryDueNs = nowNs + BACKOFF_NS / 2;
   }
 
   void onPreempted() {
     preemptionCount++;
+  }
+
+  /**
+   * Returns how many probes in a row a quorum must answer before the next ballot. A third preemption
+   * suggests that round trips exceed the backoff, so that late replies pass for a probe's. More
+   * rounds then wait in proportion to the round trip, and cost little once the network has healed.
+   */
+  int getProbeRoundCount() {
+    return Math.max(1, Math.min(2 * preemptionCount - 3, MAX_PROBE_ROUND_COUNT));
   }
 
   /** Returns true once during each backoff: the ballot's owner may be unable to report. */

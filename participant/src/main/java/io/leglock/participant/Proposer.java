@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * waiting     -> ballot | backing off
  * ballot      -> backing off          a higher ballot exists
  * backing off -> probing
- * probing     -> ballot               a quorum has answered
+ * probing     -> ballot               a quorum has answered each round
  * probing     -> backing off          this venue has promised or accepted a newer ballot
  * </pre>
  *
@@ -37,6 +37,7 @@ final class Proposer {
   private @Nullable Proposal activeProposal;
   private @Nullable WheelQuorum probeQuorum;
   private int attemptCount;
+  private int answeredProbeCount;
   private boolean awaitingReplay;
 
   Proposer(VenueContext context, Lock lock, long nowNs) {
@@ -139,7 +140,11 @@ final class Proposer {
     if (quorum.addAcceptor(sender, reply.restarted()) && quorum.isReached()) {
       probeQuorum = null;
       schedule.onAttempt(nowNs);
-      startBallot(nowNs);
+      if (++answeredProbeCount < schedule.getProbeRoundCount()) {
+        sendProbe();
+      } else {
+        startBallot(nowNs);
+      }
     }
   }
 
@@ -175,6 +180,7 @@ final class Proposer {
   private void backOff(long nowNs) {
     activeProposal = null;
     probeQuorum = null;
+    answeredProbeCount = 0;
     schedule.onPeerPhase(nowNs);
   }
 

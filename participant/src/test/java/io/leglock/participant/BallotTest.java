@@ -126,6 +126,22 @@ class BallotTest extends GroupScript {
     }
   }
 
+  @Test
+  void startsABallotWithinOneBackoffOfManyPreemptions() {
+    venue.requestVote(GROUP, 0, 1);
+    awaitPrepare();
+    for (int preemptionCount = 1; preemptionCount <= 8; preemptionCount++) {
+      BallotReply reply = createReply(Acceptor.COMMIT_DECIDED.promise(new Ballot(10 * preemptionCount, 1, 42)));
+      venue.deliver(LEADER, reply);
+      assertThat(advanceMs(810)).containsOnly(new Prepare(0, GROUP, Ballot.ZERO));
+      int roundCount = 1;
+      while (((Prepare) venue.deliver(LEADER, reply).get(0)).ballot().equals(Ballot.ZERO)) {
+        roundCount++;
+      }
+      assertThat(roundCount > 1).isEqualTo(preemptionCount >= 3);
+    }
+  }
+
   /** Answers the probe after a backoff as the shard, and returns the ballot that then starts. */
   private Ballot answerProbe(Acceptor shardState) {
     assertThat(awaitPrepare()).as("the outcome query during the backoff").isEqualTo(Ballot.ZERO);
