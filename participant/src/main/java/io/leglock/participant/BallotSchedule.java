@@ -119,9 +119,10 @@ final class BallotSchedule {
   }
 
   /**
-   * Returns how many probes in a row a quorum must answer before the next ballot. A third preemption
-   * suggests that round trips exceed the backoff, so that late replies pass for a probe's. More
-   * rounds then wait in proportion to the round trip, and cost little once the network has healed.
+   * Returns how many probes in a row a quorum must answer before the next ballot. A third
+   * preemption suggests that round trips exceed the backoff, so that late replies pass for a
+   * probe's. More rounds then wait in proportion to the round trip, and cost little once the
+   * network has healed.
    */
   int getProbeRoundCount() {
     return Math.max(1, Math.min(2 * preemptionCount - 3, MAX_PROBE_ROUND_COUNT));

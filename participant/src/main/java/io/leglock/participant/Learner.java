@@ -79,7 +79,7 @@ final class Learner {
     }
     if (shard.replay.isComplete()) {
       metrics.countEvent("lock_released_by_forgotten");
-      lockTable.finishLock(lock, Verdict.ABORT, nowNs);
+      finishLock(lock, Verdict.ABORT, nowNs);
     } else {
       metrics.countEvent("forgotten_during_replay");
     }
@@ -103,7 +103,7 @@ final class Learner {
   private boolean tryApplyToKnownGroup(Shard shard, long sequence, Verdict verdict, long nowNs) {
     Lock lock = shard.openLocks.get(sequence);
     if (lock != null) {
-      lockTable.finishLock(lock, verdict, nowNs);
+      finishLock(lock, verdict, nowNs);
       return true;
     }
     Verdict recorded = shard.finishedGroups.findVerdict(sequence);
@@ -113,5 +113,13 @@ final class Learner {
               .formatted(verdict, shard.index, sequence, recorded));
     }
     return recorded != null || shard.finishedGroups.isForgotten(sequence);
+  }
+
+  private void finishLock(Lock lock, Verdict verdict, long nowNs) {
+    Proposer proposer = lock.proposer;
+    lockTable.finishLock(lock, verdict, nowNs);
+    if (proposer != null) {
+      proposer.onOutcomeAdopted(verdict);
+    }
   }
 }

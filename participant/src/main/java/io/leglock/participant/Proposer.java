@@ -106,6 +106,16 @@ final class Proposer {
   }
 
   /**
+   * The peers that promised this venue's ballot are backing off, and wait for its report. A sole
+   * peer needs none: the outcome came from it, or from the shard, which tells it too.
+   */
+  void onOutcomeAdopted(Verdict verdict) {
+    if (activeProposal != null && venues.size() > 2) {
+      sendToPeers(lock.shard.createResolved(lock.sequence, verdict), /* isRetransmission= */ false);
+    }
+  }
+
+  /**
    * Every quorum of a restored lock includes the shard. Until that answers, ballots would only
    * preempt each other and load its replicas while they start. A peer may know the outcome, though.
    */

@@ -96,6 +96,15 @@ class BallotTest extends GroupScript {
   }
 
   @Test
+  void reportsAnAdoptedOutcomeToThePeersThatWaitForItsBallot() {
+    venue.requestVote(GROUP, 0, 1, 2);
+    awaitPrepare();
+    venue.participant.onMessage(Address.ofVenue(2), COMMITTED, venue.nowNs);
+    assertThat(venue.pollWithoutSync()).isEmpty();
+    assertThat(ScriptedVenue.selectMessages(venue.pollAndSync(), PEER)).containsExactly(COMMITTED);
+  }
+
+  @Test
   void proposesTheValueOfTheHighestAcceptedBallot() {
     venue.requestVote(GROUP, 0, 1);
     venue.deliver(PEER, new Accept(0, GROUP, PEER_BALLOT, Verdict.ABORT));
@@ -131,7 +140,8 @@ class BallotTest extends GroupScript {
     venue.requestVote(GROUP, 0, 1);
     awaitPrepare();
     for (int preemptionCount = 1; preemptionCount <= 8; preemptionCount++) {
-      BallotReply reply = createReply(Acceptor.COMMIT_DECIDED.promise(new Ballot(10 * preemptionCount, 1, 42)));
+      BallotReply reply =
+          createReply(Acceptor.COMMIT_DECIDED.promise(new Ballot(10 * preemptionCount, 1, 42)));
       venue.deliver(LEADER, reply);
       assertThat(advanceMs(810)).containsOnly(new Prepare(0, GROUP, Ballot.ZERO));
       int roundCount = 1;
