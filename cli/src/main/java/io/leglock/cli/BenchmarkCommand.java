@@ -39,6 +39,13 @@ final class BenchmarkCommand implements Callable<Integer> {
               + " (default: ${DEFAULT-VALUE}).")
   private List<String> steps = List.of("java=100000", "http=20000", "fix=20000", "submit=1000000");
 
+  @Option(
+      names = "--share-cpus",
+      description =
+          "Lets every process use every CPU. By default, with 16 or more, the gateway, the"
+              + " senders and the cluster each have their own in HTTP and FIX steps.")
+  private boolean sharesCpus;
+
   @Mixin private ScenarioOptions scenarioOptions = new ScenarioOptions();
 
   @Override
@@ -50,6 +57,9 @@ final class BenchmarkCommand implements Callable<Integer> {
     }
     try (InterfaceBenchmark benchmark =
         new InterfaceBenchmark(plan.scenario(), outputDirectory, LeglockCommand.class)) {
+      if (!sharesCpus && benchmark.enableCpuPartition()) {
+        System.err.println("HTTP and FIX steps give the gateway and the senders their own CPUs");
+      }
       for (Matcher step : parsedSteps) {
         System.err.println("Measuring " + step.group());
         int size = Integer.parseInt(step.group(2));

@@ -9,10 +9,12 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
+import quickfix.Application;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DefaultSessionFactory;
 import quickfix.FieldNotFound;
+import quickfix.FixVersions;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.MessageUtils;
@@ -52,16 +54,34 @@ final class FixSession extends ApplicationAdapter {
     this.isAuthorized = isAuthorized;
     this.lists = lists;
     this.metrics = metrics;
+    engine = createEngine(id, this, store);
+  }
+
+  /** Fills QuickFIX/J's dictionary cache, which would delay the first logon by half a second. */
+  static void loadDictionary() {
+    try {
+      createEngine(
+          new SessionID(FixVersions.BEGINSTRING_FIX44, FixGateway.COMP_ID, ""),
+          new ApplicationAdapter(),
+          new ResendStore());
+    } catch (ConfigError e) {
+      throw new IllegalStateException("cannot load the FIX 4.4 dictionary", e);
+    }
+  }
+
+  private static Session createEngine(SessionID id, Application application, ResendStore store)
+      throws ConfigError {
     SessionSettings settings = new SessionSettings();
     settings.setString(
         SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
     settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
     // The engine has no log, because its events quote whole messages, Password(554) included.
-    engine =
-        new DefaultSessionFactory(this, unused -> store, null, new MessageFactory())
+    Session engine =
+        new DefaultSessionFactory(application, unused -> store, null, new MessageFactory())
             .create(id, settings);
     // This only removes the engine from a static registry, which would retain it forever.
     CloseHelper.close(engine);
+    return engine;
   }
 
   boolean isAttached() {

@@ -39,6 +39,10 @@ final class GatewayProcess implements AutoCloseable {
             .start();
   }
 
+  long getPid() {
+    return process.pid();
+  }
+
   /** Waits for the HTTP port, which the process binds last. */
   void awaitListening() {
     Polling.waitUntilClear(

@@ -67,6 +67,7 @@ public final class InterfaceBenchmark implements AutoCloseable {
   private final LocalCluster cluster;
   private final CliLauncher launcher;
   private final GatewayProcess gateway;
+  private @Nullable CpuPartition cpuPartition;
 
   /**
    * Starts the cluster of {@code scenario} in {@code directory}, and a gateway through {@code
@@ -90,12 +91,27 @@ public final class InterfaceBenchmark implements AutoCloseable {
     gateway.awaitListening();
   }
 
+  /** Separates the CPUs in later HTTP and FIX steps. Returns false if this machine cannot. */
+  public boolean enableCpuPartition() throws IOException {
+    if (System.getProperty("os.name").equals("Linux")
+        && Runtime.getRuntime().availableProcessors() >= CpuPartition.MIN_CPU_COUNT) {
+      cpuPartition =
+          new CpuPartition(
+              cluster.listNames().stream()
+                  .map(name -> cluster.findPid(name).orElseThrow())
+                  .toList(),
+              gateway.getPid());
+    }
+    return cpuPartition != null;
+  }
+
   /** Offers {@code rate} groups/s to one Java client or to one gateway, and returns a summary. */
   public String measureProtocol(Protocol protocol, int rate) throws Exception {
     List<GroupSender> senders = new ArrayList<>();
     try (LeglockClient client = connectClient();
         LeglockClient controlClient = connectClient()) {
 
+      setCpusPartitioned(protocol != Protocol.JAVA);
       List<LoadStream> measured = new ArrayList<>();
       for (int index = 0; index < SENDER_COUNT; index++) {
         measured.add(createStream());
@@ -136,6 +152,7 @@ public final class InterfaceBenchmark implements AutoCloseable {
               failureCounts);
     } finally {
       senders.forEach(GroupSender::close);
+      setCpusPartitioned(false);
     }
   }
 
@@ -211,6 +228,12 @@ public final class InterfaceBenchmark implements AutoCloseable {
     threads.shutdownNow();
     gateway.close();
     cluster.close();
+  }
+
+  private void setCpusPartitioned(boolean isPartitioned) {
+    if (cpuPartition != null) {
+      cpuPartition.setEnabled(isPartitioned);
+    }
   }
 
   private GroupSender createSender(Protocol protocol, LeglockClient client) throws Exception {
