@@ -1,0 +1,102 @@
+package io.leglock.consensus;
+
+import io.leglock.coordinator.state.Command;
+import io.leglock.coordinator.state.CommandBatch;
+import io.leglock.coordinator.state.ShardState;
+import io.leglock.protocol.codec.Encoded;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.storage.archive.ArchiveStore;
+import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.log.FileLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * Writes the data of a coordinator node that has aborted many groups, with one shard per lane.
+ * Arguments: the data directory, the shard count and the outcome count.
+ */
+public final class Preload {
+  private static final int TERM = 1;
+  private static final int BATCH_GROUP_COUNT = 1_000;
+
+  /** Lets the index merges keep up, as they do in a running node. */
+  private static final int GROUPS_PER_SECOND = 1_200_000;
+
+  private static final List<Leg> LEGS = List.of(new Leg(0, 0, Side.BUY, 1, 1), new Leg(1, 0, Side.BUY, 1, 1));
+
+  private Preload() {}
+
+  public static void main(String[] arguments) throws Exception {
+    Path dataDirectory = Path.of(arguments[0]);
+    int shardCount = Integer.parseInt(arguments[1]);
+    long outcomeCount = Long.parseLong(arguments[2]);
+    ExecutorService threads = Executors.newFixedThreadPool(shardCount);
+    try (ArchiveStore store = ArchiveStore.open(dataDirectory.resolve("archive"))) {
+      List<Callable<Void>> tasks = new ArrayList<>();
+      for (int index = 0; index < shardCount; index++) {
+        int shard = index;
+        OutcomeArchive archive = store.openArchive(shard);
+        tasks.add(() -> {
+          byte[] snapshot = fillArchive(archive, shard, shardCount, outcomeCount / shardCount);
+          writeLog(dataDirectory.resolve("log-" + shard), shard, snapshot);
+          return null;
+        });
+      }
+      for (Future<Void> result : threads.invokeAll(tasks)) {
+        result.get();
+      }
+    } finally {
+      threads.shutdown();
+    }
+  }
+
+  private static byte[] fillArchive(OutcomeArchive archive, int shard, int shardCount, long groupCount) throws InterruptedException {
+    ShardState state = new ShardState(archive, new Metrics());
+    SplittableRandom random = new SplittableRandom(-1L - shard);
+    long startMs = System.currentTimeMillis();
+    for (long sequence = 0; sequence < groupCount; ) {
+      List<Command> commands = new ArrayList<>();
+      for (int index = 0; index < BATCH_GROUP_COUNT; index++) {
+        commands.add(new Command.Begin(Encoded.of(new Group(drawId(random, shard, shardCount), LEGS))));
+        commands.add(new Command.DecideAbort(sequence++, AbortReason.of(AbortCode.NO_LIQUIDITY)));
+      }
+      state.applyBatch(new CommandBatch(TERM, commands));
+      long dueMs = startMs + 1_000 * sequence * shardCount / GROUPS_PER_SECOND;
+      while (archive.isBacklogged() || System.currentTimeMillis() < dueMs) {
+        Thread.sleep(5);
+      }
+    }
+    return state.encodeSnapshot();
+  }
+
+  private static GroupId drawId(SplittableRandom random, int shard, int shardCount) {
+    GroupId id;
+    do {
+      id = new GroupId(random.nextInt(100), new UUID(random.nextLong(), random.nextLong()).toString());
+    } while (id.computeShard(shardCount) != shard);
+    return id;
+  }
+
+  private static void writeLog(Path path, int shard, byte[] snapshot) throws IOException {
+    try (FileLog log = FileLog.open(path, () -> {})) {
+      ShardLog shardLog = new ShardLog(log, shard);
+      shardLog.writeTerm(TERM, -1);
+      shardLog.writeSnapshot(new SnapshotImage(new LogPosition(TERM, 100), Membership.createInitial(List.of(0, 1, 2)), snapshot));
+      log.flush();
+    }
+  }
+}
