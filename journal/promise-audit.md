@@ -67,7 +67,7 @@ it. To repeat it, pass `--rate 800` and set `LEGLOCK_COORDINATOR_OPTIONS` and `L
 Runs 8 and 9 did so, each alone on its machine, and had no P3 violation. A restarted coordinator still answered late
 for up to 5.2 s. Two runs do not show that the case is fixed, and power loss was not repeated with the default options.
 
-## Open: late starts through a restarted gateway
+## Late starts through a restarted gateway
 
 In run 9, 31 groups were reserved 2.06 to 2.54 s after they were sent, and committed. The audit allows the 1 s start
 timeout and a margin of 1 s. All were sent over HTTP to C0, within 1.2 s of its last refused connection, while at most
@@ -76,3 +76,9 @@ timeout and a margin of 1 s. All were sent over HTTP to C0, within 1.2 s of its 
 The timeout starts when the gateway reads a request, so the likely cause is that the requests waited unread. The audit
 extends its limit if a health probe fails within 1 s of the request, and C0's probes began to fail just after that. The
 time of the read is not recorded, so the run proves neither a violation nor its absence. The margin is unchanged.
+
+A repeat of run 9 flagged 40 groups. The first guess was a stalled event loop, so the gateway now subtracts its loops'
+lateness from the timeout (`InputDelay`). That left 15. With both ends instrumented, requests were read up to 2.7 s
+after they were written, while the loops were at most half a second late. They waited in the accept queue, from which
+Netty takes 16 connections per iteration. The gateway now empties that queue in each iteration, and in four more
+restarts every request that had waited 1.5 s got a timeout of 0. Run 9's settings then passed, with 175,817 groups.

@@ -79,7 +79,7 @@ and each coordinator machine handled 98,000 segments/s. With 102 cores it commit
 further limit is the hot venue's budget: on this network many CONFIRMs arrive after the TTL, and each
 inquiry costs a third message.
 
-**P3 failed for 310 groups, and this is not fixed.** All five examples were open at the power loss
+**P3 failed for 310 groups**; [full-restart](full-restart.md) has the causes and changes. All five examples were open at the power loss
 of every server.
 
 - Three were at the hot venue, and may be an error of the fault record. The power loss left NUL

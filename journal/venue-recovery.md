@@ -107,3 +107,35 @@ trivial books, a real file log, JDK 17 with the serial collector, on a shared 32
 
 The budget was 65 bytes (230 million venue-groups in 15 GB). The ledger has its own encoding of legs
 and fills, and stores sequence numbers and times as differences. A UUID takes 17 of the 45 bytes.
+
+## The same outage on real processes
+
+In simulated time 3,000 groups took 180 ms, but `coordinator-down` took 1,194 ms and 3,352 throttle rejects. A ledger
+timeline at a quarter of the size showed why: every lock was in doubt 100 ms after the kill, and hardly any ballot ended
+in the next 100 ms. The venues were dialing each other and interpreting code that had never run. By then the first
+retransmissions and rival ballots were due, and filled the peer sessions.
+
+| Change | Reason |
+|---|---|
+| Up to 64 venues connect in advance | Each dialed all its peers at once, with TLS off loopback |
+| The warm-up runs four outages | The first ballots were interpreted |
+| A first attempt skips unreachable replicas | A proposer sent 12 messages to dead replicas for 5 to its peers |
+| Each phase gets 200 ms before its retransmission | One timer of 100 to 200 ms covered both phases |
+| A message counts until a later heartbeat is answered | A stalled venue read two windows at once, and rejected the second |
+| A proposer passes on an outcome that it adopts | With three venues, the third waited 350 ms for its own query |
+
+The longest lock at 35,000 groups/s with 10 venues, on one 8-core virtual machine. The first two rows alternated.
+The first four changes were not timed one by one.
+
+| | Longest lock, ms | Throttle rejects | Retransmitted ballots |
+|---|---|---|---|
+| Before | 860, 723, 635, 605 | 53, 0, 0, 0 | 380, 1,275, 613, 776 |
+| The first four changes | 664, 474, 335, 588 | 406, 0, 0, 0 | 0 |
+| With the heartbeat, and unrelated speed-ups | 590, 276, 417 | 0 | 0 |
+
+## A backoff that outlived its cause
+
+One seed in 20,000 left a lock open past TTL + 2 s. Its venue had been preempted several times on a bad network, so its
+backoff had grown past 2 s. Then the network healed and the rival died. The growth exists for round trips above
+700 ms, so it now counts round trips: the backoff is constant, and repeated preemptions require more probes in a row.
+With 400 ms of extra delay, `CoordinatorDownTest` ends after 13,082 ms in place of 11,839.

@@ -1,0 +1,48 @@
+# Restarting every process under load
+
+## Problem
+
+After a power loss of every server under 150,000 groups/s, [310 locks ended late](scaling.md). The leaders timed out
+meanwhile, and one answered 40,411 PREPAREs for 2,124 open decisions.
+
+## Causes
+
+1. **A replay cost the leader far more than it returned.** A venue gives its watermark, a sequence number, but the
+   archive is in outcome order. The scan started 32,768 groups early, the most that may be open, and decoded each group
+   on the lane's thread. For 40 venues that is 1.3 million decodes per shard, in a JVM that has just started.
+2. **Retransmissions multiplied it.** A late page made the venue ask again through all three replicas, and each copy
+   was scanned. Each copy of a first request also advanced the epoch, which voided the venue's acknowledgements.
+3. **Restored locks ran ballots that could not finish.** Each needs the shard, yet they preempted each other while it
+   started. Every probe and retransmission then went to three replicas, and each copy became a log command.
+
+## Changes
+
+- The replicated state keeps the largest number of groups that ever lacked an outcome, and the scan starts that far
+  back. It decodes a group only above the watermark, and an outcome only if the venue has a leg. A table from sequence
+  to position would be exact after an overload too, but one number needs no retention rule.
+- Copies of a request share one page and one epoch change.
+- A ballot message that would not change the shard's acceptor is answered from the applied state.
+- A restored lock runs no ballot before the first replay page, and then starts with an inquiry.
+
+`restart-all` at 35,000 groups/s with 10 venues and 3 shards, on one 8-core virtual machine. One run each, with all
+changes together; each row counts the work that one of them removes.
+
+| | Before | After |
+|---|---|---|
+| Locks restored | 3,556 | 4,044 |
+| Groups scanned for replays | 983,000 or more, by arithmetic | 86,235 |
+| PREPAREs logged by the shards | 38,810 | 1,680 |
+| Ballots retransmitted; probes | 37,449; 30,419 | 533; 0 |
+| Messages relayed by followers | 64,886 | 5,375 |
+| Leader timeouts | 4 | 0 |
+| From the kill until every shard commits | 23.9 s | 15.8 s |
+
+## What was not reproduced
+
+The old code showed the storm, but no P3 violation: neither in the run above, nor in one power loss of eight machines
+under 150,000 groups/s. In both, a process counts as down until `/ready` answers, and a venue is ready only after its
+replay, so a slow replay moves the deadline with it. The original record counted three processes as back once they
+listened. So the causes above explain its counters, but the link to its late locks is inferred.
+
+With ten venues on a 7-core machine, the last one is ready 26 to 28 s after the start command, before and after. The
+JVMs' start saturates those machines for that long.
