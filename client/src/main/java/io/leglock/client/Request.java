@@ -29,6 +29,11 @@ abstract class Request {
   /** When this request next needs attention. Only {@link RequestTable} changes it. */
   long timerNs;
 
+  /** The neighbors in the {@link RequestTable}'s list of timers. */
+  @Nullable Request previousTimer;
+
+  @Nullable Request nextTimer;
+
   private final long resultDeadlineNs;
   private int attemptCount;
   private @Nullable NodeLink sentLink;
