@@ -46,8 +46,11 @@ final class FaultInjector {
     beforeKill = context.beforeKill();
   }
 
-  /** Returns when the fault has been undone, and each process that it killed is ready again. */
-  void runFault(FaultSpec spec, long durationNs, SplittableRandom random)
+  /**
+   * Returns when the fault has been undone, and each process that it killed is ready again. {@code
+   * onStart} runs once the targets are chosen and read, which can take 300 ms.
+   */
+  void runFault(FaultSpec spec, long durationNs, SplittableRandom random, Runnable onStart)
       throws IOException, InterruptedException {
     List<String> targets = selector.claimTargets(spec.target(), random);
     try {
@@ -65,6 +68,7 @@ final class FaultInjector {
           spec.action() == Action.PARTITION
               ? selector.resolvePeers(spec.peers(), targets, random)
               : List.of();
+      onStart.run();
       runResolved(new ResolvedFault(spec.action(), spec, targets, peers, durationNs), random);
     } finally {
       selector.releaseTargets(targets);

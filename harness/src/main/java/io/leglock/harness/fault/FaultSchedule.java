@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -54,9 +55,27 @@ public final class FaultSchedule {
   }
 
   public void startFaults() {
+    CompletableFuture<Long> noDelayNs = CompletableFuture.completedFuture(0L);
+    CompletableFuture<Long> previousDelayNs = noDelayNs;
+    double previousAtSeconds = 0;
     for (FaultSpec spec : scenario.faults()) {
       SplittableRandom random = rootRandom.split();
-      tasks.add(startTask(() -> runOccurrences(spec, random)));
+      // A storm starts at once, so it would overtake the failover that it is meant to follow.
+      boolean followsPrevious =
+          spec.action() == FaultSpec.Action.RETRY_STORM && spec.atSeconds() >= previousAtSeconds;
+      CompletableFuture<Long> inheritedDelayNs = followsPrevious ? previousDelayNs : noDelayNs;
+      CompletableFuture<Long> startDelayNs = new CompletableFuture<>();
+      tasks.add(
+          startTask(
+              () -> {
+                try {
+                  runOccurrences(spec, random, inheritedDelayNs.join(), startDelayNs);
+                } finally {
+                  startDelayNs.complete(0L);
+                }
+              }));
+      previousDelayNs = startDelayNs;
+      previousAtSeconds = spec.atSeconds();
     }
     ChaosSpec chaos = scenario.chaos();
     if (chaos != null) {
@@ -86,16 +105,21 @@ public final class FaultSchedule {
     return List.copyOf(roundRecoveryMs);
   }
 
-  private void runOccurrences(FaultSpec spec, SplittableRandom random)
+  /** Completes {@code startDelayNs} with how late the first occurrence starts. */
+  private void runOccurrences(
+      FaultSpec spec, SplittableRandom random, long delayNs, CompletableFuture<Long> startDelayNs)
       throws IOException, InterruptedException {
     Double untilSeconds = spec.untilSeconds();
     long untilNs =
         untilSeconds == null ? endOffsetNs : Math.min(endOffsetNs, RunClock.toNanos(untilSeconds));
     long startNs = RunClock.toNanos(spec.atSeconds());
+    Runnable onStart =
+        () -> startDelayNs.complete(clock.getOffsetNs() - RunClock.toNanos(spec.atSeconds()));
     for (int index = 0; startNs < untilNs; index++) {
-      clock.sleepUntil(startNs);
+      clock.sleepUntil(startNs + delayNs);
       boolean openEnded = spec.action().hasDuration() && spec.durationMs().isEmpty();
-      injector.runFault(spec, openEnded ? untilNs - startNs : getDurationNs(spec, index), random);
+      injector.runFault(
+          spec, openEnded ? untilNs - startNs : getDurationNs(spec, index), random, onStart);
       Double everySeconds = spec.everySeconds();
       if (everySeconds == null) {
         return;
@@ -121,7 +145,7 @@ public final class FaultSchedule {
             startTask(
                 () -> {
                   clock.sleepUntil(startNs);
-                  injector.runFault(spec, durationNs, faultRandom);
+                  injector.runFault(spec, durationNs, faultRandom, () -> {});
                 }));
       }
       awaitTasks(round);
