@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,18 +13,26 @@ import org.jspecify.annotations.Nullable;
  * slows their senders.
  */
 final class ClientBudget {
-  /** About 1,000 groups, or a few milliseconds of work. */
+  /** About 1,000 groups. */
   static final int INPUT_BYTES_PER_ITERATION = 64 * 1024;
+
+  /**
+   * A retry that reads the archive costs several times more than a new group, and every open group
+   * waits for the loop several times.
+   */
+  static final long INPUT_NS_PER_ITERATION = TimeUnit.MILLISECONDS.toNanos(1);
 
   static final long MAX_TOTAL_BACKLOG_BYTES = 128L << 20;
 
   private final ArrayDeque<Connection> deferredConnections = new ArrayDeque<>();
   private final Map<Connection, Long> backlogs = new HashMap<>();
   private int remainingInputBytes = INPUT_BYTES_PER_ITERATION;
+  private long remainingInputNs = INPUT_NS_PER_ITERATION;
   private long totalBacklogBytes;
 
   /** Renews the input budget, and spends it first on the connections that waited longest. */
   void startIteration() {
+    remainingInputNs = INPUT_NS_PER_ITERATION;
     remainingInputBytes = INPUT_BYTES_PER_ITERATION;
     while (hasInputBudget() && hasDeferredInput()) {
       deferredConnections.remove().resumeInput();
@@ -31,14 +40,15 @@ final class ClientBudget {
   }
 
   boolean hasInputBudget() {
-    return remainingInputBytes > 0;
+    return remainingInputBytes > 0 && remainingInputNs > 0;
   }
 
   boolean hasDeferredInput() {
     return !deferredConnections.isEmpty();
   }
 
-  void chargeInput(int byteCount) {
+  void chargeInput(int byteCount, long durationNs) {
+    remainingInputNs -= durationNs;
     remainingInputBytes -= byteCount;
   }
 

@@ -205,10 +205,11 @@ final class Connection extends ByteToMessageDecoder {
     }
     int frameBytes = input.readerIndex() - startIndex;
     router.metrics.receivedBytes.addAndGet(frameBytes);
-    if (isClient) {
-      router.clientBudget.chargeInput(frameBytes);
-    }
+    long startNs = isClient ? ActorHost.getNowNs() : 0;
     handleFrame(FrameKind.decode(payload), payload);
+    if (isClient) {
+      router.clientBudget.chargeInput(frameBytes, ActorHost.getNowNs() - startNs);
+    }
     return true;
   }
 
