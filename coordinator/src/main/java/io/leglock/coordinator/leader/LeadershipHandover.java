@@ -67,7 +67,6 @@ final class LeadershipHandover {
     int candidate =
         candidates.stream()
             .filter(node -> node != lane.getNode() && context.replica().canTransferLeadership(node))
-            .filter(node -> mustLeave || !context.replica().isLeadershipDeferred(node))
             .findFirst()
             .orElse(-1);
     if (candidate != successor) {
@@ -75,6 +74,9 @@ final class LeadershipHandover {
       successorSinceNs = lane.getNowNs();
     }
     long minStableNs = successor == nodes.get(0) ? MIN_STABLE_NS : MIN_STABLE_SUBSTITUTE_NS;
+    if (context.replica().isLeadershipDeferred(successor)) {
+      successorSinceNs = Math.max(successorSinceNs, lane.getNowNs() + STAGGER_NS - minStableNs);
+    }
     // Shards move at different times, so that only a small part of the traffic waits at once.
     long stableNs = mustLeave ? 0 : minStableNs + context.shard() % STAGGER_STEPS * STAGGER_NS;
     if (successor >= 0 && lane.getNowNs() - successorSinceNs >= stableNs) {
