@@ -29,10 +29,14 @@ final class Shard {
   @Nullable GroupMessage findOutcomeMessage(long sequence) {
     if (finishedGroups.isForgotten(sequence)) {
       // Never ABORT: the group may have committed.
-      return new Forgotten(index, sequence);
+      return createForgotten(sequence);
     }
     Verdict verdict = finishedGroups.findVerdict(sequence);
     return verdict == null ? null : createResolved(sequence, verdict);
+  }
+
+  private GroupMessage createForgotten(long sequence) {
+    return new Forgotten(index, sequence);
   }
 
   Resolved createResolved(long sequence, Verdict verdict) {

@@ -48,9 +48,12 @@ public final class Mailbox implements Network {
 
   /** Hands the messages since the last call to the receiving thread. */
   public void flush() {
-    if (openBatch.isEmpty()) {
-      return;
+    if (!openBatch.isEmpty()) {
+      submitBatch();
     }
+  }
+
+  private void submitBatch() {
     List<Item> batch = openBatch;
     openBatch = new ArrayList<>(batch.size() * 2);
     if (pendingCount.get() + batch.size() > CAPACITY) {

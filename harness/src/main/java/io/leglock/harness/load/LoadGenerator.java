@@ -9,6 +9,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ClusterDirectory;
+import io.leglock.server.warmup.ClassPreloader;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
 import io.leglock.transport.TlsSettings;
@@ -64,6 +65,7 @@ public final class LoadGenerator implements Closeable {
   }
 
   public void startThreads(Path historyDirectory) throws IOException {
+    ClassPreloader.preloadClient();
     Files.createDirectories(historyDirectory);
     for (int thread = 0; thread < plan.getThreadCount(); thread++) {
       int number = plan.shareIndex() * plan.getThreadCount() + thread;

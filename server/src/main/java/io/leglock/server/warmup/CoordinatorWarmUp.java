@@ -92,6 +92,7 @@ public final class CoordinatorWarmUp {
    * their TTL, and the first real election. Returns whether most groups committed.
    */
   public static boolean loadClasses() {
+    ClassPreloader.preloadCoordinator();
     return new CoordinatorWarmUp(new Metrics()).runGroups(STARTUP_GROUP_COUNT);
   }
 

@@ -51,6 +51,7 @@ public final class VenueWarmUp {
 
   /** Returns whether every lock ended, some by CONFIRM and some by a ballot. */
   public static boolean warmUpVenue() {
+    ClassPreloader.preloadVenue();
     return new VenueWarmUp().runTerms();
   }
 

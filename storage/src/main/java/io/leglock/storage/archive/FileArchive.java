@@ -47,12 +47,16 @@ final class FileArchive implements OutcomeArchive {
     appender.appendGroup(group);
     index.addGroup(store.computeHash(id), getSize() - 1, offset);
     if (isBatchFull()) {
-      // The writer passes the batch on after the sync, so the index never points past the file.
-      appender.requestSync();
-      ArchiveWorker.Task indexing =
-          finishBatch(new ArchivePrefix(getSize(), appender.getEndOffset()));
-      store.writer.submitTask(() -> store.indexer.submitTask(indexing));
+      storeIndexBatch();
     }
+  }
+
+  /** The writer passes the batch on after the sync, so the index never points past the file. */
+  private void storeIndexBatch() {
+    appender.requestSync();
+    ArchiveWorker.Task indexing =
+        finishBatch(new ArchivePrefix(getSize(), appender.getEndOffset()));
+    store.writer.submitTask(() -> store.indexer.submitTask(indexing));
   }
 
   @Override
