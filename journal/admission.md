@@ -1,6 +1,7 @@
 # Admission under overload, slow venues and abusive accounts
 
-Admission first checked only the log delay, venue silence and the session budget.
+Admission first checked only the log delay, venue silence and the session budget. The concurrency
+limit and the fair share below were [later replaced](admission-pacing.md).
 
 ## Method
 

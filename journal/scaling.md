@@ -48,7 +48,7 @@ explains 0.2% of them at most, and the sessions had 3.5 times the needed capacit
 network happens at any load. One unaudited 30-machine run without TLS stayed at 46% committed with
 under 1% aborted, and already refused a third of 27,000 groups/s.
 
-Simulation later confirmed this, and [the limit was replaced](admission.md).
+Simulation later confirmed this, and [the limit was replaced](admission-pacing.md).
 
 Even with no refusal, 15% of the groups would abort at 300 machines. Each leader talks to each venue,
 and a batch can wait only a fraction of the lease, so packets per machine grow with the cluster.

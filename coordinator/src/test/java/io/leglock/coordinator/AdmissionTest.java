@@ -14,6 +14,7 @@ import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.Throttled;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -125,6 +126,22 @@ class AdmissionTest {
       script.commitLog();
       script.discardMessages();
     }
+  }
+
+  @Test
+  void sendsNothingBetweenAThrottleRejectAndTheNextHeartbeat() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    script.submitGroup(createGroup(1, "a"));
+    script.commitLog();
+    Reserve reserve = (Reserve) script.takeVenueMessages(0).get(0);
+    script.receiveFrom(0, new Throttled(0, reserve.sequence()));
+    script.submitGroup(createGroup(1, "b"));
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
+    assertThat(script.takeVenueMessages(0)).isEmpty();
+
+    script.answerLogons();
+    script.advanceTime(1);
+    assertThat(script.takeVenueMessages(0)).hasExactlyElementsOfTypes(Release.class);
   }
 
   @Test

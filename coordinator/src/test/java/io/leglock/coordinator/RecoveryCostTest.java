@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.BallotReply;
+import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.replica.Relay;
@@ -54,6 +56,18 @@ class RecoveryCostTest {
     script.commitLog();
     assertThat(script.takeMessages(follower)).containsExactly(new Relay(1, true, page));
     assertThat(getScannedGroupCount()).isEqualTo(1);
+  }
+
+  @Test
+  void answersAnInquiryOnlyIfTheConfirmMayBeLost() {
+    decideCommit(0);
+    script.discardMessages();
+    script.receiveFrom(1, new Inquiry(0, 0));
+    assertThat(script.takeVenueMessages(1)).isEmpty();
+
+    script.shard.onVenueDisconnect(1);
+    script.receiveFrom(1, new Inquiry(0, 0));
+    assertThat(script.takeVenueMessages(1)).containsExactly(new Confirm(0, 0));
   }
 
   @Test

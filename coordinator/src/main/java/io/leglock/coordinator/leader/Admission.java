@@ -60,7 +60,6 @@ final class Admission {
   private final PreTradeLimits preTradeLimits;
   private final AbortThrottle abortThrottle = new AbortThrottle();
 
-  /** Its groups are among the attempts, so {@link ShardState#MAX_OPEN_GROUPS} bounds it. */
   private final StartQueue<Attempt> startQueue = new StartQueue<>();
 
   private final FairShare fairShare = new FairShare();
@@ -141,6 +140,7 @@ final class Admission {
     attempts.add(attempt);
     if (mustWait) {
       attempt.admittedNs = lane.getNowNs();
+      metrics.countQueuedGroup();
       startQueue.addGroup(attempt);
     } else {
       proposeBegin(attempt);
@@ -155,7 +155,7 @@ final class Admission {
     if (log.getDelayNs() > LogDelayLimit.MAX_LIMIT_NS || context.archive().isBacklogged()) {
       return LOG_DELAYED;
     }
-    if (mustWait && startQueue.isOverloaded()) {
+    if (mustWait && !startQueue.isAccepting()) {
       startQueue.countExcess();
       return getOverloadRefusal();
     }
@@ -239,8 +239,13 @@ final class Admission {
     if (refusal != null) {
       return refusal;
     }
-    return abortThrottle.isThrottled(account, lane.getNowNs())
-        ? ABORT_THROTTLED
-        : venueAdmission.checkGroup(group);
+    if (abortThrottle.isThrottled(account, lane.getNowNs())) {
+      return ABORT_THROTTLED;
+    }
+    refusal = venueAdmission.checkGroup(group);
+    if (refusal != null && refusal.code() == ErrorCode.OVERLOADED) {
+      startQueue.countLinkRefusal();
+    }
+    return refusal;
   }
 }

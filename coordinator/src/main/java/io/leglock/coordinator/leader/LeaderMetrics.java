@@ -19,6 +19,7 @@ final class LeaderMetrics {
   private final Metrics metrics;
   private final String shardLabel;
   private final AtomicLong committedGroups;
+  private final AtomicLong queuedGroups;
   private final List<AtomicLong> latencyBuckets = new ArrayList<>();
   private final int[] unpublishedCounts = new int[LATENCY_BOUNDS_MS.length + 1];
   private final Map<String, AtomicLong> refusalsByCause = new HashMap<>();
@@ -27,6 +28,7 @@ final class LeaderMetrics {
     this.metrics = metrics;
     this.shardLabel = Integer.toString(shard);
     this.committedGroups = metrics.getCounter("groups_committed");
+    this.queuedGroups = metrics.getCounter("groups_queued");
     for (int boundMs : LATENCY_BOUNDS_MS) {
       latencyBuckets.add(
           metrics.getCounter("commit_latency_ms_bucket", "le", Integer.toString(boundMs)));
@@ -57,6 +59,10 @@ final class LeaderMetrics {
         unpublishedCounts[bucket] = 0;
       }
     }
+  }
+
+  void countQueuedGroup() {
+    queuedGroups.incrementAndGet();
   }
 
   void countRefusal(Refusal refusal) {

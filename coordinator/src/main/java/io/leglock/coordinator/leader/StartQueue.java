@@ -14,11 +14,12 @@ import java.util.function.Predicate;
  * so that only the burst itself is late.
  *
  * <pre>
- * queueing -> overloaded  after the queue has grown in consecutive intervals without draining
+ * queueing -> overloaded  after the queue has grown in consecutive intervals or the links are full
  * overloaded -> queueing  after an interval with little excess
  * </pre>
  */
 final class StartQueue<T> {
+  private static final int CAPACITY = 16_384;
   static final int MAX_STARTS_PER_TICK = 256;
   static final int MIN_STARTS_PER_TICK = 32;
 
@@ -57,6 +58,7 @@ final class StartQueue<T> {
   private int intervalTickCount;
   private int intervalStartCount;
   private int intervalExcessCount;
+  private int intervalLinkRefusalCount;
   private int previousSize;
   private int growthIntervalCount;
   private boolean overloaded;
@@ -83,12 +85,20 @@ final class StartQueue<T> {
     intervalStartCount++;
   }
 
-  /** Counts a group that was refused because the queue is overloaded. */
+  /** Counts a group that was refused because the queue did not accept it. */
   void countExcess() {
     intervalExcessCount++;
   }
 
-  /** The caller bounds the size of the queue. */
+  /** Counts a group that a full venue link refused. */
+  void countLinkRefusal() {
+    intervalLinkRefusalCount++;
+  }
+
+  boolean isAccepting() {
+    return !overloaded && queue.size() < CAPACITY;
+  }
+
   void addGroup(T group) {
     queue.add(group);
   }
@@ -127,6 +137,8 @@ final class StartQueue<T> {
         overloaded
             ? intervalExcessCount > toleratedCount
             : growthIntervalCount >= GROWTH_INTERVALS_TO_OVERLOAD;
+    // Links that refuse a third of the new groups have no spare capacity for the waiting ones.
+    overloaded |= intervalLinkRefusalCount > intervalStartCount / 2;
     double factor =
         meanTickNs > BUSY_TICK_NS && getLoad() == FairShare.Load.FULL
             ? DECREASE_FACTOR
@@ -136,5 +148,6 @@ final class StartQueue<T> {
     intervalTickCount = 0;
     intervalStartCount = 0;
     intervalExcessCount = 0;
+    intervalLinkRefusalCount = 0;
   }
 }

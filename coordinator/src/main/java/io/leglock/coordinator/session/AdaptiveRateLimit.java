@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
  * limited   -> unlimited  once less than half of the rate is in use
  * </pre>
  *
- * <p>A pause delays the votes of one interval, so it sets no limit. See journal/admission.md.
+ * <p>A pause delays the votes of one interval, so it sets no limit. See
+ * journal/admission-pacing.md.
  */
 final class AdaptiveRateLimit {
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;

@@ -46,6 +46,7 @@ public final class FairShare {
   private long intervalEndNs;
   private long activeUntilNs = Long.MIN_VALUE;
   private boolean wasNearlyFull;
+  private boolean wasFull;
   private int maxAccountRequestCount;
   private int floodPassCount;
   private int admittedCount;
@@ -71,6 +72,7 @@ public final class FairShare {
         Math.max(maxAccountRequestCount, current.requestsByAccount.incrementAndGet(account));
     current.requestCount++;
     wasNearlyFull |= load != Load.NORMAL;
+    wasFull |= load == Load.FULL;
     boolean isWithinShare = tryPassRequest(account, nowNs);
     if (!isWithinShare || load == Load.FULL) {
       activeUntilNs = nowNs + ACTIVE_NS;
@@ -96,12 +98,14 @@ public final class FairShare {
   }
 
   private void adjustFloodRate() {
+    int otherCount = current.requestCount - maxAccountRequestCount;
     if (floodPassCount == 0) {
       // A new flood starts from half of what the admissions exceeded the others' requests by.
-      floodGroupsPerInterval =
-          (admittedCount - (current.requestCount - maxAccountRequestCount)) / 2.0;
+      floodGroupsPerInterval = (admittedCount - otherCount) / 2.0;
     }
-    double step = admittedCount * (wasNearlyFull ? -DECREASE_SHARE : INCREASE_SHARE);
+    // Headroom costs throughput, so other accounts with a negligible load get little of it.
+    boolean mustDecrease = otherCount > admittedCount * DECREASE_SHARE ? wasNearlyFull : wasFull;
+    double step = admittedCount * (mustDecrease ? -DECREASE_SHARE : INCREASE_SHARE);
     floodGroupsPerInterval =
         Math.max(0, Math.min(floodGroupsPerInterval, admittedCount) + step) + 2;
   }
@@ -114,6 +118,7 @@ public final class FairShare {
     current = recycled;
     intervalEndNs = nowNs + INTERVAL_NS;
     wasNearlyFull = false;
+    wasFull = false;
     floodPassCount = 0;
     admittedCount = 0;
     maxAccountRequestCount = 0;

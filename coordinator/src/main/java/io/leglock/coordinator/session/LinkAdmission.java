@@ -9,7 +9,7 @@ final class LinkAdmission {
   private static final int SLOW_SCORE = 4;
 
   private static final int TIMELY_HEARTBEAT_CREDIT = 2;
-  private static final double NEARLY_FULL_LOAD = 0.85;
+  private static final double NEARLY_FULL_LOAD = 0.75;
 
   private final long leaseNs;
   private final FairShare fairShare = new FairShare();

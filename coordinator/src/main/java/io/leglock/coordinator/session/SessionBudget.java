@@ -20,7 +20,7 @@ final class SessionBudget {
   private static final int SLOT_COUNT = (int) (LogonReply.WINDOW_NS / SLOT_NS) + 2;
 
   /** Also bounds how long a message waits if it is ready before the forecast expiries. */
-  private static final int FORECAST_SLOT_COUNT = 12;
+  private static final int FORECAST_SLOT_COUNT = 20;
 
   /** A message is taken as lost once a heartbeat sent this much later has been answered. */
   private static final long MAX_REORDERING_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -43,9 +43,9 @@ final class SessionBudget {
     return sentCount;
   }
 
-  /** Returns the usage {@link #FORECAST_SLOT_COUNT} slots from now, with all that is set aside. */
+  /** Returns the usage plus the set-aside messages that the imminent expiries do not cover. */
   int getForecastUsage(long nowNs) {
-    return getUsage(nowNs) - expiringCount + setAsideCount;
+    return getUsage(nowNs) + Math.max(0, setAsideCount - expiringCount);
   }
 
   void setAside(int messageCount) {

@@ -31,6 +31,9 @@ public final class VenueLink {
   /** The part of the capacity that new groups may fill, so that recovery always has some. */
   private static final double ADMISSION_SHARE = 0.95;
 
+  /** The part of the capacity that queued groups may fill, so that they displace no new one. */
+  private static final double QUEUED_GROUP_SHARE = 0.9;
+
   /** The part of the capacity that optional messages may fill, so that they displace no group. */
   private static final double OPTIONAL_SHARE = 0.86;
 
@@ -153,14 +156,18 @@ public final class VenueLink {
 
   /** Returns whether the link can take more than new groups may need. */
   public boolean hasSpareCapacity() {
+    return isLoadBelow(QUEUED_GROUP_SHARE);
+  }
+
+  private boolean isLoadBelow(double share) {
     return backlog.isEmpty()
         && !admission.hasQueue(lane.getNowNs())
-        && budget.getForecastUsage(lane.getNowNs()) < capacity * OPTIONAL_SHARE;
+        && budget.getForecastUsage(lane.getNowNs()) + MESSAGES_PER_GROUP < capacity * share;
   }
 
   /** Sends an optional message, or drops it if new groups may need the budget. */
   public void sendIfBudgetIsSpare(GroupMessage message) {
-    if (hasSpareCapacity()) {
+    if (isLoadBelow(OPTIONAL_SHARE)) {
       transmit(getRoute(), message);
     }
   }

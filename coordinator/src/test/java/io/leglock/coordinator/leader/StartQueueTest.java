@@ -49,6 +49,17 @@ class StartQueueTest {
     assertThat(refusedCount).isEqualTo(300 - StartQueue.MIN_STARTS_PER_TICK);
   }
 
+  @Test
+  void queuesNothingWhileTheLinksRefuseManyGroups() {
+    for (int tick = 0; tick < 100; tick++) {
+      queue.countLinkRefusal();
+      offerLoad(1, 1);
+    }
+    assertThat(queue.isAccepting()).isFalse();
+    offerLoad(100, 1);
+    assertThat(queue.isAccepting()).isTrue();
+  }
+
   private void offerLoad(int tickCount, int groupsPerTick) {
     for (int tick = 0; tick < tickCount; tick++) {
       for (int index = 0; index < groupsPerTick; index++) {

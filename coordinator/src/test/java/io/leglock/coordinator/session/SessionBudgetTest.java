@@ -21,10 +21,10 @@ class SessionBudgetTest {
   @Test
   void forecastAddsSetAsideMessagesAndOmitsExpiringOnes() {
     budget.inheritUsage(10, 1_000 * MILLISECOND_NS);
-    budget.setAside(2);
-    assertThat(budget.getForecastUsage(1_089 * MILLISECOND_NS)).isEqualTo(12);
-    assertThat(budget.getForecastUsage(1_090 * MILLISECOND_NS)).isEqualTo(2);
-    assertThat(budget.getUsage(1_090 * MILLISECOND_NS)).isEqualTo(10);
-    assertThat(budget.getForecastUsage(9_000 * MILLISECOND_NS)).isEqualTo(2);
+    budget.setAside(14);
+    assertThat(budget.getForecastUsage(1_081 * MILLISECOND_NS)).isEqualTo(24);
+    assertThat(budget.getForecastUsage(1_082 * MILLISECOND_NS)).isEqualTo(14);
+    assertThat(budget.getUsage(1_082 * MILLISECOND_NS)).isEqualTo(10);
+    assertThat(budget.getForecastUsage(9_000 * MILLISECOND_NS)).isEqualTo(14);
   }
 }

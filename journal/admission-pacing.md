@@ -1,0 +1,57 @@
+# Pacing in place of refusal
+
+## Problem
+
+The [first limits](admission.md) took late votes and a 20 ms log delay for overload. They refused groups
+on plain `peak.yaml`, refused the whole backlog of each 30 ms pause, and refused 38 to 65% on
+[100 and 300 machines](scaling.md) with idle cores. Under real overload they still kept only 104,000 of
+about 165,000 groups/s, and a flooding account left the others 80%.
+
+## Method
+
+`experiments/hot-venue` got CPU time per message, pauses and network jitter. A simulated node reads all
+of its input, is busy for its cost, and then writes, as an event loop does. The figures of the next two
+sections are **simulated**, with 3 shards and seed 1.
+
+| Case | Setup |
+|---|---|
+| Pause, hot pause | `peak` with the hot venue and the leaders about 80% busy; a node, or the hot venue, pauses for 30 ms in 2 s |
+| Jitter | 100,000/s with no hot venue; 1.5 ms plus a mean of 7 ms per hop, so that 44% miss the lease |
+| Step | 75,000/s; the hot venue's round trip rises by 25 ms for good |
+| Venue, lane | 250,000/s offered to a hot venue that serves about 90,000, or to leaders that serve about 70,000 |
+| Burst | `peak`, and 600,000/s for 1 s of 2; the hot venue is slightly slower than its sessions allow |
+| Flood | 75,000/s plus 150,000 from one account; the hot venue serves about 95,000 |
+
+## Designs
+
+Each row adds to the one above it.
+
+| Design | Pause, % | Hot pause, % | Jitter, % | Step, % | Venue, /s | Lane, /s | Burst, /s | Flood: others, % |
+|---|---|---|---|---|---|---|---|---|
+| 0. Before | 98.9 | 97.1 | 33.7 | 90.9 | 83,200 | 20,900 | 167,000 | 81.7 |
+| 1. Budget forecast; windows on each link and the log, from the minimum delay | 99.4 | 94.7 | 48.0 | 85.5 | 89,400 | 46,700 | 139,100 | 95.4 |
+| 2. Paced rates in place of windows | 99.4 | 94.7 | 47.7 | 89.3 | 85,900 | 40,800 | 156,200 | 87.3 |
+| 3. Start queue in place of the log's rate; a rate for flooding accounts | 99.7 | 93.9 | 49.7 | 87.6 | 89,600 | 48,400 | 154,100 | 98.7 |
+| 4. Fewer starts per tick on a saturated loop | | 90.1 | | | | 62,800 | 150,300 | |
+| 5. No answer to an inquiry that crossed its CONFIRM | | 95.8 | | | | 63,100 | 146,300 | |
+| 6. Mean time to a batch's first vote, in place of the minimum | 99.7 | 97.4 | 46.6 | 89.3 | 89,900 | 63,100 | 157,600 | 99.1 |
+| 7. A fixed target queue; other work also shortened log entries | 99.7 | 97.5 | 55.0 | 88.9 | 89,800 | 65,300 | 158,300 | 98.9 |
+
+With no fault, `peak` commits 99.74% in rows 0 and 7, and nothing is refused.
+
+- **The session budget had no slack for a pause.** It counted both messages of a group from its
+  admission, although older messages expire before they are sent. The forecast raised the goodput of
+  `overload.yaml` with unlimited CPU from 206,400 to 230,200/s. Sending now has a check of its own.
+- **That gain has a cost.** The old, smaller budget happened to protect the hot venue in the burst case.
+  The rate limit needs 200 ms to take over, so that case is still 5% worse.
+- **Admitting a pause's backlog at once was a wrong guess.** It saved the refusals, but slowed the groups
+  behind it: p99 rose from 58.8 to 79.0 ms. With the start queue it is 66.8 ms, and 1.3% of the 2 s exceed
+  62 ms. A waiting group is late instead of refused, so refusal would still give the better p99.
+- **No delay signal controlled a saturated leader.** A submission costs 2 µs and the rest of its group
+  36, so one iteration admits work for many. Groups then move in convoys, locks outlive the TTL, and
+  inquiries add load. Only a bound on the starts per iteration prevented that.
+- **CoDel's minimum does not see convoys.** After a hot pause the venue stayed saturated for 700 ms,
+  while the minimum round trip of each lease stayed under 10 ms. The mean over batches shows it.
+- **Headroom by share did not protect the other accounts** when CPU was the limit, because they shared
+  the queue that the flood kept at its target. An AIMD rate for the flood keeps the queue short.
+- **A lasting step in latency costs 2%** over 6 s. It cannot be told from a queue without a probe.
