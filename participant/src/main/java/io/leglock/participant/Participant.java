@@ -49,6 +49,7 @@ public final class Participant implements Actor {
   private final ReserveQueue reserves;
   private final VenueAcceptor acceptor;
   private final Learner learner;
+  private final InputBacklog backlog = new InputBacklog();
   private boolean replaying = true;
 
   /**
@@ -81,7 +82,7 @@ public final class Participant implements Actor {
     VenueContext context =
         new VenueContext(venue, incarnation, lockTable, outbox, peerPacer, random, metrics);
     timers = new LockTimers(context);
-    reserves = new ReserveQueue(context, new Voter(context, liquidity, timers));
+    reserves = new ReserveQueue(context, new Voter(context, liquidity, timers, backlog));
     acceptor = new VenueAcceptor(lockTable, metrics);
     learner = new Learner(lockTable, metrics);
     restoreShards(
@@ -102,6 +103,11 @@ public final class Participant implements Actor {
   /** Sets the messages that a peer accepts from this venue in any 100 ms. The default is 500. */
   public void setPeerWindowLimit(int windowLimit) {
     peerPacer.setWindowLimit(windowLimit);
+  }
+
+  @Override
+  public void onInputDelay(long delayNs, long nowNs) {
+    backlog.recordDelay(delayNs, nowNs);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.leglock.participant;
 import io.leglock.participant.ledger.LockTerms;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
@@ -22,9 +23,13 @@ final class Voter {
   private final VenueContext context;
   private final Liquidity liquidity;
   private final LockTimers timers;
+  private final InputBacklog backlog;
+  private final AtomicLong lateReserves;
   private final AtomicLong repeatedReserves;
 
-  Voter(VenueContext context, Liquidity liquidity, LockTimers timers) {
+  Voter(VenueContext context, Liquidity liquidity, LockTimers timers, InputBacklog backlog) {
+    this.backlog = backlog;
+    this.lateReserves = context.metrics().getCounter("late_reserves");
     this.context = context;
     this.liquidity = liquidity;
     this.timers = timers;
@@ -55,7 +60,7 @@ final class Voter {
     Lock lock = shard.openLocks.get(sequence);
     if (lock != null) {
       repeatedReserves.incrementAndGet();
-      return createYesVote(lock, context.lockTable().decodeTerms(lock));
+      return createYesVote(lock, lock.hold.fills());
     }
     return castFirstVote(shard, reserve, mayWait, nowNs);
   }
@@ -65,6 +70,11 @@ final class Voter {
     if (!lockTable.hasCapacity()) {
       // Nothing is recorded, which leaves the remaining disk space to the open locks.
       context.metrics().countEvent("reserve_over_capacity");
+      return createNoVote(reserve, AbortCode.VENUE_REFUSED);
+    }
+    long ttlNs = TimeUnit.MILLISECONDS.toNanos(reserve.ttlMs());
+    if (backlog.isTooLate(ttlNs)) {
+      lateReserves.incrementAndGet();
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);
     }
     Liquidity.LockResult result = liquidity.lock(reserve.order(), nowNs);
@@ -77,15 +87,15 @@ final class Voter {
     }
     Liquidity.Hold hold = (Liquidity.Hold) result;
     LockTerms terms = new LockTerms(reserve.order(), hold.fills(), reserve.venues());
-    long expiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(reserve.ttlMs());
+    long expiryNs = nowNs + ttlNs;
     Lock lock = new Lock(shard, reserve.sequence(), lockTable.encodeTerms(terms), hold, expiryNs);
     lockTable.addReservedLock(lock, nowNs);
     timers.startTtl(lock);
-    return createYesVote(lock, terms);
+    return createYesVote(lock, terms.fills());
   }
 
-  private static Vote createYesVote(Lock lock, LockTerms terms) {
-    return new Vote(lock.shard.index, lock.sequence, null, terms.fills());
+  private static Vote createYesVote(Lock lock, List<Fill> fills) {
+    return new Vote(lock.shard.index, lock.sequence, null, fills);
   }
 
   private Vote createNoVote(Reserve reserve, AbortCode code) {

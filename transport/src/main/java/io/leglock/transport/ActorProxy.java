@@ -15,14 +15,12 @@ final class ActorProxy implements Actor {
   /** Read once per batch on the target's thread, so that the target's time never goes back. */
   private long batchStartNs;
 
+  private long batchSentNs;
+
   ActorProxy(Executor executor, Actor target, Metrics metrics) {
     this.executor = executor;
     this.target = target;
-    this.mailbox =
-        new Mailbox(
-            this::executeBatch,
-            (sender, message, sentNs) -> target.onMessage(sender, message, batchStartNs),
-            metrics);
+    this.mailbox = new Mailbox(executor, this::deliverMessage, metrics);
   }
 
   @Override
@@ -42,11 +40,12 @@ final class ActorProxy implements Actor {
     return NO_DEADLINE;
   }
 
-  private void executeBatch(Runnable delivery) {
-    executor.execute(
-        () -> {
-          batchStartNs = ActorHost.getNowNs();
-          delivery.run();
-        });
+  private void deliverMessage(Address sender, Message message, long sentNs) {
+    if (sentNs != batchSentNs) {
+      batchSentNs = sentNs;
+      batchStartNs = ActorHost.getNowNs();
+      target.onInputDelay(batchStartNs - sentNs, batchStartNs);
+    }
+    target.onMessage(sender, message, batchStartNs);
   }
 }

@@ -20,6 +20,13 @@ final class GuardedActor implements Actor {
   }
 
   @Override
+  public void onInputDelay(long delayNs, long nowNs) {
+    if (delegate != null) {
+      delegate.onInputDelay(delayNs, nowNs);
+    }
+  }
+
+  @Override
   public void onMessage(Address sender, Message message, long nowNs) {
     needsPoll = true;
     try {

@@ -78,6 +78,12 @@ public final class VenueEngine implements Actor {
   }
 
   @Override
+  public void onInputDelay(long delayNs, long nowNs) {
+    setTime(nowNs);
+    participant.onInputDelay(delayNs, timerNs);
+  }
+
+  @Override
   public void onMessage(Address sender, Message message, long nowNs) {
     if (nowNs != hostNs) {
       setTime(nowNs);

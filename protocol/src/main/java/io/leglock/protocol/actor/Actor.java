@@ -14,6 +14,9 @@ public interface Actor {
   /** The deadline of an actor with no timer. */
   long NO_DEADLINE = Long.MAX_VALUE;
 
+  /** Hints that the next messages have waited {@code delayNs} for this actor's thread. */
+  default void onInputDelay(long delayNs, long nowNs) {}
+
   void onMessage(Address sender, Message message, long nowNs);
 
   /** Hints that the connection to {@code peer} closed or could not be opened. */

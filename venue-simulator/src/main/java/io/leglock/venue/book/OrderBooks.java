@@ -77,15 +77,19 @@ final class OrderBooks {
   /** Locks the legs of {@code order} in their submitted order, or none of them. */
   Liquidity.LockResult lockOrder(VenueOrder order) {
     newEntries.clear();
+    // A waiting order is retried often, so the usual shortage must be found before any locking.
+    List<IndexedLeg> legs = order.legs();
+    for (int index = 0; index < legs.size() && !repeatsSymbol(legs, index); index++) {
+      if (!hasFreeLots(legs.get(index).leg())) {
+        return refuseOrder(legs.get(index));
+      }
+    }
     long totalLots = 0;
     for (IndexedLeg indexedLeg : order.legs()) {
       Leg leg = indexedLeg.leg();
       BookSide side = getSide(toSideIndex(leg.symbol(), leg.side()));
-      if (side.countFreeLots(leg.limitTicks()) < leg.quantity()) {
-        AbortReason reason =
-            new AbortReason(classifyShortage(leg), indexedLeg.index(), leg.venue());
-        unlockEntries(newEntries.toIntArray());
-        return new Liquidity.Refusal(reason);
+      if (!hasFreeLots(leg)) {
+        return refuseOrder(indexedLeg);
       }
       for (long remainingLots = leg.quantity(); remainingLots > 0; ) {
         remainingLots -=
@@ -95,6 +99,28 @@ final class OrderBooks {
     }
     lockedLots += totalLots;
     return new BookHold(newEntries.toIntArray());
+  }
+
+  private static boolean repeatsSymbol(List<IndexedLeg> legs, int index) {
+    for (int earlier = 0; earlier < index; earlier++) {
+      if (legs.get(earlier).leg().symbol() == legs.get(index).leg().symbol()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasFreeLots(Leg leg) {
+    return getSide(toSideIndex(leg.symbol(), leg.side())).countFreeLots(leg.limitTicks())
+        >= leg.quantity();
+  }
+
+  /** Unlocks the earlier legs of the order that {@code shortLeg} belongs to. */
+  private Liquidity.Refusal refuseOrder(IndexedLeg shortLeg) {
+    Leg leg = shortLeg.leg();
+    AbortReason reason = new AbortReason(classifyShortage(leg), shortLeg.index(), leg.venue());
+    unlockEntries(newEntries.toIntArray());
+    return new Liquidity.Refusal(reason);
   }
 
   Liquidity.Hold restoreHold(VenueOrder order, List<Fill> fills) {

@@ -1,8 +1,7 @@
 package io.leglock.venue.book;
 
-import java.util.PriorityQueue;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time priority within each price level of a book side. Each resting lot is an order with its
@@ -18,22 +17,15 @@ class PriceLevels {
 
   private static final int FIELD_COUNT = 3;
 
-  private record Slice(int firstSequence, int lots) implements Comparable<Slice> {
-    /** Subtraction keeps the comparison right when sequence numbers wrap. */
-    @Override
-    public int compareTo(Slice other) {
-      return Integer.signum(firstSequence - other.firstSequence);
-    }
-  }
-
   private final long[] fields;
-  private final Int2ObjectHashMap<PriorityQueue<Slice>> releasedSlices = new Int2ObjectHashMap<>();
+  private final @Nullable ReleasedSlices[] releasedSlices;
 
   /** One bit for each level that has released slices. */
   private int releasedLevels;
 
   PriceLevels(int levelCount) {
     fields = new long[levelCount * FIELD_COUNT];
+    releasedSlices = new ReleasedSlices[levelCount];
   }
 
   /** Returns the free and the locked lots together. */
@@ -67,7 +59,7 @@ class PriceLevels {
   /** Frees one slice, which regains its time priority. */
   final void unlockSlice(int level, int firstSequence, int lots) {
     fields[level * FIELD_COUNT + FREE_LOTS] += lots;
-    getReleasedSlices(level).add(new Slice(firstSequence, lots));
+    getReleasedSlices(level).addSlice(firstSequence, lots);
     releasedLevels |= 1 << level;
   }
 
@@ -76,20 +68,22 @@ class PriceLevels {
   }
 
   private int lockReleasedSlice(int level, long maxLots, IntArrayList slices) {
-    PriorityQueue<Slice> released = getReleasedSlices(level);
-    Slice oldest = released.remove();
-    int lots = (int) Math.min(maxLots, oldest.lots());
-    slices.addInt(oldest.firstSequence());
+    ReleasedSlices released = getReleasedSlices(level);
+    slices.addInt(released.getOldestSequence());
+    int lots = released.takeOldestLots(maxLots);
     slices.addInt(lots);
-    if (lots < oldest.lots()) {
-      released.add(new Slice(oldest.firstSequence() + lots, oldest.lots() - lots));
-    } else if (released.isEmpty()) {
+    if (released.isEmpty()) {
       releasedLevels &= ~(1 << level);
     }
     return lots;
   }
 
-  private PriorityQueue<Slice> getReleasedSlices(int level) {
-    return releasedSlices.computeIfAbsent(level, unused -> new PriorityQueue<>());
+  private ReleasedSlices getReleasedSlices(int level) {
+    ReleasedSlices released = releasedSlices[level];
+    if (released == null) {
+      released = new ReleasedSlices();
+      releasedSlices[level] = released;
+    }
+    return released;
   }
 }
