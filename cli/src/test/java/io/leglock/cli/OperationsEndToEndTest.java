@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.leglock.harness.cluster.HostBundles;
 import io.leglock.harness.cluster.Polling;
 import io.leglock.harness.cluster.PortAllocator;
+import io.leglock.server.ClusterHttpClient;
 import io.leglock.server.config.ClusterConfig;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -89,8 +91,43 @@ class OperationsEndToEndTest {
         load.stopLoad();
         load.assertOutcomesUnchanged(0, 1, 2);
       }
+      checkRevocationAtGatewayWithoutNode(operator, hosts.get(0), "https://" + hostNames.get(0));
     } finally {
       hosts.forEach(CliCluster::close);
     }
+  }
+
+  private static void checkRevocationAtGatewayWithoutNode(
+      CliCluster operator, CliCluster host, String hostUrl) throws IOException {
+    String token = operator.runCommand("token create revoked --accounts A0001");
+    host.killProcesses("C0");
+    int port = PortAllocator.findFreePorts(1, Set.of());
+    String url = hostUrl + ":" + port;
+    ClusterHttpClient http = new ClusterHttpClient(operator.directory, true, () -> token);
+    Process gateway =
+        CliProcess.createBuilder(
+                List.of("gateway", "--http-port=" + port, "--dir=" + host.directory.root()))
+            .start();
+    try {
+      waitForFeedResponse(http, url, "cursor");
+      operator.runCommand("token revoke revoked");
+      waitForFeedResponse(http, url, "answered 401");
+    } finally {
+      gateway.destroyForcibly().onExit().join();
+    }
+  }
+
+  private static void waitForFeedResponse(ClusterHttpClient http, String url, String expectedText) {
+    Polling.waitUntilClear(
+        CliCluster.TIMEOUT,
+        () -> {
+          String response;
+          try {
+            response = new String(http.sendQuery(url, "/v1/outcomes"), StandardCharsets.UTF_8);
+          } catch (IOException e) {
+            response = e.getMessage();
+          }
+          return response.contains(expectedText) ? null : response;
+        });
   }
 }

@@ -42,8 +42,8 @@ public final class ClusterHttpClient {
     return sendRequest(baseUrl, path, null, QUERY_TIMEOUT);
   }
 
-  public void sendCommand(String baseUrl, String path, String body) throws IOException {
-    sendRequest(baseUrl, path, body, COMMAND_TIMEOUT);
+  public byte[] sendCommand(String baseUrl, String path, String body) throws IOException {
+    return sendRequest(baseUrl, path, body, COMMAND_TIMEOUT);
   }
 
   /** Returns the value of each Prometheus series, keyed like {@code name{label="value"}}. */

@@ -37,6 +37,7 @@ public final class GatewayServer {
     ServerMain.installHaltHandlers();
     try (ServerContext context =
         new ServerContext(directory, configStore, node, ServerMain::haltProcess)) {
+      context.addResource(new ConfigPuller(context));
       if (fixPort != 0) {
         startFix(context, fixPort);
       }

@@ -144,6 +144,7 @@ final class ServerContext implements AutoCloseable {
         });
     Map<String, UnaryOperator<byte[]>> commands = new HashMap<>();
     commands.put(ConfigStore.PUSH_PATH, createRoute(configStore::acceptPush));
+    commands.put(ConfigPuller.PATH, body -> ConfigPuller.encodeResponse(configStore.getConfig()));
     if (linkFaults != null) {
       commands.put(FaultRequest.PATH, createRoute(body -> injectFault(server, linkFaults, body)));
     }
