@@ -130,7 +130,7 @@ final class Connection extends ByteToMessageDecoder {
     long silenceMs = isClient ? activity.getInputIdleMs() : activity.getUnansweredMs();
     if (silenceMs > (isClient ? timeouts.clientSilenceMs() : timeouts.nodeSilenceMs())) {
       closeWithError(LinkError.SILENT_PEER, "nothing received for " + silenceMs + " ms");
-    } else if (closesWhenIdle && activity.getIdleMs() > timeouts.idleMs()) {
+    } else if (closesWhenIdle && getIdleMs() > timeouts.idleMs()) {
       close();
     } else {
       if (activity.takeHeartbeatDue()) {
@@ -161,6 +161,11 @@ final class Connection extends ByteToMessageDecoder {
           out -> out.writeString("%s: %.250s".formatted(error.getLabel(), detail)));
     }
     releaseChannel(error != LinkError.HANDSHAKE_TIMEOUT);
+  }
+
+  /** A node sends leader notices unasked, so input does not show that a client uses the link. */
+  private long getIdleMs() {
+    return router.self.role() == Role.CLIENT ? activity.getOutputIdleMs() : activity.getIdleMs();
   }
 
   private void releaseChannel(boolean isRejected) {

@@ -8,8 +8,9 @@ final class LinkActivity {
   static final int TICK_MS = 200;
 
   private long ageMs;
-  private long lastMessageAgeMs;
+
   private long lastInputAgeMs;
+  private long lastOutputAgeMs;
   private long firstUnansweredAgeMs = -1;
   private boolean isHeartbeatDue;
 
@@ -22,13 +23,13 @@ final class LinkActivity {
   }
 
   void onMessagesReceived() {
-    lastMessageAgeMs = ageMs;
+
     lastInputAgeMs = ageMs;
     isHeartbeatDue = true;
   }
 
   void onMessagesSent() {
-    lastMessageAgeMs = ageMs;
+    lastOutputAgeMs = ageMs;
     isHeartbeatDue = false;
     if (firstUnansweredAgeMs < 0) {
       firstUnansweredAgeMs = ageMs;
@@ -48,7 +49,11 @@ final class LinkActivity {
 
   /** Returns the time since the last message in either direction. */
   long getIdleMs() {
-    return ageMs - lastMessageAgeMs;
+    return Math.min(getInputIdleMs(), getOutputIdleMs());
+  }
+
+  long getOutputIdleMs() {
+    return ageMs - lastOutputAgeMs;
   }
 
   long getInputIdleMs() {

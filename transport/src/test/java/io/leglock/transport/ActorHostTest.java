@@ -16,6 +16,7 @@ import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.Hello;
+import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.replica.ConsensusMessage;
@@ -164,7 +165,7 @@ class ActorHostTest {
   }
 
   @Test
-  void aClientClosesAnIdleConnection() throws Exception {
+  void aClientClosesAnUnusedConnectionDespiteLeaderNotices() throws Exception {
     RecordingActor coordinator = hosts.startNode(C0);
     RecordingActor client =
         hosts.startHost(
@@ -173,9 +174,13 @@ class ActorHostTest {
             new RecordingActor());
     client.host.updateTopology(hosts.createSettings(C0).topology());
     client.sendMessage(C0, new Hello(1, "token", 0));
-    takeNext(coordinator.deliveries);
+    Address clientAddress = takeNext(coordinator.deliveries).sender();
 
-    assertThat(takeNext(client.disconnects)).isEqualTo(C0);
+    waitUntil(
+        () -> {
+          coordinator.sendMessage(clientAddress, new LeaderNotice(0, 1));
+          return client.disconnects.contains(C0);
+        });
   }
 
   @Test
