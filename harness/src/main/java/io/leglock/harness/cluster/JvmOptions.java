@@ -86,10 +86,16 @@ public final class JvmOptions {
           GC_THREADS,
           SERVER_LOGGING);
 
-  /** Every request waits for a gateway's pauses: 0.5 ms with ZGC, and 8 ms with Serial. */
+  /** Every request waits for a gateway's pauses. ZGC starts too slowly: journal/interfaces.md. */
   private static final List<String> GATEWAY =
       List.of(
-          "-XX:+UseZGC", "-Xms2g", "-XX:SoftMaxHeapSize=2g", "-Xmx3g", PRE_TOUCH, SERVER_LOGGING);
+          "-XX:+UseParallelGC",
+          "-XX:ParallelGCThreads=4",
+          "-Xms1g",
+          "-Xmx3g",
+          "-Xmn768m",
+          PRE_TOUCH,
+          SERVER_LOGGING);
 
   /** The load generator and the checker allocate quickly on several threads. */
   private static final List<String> BULK_COMMAND = joinLists(PARALLEL_GC, "-Xmn1g", "-Xms1500m");
