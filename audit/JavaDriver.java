@@ -15,6 +15,7 @@ import java.io.InputStreamReader;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,7 +55,7 @@ public class JavaDriver {
     String method = request.get("method").asText();
     return switch (method) {
       case "connect" -> client.getTopology().thenApply(topology -> Map.of());
-      case "submit" -> client.submit(parseGroup(request)).thenApply(JavaDriver::formatResult);
+      case "submit" -> submitGroup(client, request);
       case "status" ->
           client
               .getStatus(parseGroup(request).id(), request.get("node").asInt())
@@ -63,6 +64,18 @@ public class JavaDriver {
           client.readFeed(request.get("cursor").asText()).thenApply(JavaDriver::formatBatch);
       default -> throw new IllegalArgumentException("unknown method " + method);
     };
+  }
+
+  private static CompletableFuture<Object> submitGroup(LeglockClient client, JsonNode request) {
+    Duration startTimeout = Duration.ofMillis(request.get("timeoutMs").asLong());
+    CompletableFuture<GroupResult> future = client.submit(parseGroup(request), startTimeout);
+    double sentSeconds = System.currentTimeMillis() / 1e3;
+    return future.thenApply(
+        result -> {
+          Map<String, Object> reply = formatResult(result);
+          reply.put("sent_s", sentSeconds);
+          return reply;
+        });
   }
 
   private static Group parseGroup(JsonNode request) {
@@ -76,7 +89,7 @@ public class JavaDriver {
     return Group.of(key.get(0).asText(), key.get(1).asText(), legs);
   }
 
-  private static Object formatResult(GroupResult result) {
+  private static Map<String, Object> formatResult(GroupResult result) {
     Map<String, Object> reply = formatReply(result.status().name(), result.group(), result.outcome());
     if (result.errorCode() != null) {
       reply.put("code", result.errorCode());

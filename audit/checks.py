@@ -3,14 +3,15 @@
 from collections.abc import Iterator
 
 from evidence import GroupEvidence
-from records import FEED_INTERFACES, FINAL_STATUSES
+from records import FEED_INTERFACES, FINAL_STATUSES, Operation
 from timeline import Timeline
 
-TERMINATION_BOUND_S = 0.05 + 2
-START_TIMEOUT_S = 1
+LOCK_TTL_S = 0.05
+TERMINATION_BOUND_S = LOCK_TTL_S + 2
+MAX_FIX_LIST_AGE_S = 5
 # Covers the difference between host clocks, where a ledger time is compared with a client time.
 CLOCK_MARGIN_S = 0.1
-# Covers the way from the recorder to the component that starts the timeout, and from BEGIN to a venue.
+# Covers the delay from the recorder's socket to a gateway, and from BEGIN to a venue.
 DELIVERY_MARGIN_S = 1
 RELEASE_EVENTS = ("RELEASED", "EXPIRED")
 ADMISSION_CODES = ("VENUE_UNAVAILABLE", "HALTED", "LIMIT_EXCEEDED", "DISK_FULL")
@@ -65,6 +66,13 @@ def check_ledger(group: GroupEvidence) -> Iterator[str]:
                 yield "ledger.synced_reservation_lost"
             elif event.event == "EXECUTED" and event.fills != reservations[0].fills:
                 yield "ledger.fills_differ_from_lock"
+
+
+def check_lease(group: GroupEvidence) -> Iterator[str]:
+    """COMMIT follows the last reservation, and must be within the TTL of the first."""
+    times_s = [event.time_s for event in group.list_events("RESERVED")]
+    if times_s and group.list_executions() and max(times_s) - min(times_s) > LOCK_TTL_S + CLOCK_MARGIN_S:
+        yield "lease.committed_after_ttl"
 
 
 def check_durability(group: GroupEvidence) -> Iterator[str]:
@@ -165,25 +173,41 @@ def check_quorum_loss(group: GroupEvidence, timeline: Timeline) -> Iterator[str]
                 yield "P5.outcome_without_quorum"
 
 
+def compute_reservation_deadline_s(submission: Operation, timeline: Timeline) -> float:
+    """Returns the latest time at which `submission` can cause the first reservation of a committed group."""
+    sent_s, timeout_s = submission.reply.sent_s or submission.start_s, submission.start_timeout_ms / 1000
+    if submission.interface == "java":
+        # The library fixes the deadline within `submit`, and a committed group's votes take less than the TTL.
+        return sent_s + timeout_s + LOCK_TTL_S + CLOCK_MARGIN_S
+    if submission.interface == "http":
+        # The gateway subtracts its own stalls, so no outage extends the timeout.
+        return sent_s + timeout_s + DELIVERY_MARGIN_S
+    # FIX starts the timeout when it reads the list. An outage delays that, until the list is stale.
+    outages = timeline.list_outages(submission.node, sent_s, sent_s + DELIVERY_MARGIN_S)
+    read_s = max([sent_s, *(outage.end_s for outage in outages)])
+    return min(read_s, (submission.created_s or sent_s) + MAX_FIX_LIST_AGE_S) + timeout_s + DELIVERY_MARGIN_S
+
+
 def check_start_timeout(group: GroupEvidence, timeline: Timeline) -> Iterator[str]:
+    if group.events and any(outcome.reply.code == "START_TIMEOUT" for outcome in group.list_outcomes()):
+        yield "timeout.aborted_group_reached_venue"
     reservations = group.list_events("RESERVED")
     if not reservations or not group.list_executions():
         return
-    reserved_s = min(event.time_s for event in reservations)
-    for submission in group.list_submissions():
-        # A gateway starts the timeout when it reads the request, which a pause or a slow start delays.
-        gateway = None if submission.interface == "java" else submission.node
-        outages = timeline.list_outages(gateway, submission.start_s, submission.start_s + DELIVERY_MARGIN_S)
-        read_s = max([submission.start_s, *(outage.end_s for outage in outages)])
-        if submission.start_s - CLOCK_MARGIN_S < reserved_s < read_s + START_TIMEOUT_S + DELIVERY_MARGIN_S:
-            return
-    yield "timeout.committed_after_start_timeout"
+    reserved_s, legs = min(event.time_s for event in reservations), group.find_stored_legs()
+    if not any(
+        submission.start_s - CLOCK_MARGIN_S < reserved_s < compute_reservation_deadline_s(submission, timeline)
+        for submission in group.list_submissions()
+        if submission.sent_legs == legs and submission.reply.status not in ("REFUSED", "REJECTED")
+    ):
+        yield "timeout.committed_after_start_timeout"
 
 
 def check_group(group: GroupEvidence, timeline: Timeline) -> set[str]:
     return {
         *check_atomicity(group),
         *check_ledger(group),
+        *check_lease(group),
         *check_durability(group),
         *check_submissions(group),
         *check_monotonicity(group),

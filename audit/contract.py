@@ -33,11 +33,12 @@ class ContractAudit:
         self._admin = HttpClient(nodes[0], deployment.admin_token, tls)
         self._java = JavaClient(driver, nodes[0].name)
         self._http = HttpClient(nodes[1], token, tls)
-        self._fix = FixClient(nodes[2], token, tls)
-        self._clients: list[Client] = [self._java, self._http, self._fix]
+        self._gateway_http = HttpClient(deployment.gateway, token, tls)
+        self._fix_clients = [FixClient(process, token, tls) for process in (nodes[2], deployment.gateway)]
+        self._clients: list[Client] = [self._java, self._http, self._gateway_http, *self._fix_clients]
 
     async def check_all_rules(self) -> None:
-        await asyncio.wait_for(self._fix.logged_on.wait(), 10)
+        await self._wait_for_logons()
         own_key = await self._commit_group(DESK_ACCOUNT)
         await self._check_input()
         await self._check_ids(own_key)
@@ -47,7 +48,12 @@ class ContractAudit:
         await self._check_limits(own_key)
         await self._check_kill_switch(own_key)
         await self._check_revocation(own_key)
-        self._fix.close()
+        for client in self._fix_clients:
+            client.close()
+
+    async def _wait_for_logons(self) -> None:
+        for client in self._fix_clients:
+            await asyncio.wait_for(client.logged_on.wait(), 10)
 
     def _expect_equal(self, rule: str, actual: object, expected: object) -> None:
         self.assertion_count += 1
@@ -55,7 +61,8 @@ class ContractAudit:
             self.failures.append(f"{rule}: expected {expected}, got {actual}")
 
     def _expect_reply(self, rule: str, client: Client, reply: Reply, status: str, code: str | None = None) -> None:
-        self._expect_equal(f"{rule} ({client.interface})", (reply.status, code and reply.code), (status, code))
+        rule = f"{rule} ({client.interface} at {client.node})"
+        self._expect_equal(rule, (reply.status, code and reply.code), (status, code))
 
     async def _expect_submissions(
         self, rule: str, key: GroupKey, legs: list[Leg], status: str, code: str | None = None
@@ -86,7 +93,8 @@ class ContractAudit:
             missing_texts = [text for text in (f"legs[1].{name}", str(value)) if text.encode() not in body]
             self._expect_equal(f"the error names {name} {value}", (http_code, missing_texts), (400, []))
         for fields, expected in (({"timeoutMs": 0}, 400), ({"timeout": 5}, 400), ({"id": "x" * 70_000}, 413)):
-            http_code, _ = await self._http.send_request("POST", "/v1/groups", format_group(create_key(), LEGS) | fields)
+            document = format_group(create_key(), LEGS) | fields
+            http_code, _ = await self._http.send_request("POST", "/v1/groups", document)
             self._expect_equal(f"invalid field {list(fields)}", http_code, expected)
         self._http.close()
 
@@ -106,12 +114,13 @@ class ContractAudit:
             self._expect_reply("read of another account", client, await client.get_status(other_key), "REJECTED")
             reply = await client.submit_group(other_key, LEGS)
             self._expect_reply("resubmission for another account", client, reply, "REJECTED", "FORBIDDEN")
-        for feed_client in (self._java, self._http):
+        for feed_client in (self._java, self._http, self._gateway_http):
             page = await feed_client.read_feed("")
             accounts = page and {key.account for key, _ in page.outcomes}
             self._expect_equal(f"accounts in the feed ({feed_client.interface})", accounts, {DESK_ACCOUNT})
         for http_client, method, path, expected in (
             (self._http, "PUT", "/v1/kill-switch", 403),
+            (self._gateway_http, "PUT", "/v1/kill-switch", 403),
             (self._http, "GET", "/v1/cluster", 403),
             (self._http, "GET", f"/v1/outcomes?account={OTHER_ACCOUNT}", 403),
             (self._admin, "POST", "/v1/faults", 404),
@@ -138,8 +147,9 @@ class ContractAudit:
 
     async def _check_stale_lists(self, own_key: GroupKey) -> None:
         for key, expected in ((create_key(), "REFUSED"), (own_key, "COMMITTED")):
-            reply = await self._fix.submit_group(key, LEGS, created_s=time.time() - 6)
-            self._expect_reply("stale list", self._fix, reply, expected)
+            for client in self._fix_clients:
+                reply = await client.submit_group(key, LEGS, created_s=time.time() - 6)
+                self._expect_reply("stale list", client, reply, expected)
 
     async def _check_limits(self, own_key: GroupKey) -> None:
         for option in ("--max-quantity 9", "--max-notional 1999"):
@@ -153,7 +163,7 @@ class ContractAudit:
         await self._expect_submissions("kill switch", create_key(), LEGS, "REFUSED", "HALTED")
         for command in (f"kill-switch on --account {DESK_ACCOUNT}", "kill-switch off", "cluster down", "cluster up"):
             await self._run_command(command)
-        await asyncio.wait_for(self._fix.logged_on.wait(), 10)
+        await self._wait_for_logons()
         await self._java.read_feed("")  # Returns once the Java client has reached every shard again.
         await self._expect_submissions("account kill switch after a restart", create_key(), LEGS, "REFUSED", "HALTED")
         await self._expect_submissions("known ID under the kill switch", own_key, LEGS, "COMMITTED")
@@ -163,8 +173,11 @@ class ContractAudit:
         await self._run_command("token revoke desk")
         for client in (self._java, self._http):
             self._expect_reply("revoked token", client, await client.get_status(own_key), "REJECTED")
-        await asyncio.sleep(2)
-        self._expect_equal("FIX session of a revoked token is logged on", self._fix.logged_on.is_set(), False)
+        await asyncio.sleep(2)  # The gateway process rereads the tokens once a second.
+        reply = await self._gateway_http.get_status(own_key)
+        self._expect_reply("revoked token", self._gateway_http, reply, "REJECTED")
+        logged_on_nodes = [client.node for client in self._fix_clients if client.logged_on.is_set()]
+        self._expect_equal("FIX sessions of a revoked token", logged_on_nodes, [])
 
 
 async def check_contract(deployment: Deployment) -> Json:

@@ -1,4 +1,4 @@
-"""The fault sequence of a cluster on this machine. It uses only signals, files and `cluster up`."""
+"""The fault sequence of a cluster on this machine. It uses only signals, files, commands and `POST /v1/faults`."""
 
 import json
 import os
@@ -12,12 +12,14 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.request import ProxyHandler, Request, build_opener
 
-from deployment import Deployment
-from records import Outage, RecordWriter
+from deployment import GATEWAY_NAME, Deployment, LocalGateway
+from records import Json, Outage, RecordWriter
 
 # Longer than TTL + 2 s, so that P3 must hold before the process returns.
 OUTAGE_DURATION_S = 2.5
 STOP_TIMEOUT_S = 5
+# Covers the messages that had passed the filter when a partition began.
+PARTITION_MARGIN_S = 0.2
 
 
 def is_process_stopped(pid: int) -> bool:
@@ -30,15 +32,17 @@ def is_process_stopped(pid: int) -> bool:
 
 
 class FaultInjector:
-    def __init__(self, deployment: Deployment, output_directory: Path, seed: int) -> None:
+    def __init__(self, deployment: Deployment, gateway: LocalGateway, output_directory: Path, seed: int) -> None:
         self._deployment = deployment
+        self._gateway = gateway
         self._output_directory = output_directory
         self._random = random.Random(seed)
         self._nodes = [node.name for node in deployment.coordinators]
-        self._pause_writer = RecordWriter(output_directory / "outages-injected.jsonl")
+        self._outage_writer = RecordWriter(output_directory / "outages-injected.jsonl")
         self.discarded_directories: list[Path] = []
 
-    def inject_all_faults(self) -> None:
+    def inject_faults(self, part: slice) -> None:
+        """Injects `part` of the shuffled faults, and waits for a healthy cluster after each."""
         nodes, venues = self._nodes, self._deployment.venue_names
         hot_venue, cold_venue = venues[0], self._random.choice(venues[1:])
         faults = [
@@ -47,7 +51,13 @@ class FaultInjector:
             ("kill a leader and a venue", lambda: self._crash_processes([self._find_leader(), cold_venue])),
             ("kill two coordinators", lambda: self._crash_processes(self._random.sample(nodes, 2))),
             ("kill all coordinators", lambda: self._crash_processes(nodes)),
-            ("kill every process", lambda: self._crash_processes(nodes + venues, 0)),
+            ("kill every process", lambda: self._crash_processes([*nodes, *venues, GATEWAY_NAME], 0)),
+            ("kill the gateway", lambda: self._crash_processes([GATEWAY_NAME], 0)),
+            ("pause the gateway", lambda: self._pause_processes([GATEWAY_NAME])),
+            ("isolate a leader", lambda: self._isolate_processes([self._find_leader()])),
+            ("isolate each coordinator", lambda: self._isolate_processes(nodes)),
+            ("isolate the hot venue", lambda: self._isolate_processes([hot_venue])),
+            ("step the venue clocks", self._step_clocks),
             ("pause a leader", lambda: self._pause_processes([self._find_leader()])),
             ("pause the hot venue", lambda: self._pause_processes([hot_venue])),
             ("pause two coordinators", lambda: self._pause_processes(self._random.sample(nodes, 2), 4)),
@@ -59,23 +69,29 @@ class FaultInjector:
             ("empty disk at a venue", lambda: self._erase_disk(self._random.choice(venues))),
         ]
         self._random.shuffle(faults)
-        for description, inject_fault in faults:
+        for description, inject_fault in faults[part]:
             time.sleep(1.5)
             print(f"{time.time():.3f} {description}", file=sys.stderr)
             inject_fault()
             self._deployment.run_command("cluster", "status", "--wait")
-        self._pause_writer.close()
+        self._outage_writer.close()
         time.sleep(5)
+
+    def _send_request(self, name: str, path: str, document: Json | None = None) -> bytes:
+        """Sends a POST with `document`, or a GET without one. An error status raises HTTPError."""
+        process = next(process for process in self._deployment.processes if process.name == name)
+        headers = {"Authorization": f"Bearer {self._deployment.admin_token}"}
+        body = None if document is None else json.dumps(document).encode()
+        request = Request(f"http://{process.host}:{process.http_port}{path}", body, headers)
+        with build_opener(ProxyHandler({})).open(request, timeout=10) as response:
+            return response.read()
 
     def _find_leader(self) -> str:
         """Returns the node that leads the most shards."""
-        node = self._deployment.coordinators[0]
-        headers = {"Authorization": f"Bearer {self._deployment.admin_token}"}
-        request = Request(f"http://{node.host}:{node.http_port}/v1/node", headers=headers)
-        with build_opener(ProxyHandler({})).open(request, timeout=10) as response:
-            counts = Counter(f"C{shard['leaderNode']}" for shard in json.load(response)["shards"])
+        shards = json.loads(self._send_request(self._nodes[0], "/v1/node"))["shards"]
+        counts = Counter(f"C{shard['leaderNode']}" for shard in shards)
         if not counts.keys() & self._nodes:
-            raise RuntimeError(f"node {node.name} reports no leader: {counts}")
+            raise RuntimeError(f"node {self._nodes[0]} reports no leader: {counts}")
         return max(self._random.sample(self._nodes, len(self._nodes)), key=lambda name: counts[name])
 
     def _read_pid(self, name: str) -> int:
@@ -99,7 +115,10 @@ class FaultInjector:
         time.sleep(0.3)
 
     def _start_processes(self, names: list[str]) -> None:
-        self._deployment.run_command("cluster", "up", "--only", ",".join(names))
+        if server_names := [name for name in names if name != GATEWAY_NAME]:
+            self._deployment.run_command("cluster", "up", "--only", ",".join(server_names))
+        if GATEWAY_NAME in names:
+            self._gateway.start_process()
 
     def _crash_processes(self, names: list[str], duration_s: float = OUTAGE_DURATION_S) -> None:
         self._kill_processes(names)
@@ -114,13 +133,35 @@ class FaultInjector:
         time.sleep(duration_s)
         end_s = time.time()
         for name in names:
-            self._pause_writer.write(Outage(name, start_s, certain_start_s, end_s, end_s, False))
+            self._outage_writer.write(Outage(name, start_s, certain_start_s, end_s, end_s, False))
         self._send_signal(names, signal.SIGCONT)
 
     def _inject_short_pauses(self, names: list[str]) -> None:
         for _ in range(20):
             self._pause_processes(self._random.sample(names, 2), self._random.uniform(0.02, 0.3))
             time.sleep(self._random.uniform(0, 0.4))
+
+    def _isolate_processes(self, names: list[str]) -> None:
+        """Drops the messages between each of `names` and every other server. Clients still reach all."""
+
+        def block_peers(peers: list[str]) -> None:
+            for name in names:
+                others = [peer for peer in peers if peer != name]
+                self._send_request(name, "/v1/faults", {"blockInbound": others, "blockOutbound": others})
+
+        start_s = time.time()
+        block_peers(self._nodes + self._deployment.venue_names)
+        certain_start_s = time.time() + PARTITION_MARGIN_S
+        time.sleep(OUTAGE_DURATION_S)
+        certain_end_s = time.time()
+        block_peers([])
+        for name in names:
+            self._outage_writer.write(Outage(name, start_s, certain_start_s, certain_end_s, time.time(), False))
+
+    def _step_clocks(self) -> None:
+        for venue in self._deployment.venue_names * 5:
+            self._send_request(venue, "/v1/faults", {"clockStepMs": self._random.randint(-5000, 5000)})
+            time.sleep(0.1)
 
     def _copy_disk(self, name: str) -> Path:
         self._send_signal([name], signal.SIGSTOP)

@@ -5,7 +5,7 @@ import re
 import ssl
 import time
 import uuid
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime, timezone
 
 from deployment import Process
@@ -86,10 +86,11 @@ class FixClient:
         loop = asyncio.get_running_loop()
         request = self._requests_by_list_id[list_id] = OpenRequest(loop.create_future())
         self._send_message(message_type, fields)
+        sent_s = time.time()
         timer = loop.call_later(REPLY_TIMEOUT_S, self._complete_request, list_id, Reply("NO_REPLY"))
         reply = await request.reply
         timer.cancel()
-        return reply
+        return replace(reply, sent_s=sent_s)
 
     def _send_message(self, message_type: str, fields: Fields) -> None:
         self._sequence_number += 1

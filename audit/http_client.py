@@ -3,10 +3,13 @@
 import asyncio
 import json
 import ssl
+import time
+from collections.abc import Callable
+from dataclasses import replace
 from urllib.parse import quote, urlencode
 
 from deployment import Process
-from records import FeedPage, Fill, GroupKey, Json, Leg, Reply, format_price, parse_ticks
+from records import DEFAULT_START_TIMEOUT_MS, FeedPage, Fill, GroupKey, Json, Leg, Reply, format_price, parse_ticks
 
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 CONNECTION_ERRORS = (OSError, EOFError)
@@ -30,6 +33,12 @@ def parse_group(document: Json) -> Reply:
         legs.append(Leg(leg["venue"], leg["symbol"], leg["side"], leg["quantity"], parse_ticks(leg["limitPrice"])))
         fills += [Fill(index, fill["quantity"], parse_ticks(fill["price"])) for fill in leg.get("fills", [])]
     return Reply(document["status"], document.get("reasonCode"), legs, sorted(fills))
+
+
+def parse_response(http_code: int, document: Json) -> Reply:
+    if http_code == 200:
+        return parse_group(document)
+    return Reply(STATUS_BY_HTTP_CODE.get(http_code, f"HTTP_{http_code}"), document["code"])
 
 
 async def read_response(reader: asyncio.StreamReader) -> tuple[int, bytes]:
@@ -59,7 +68,12 @@ class HttpClient:
         ).encode()
 
     async def send_request(
-        self, method: str, path: str, document: Json | None = None, timeout_s: float = 15
+        self,
+        method: str,
+        path: str,
+        document: Json | None = None,
+        timeout_s: float = 15,
+        on_write: Callable[[float], None] = lambda time_s: None,
     ) -> tuple[int, bytes]:
         async with asyncio.timeout(timeout_s):
             while self._idle_connections and self._idle_connections[-1][0].at_eof():
@@ -67,6 +81,7 @@ class HttpClient:
             reader, writer = self._idle_connections.pop() if self._idle_connections else await self.open_connection()
             try:
                 writer.write(self.encode_request(method, path, document))
+                on_write(time.time())
                 response = await read_response(reader)
             except BaseException:
                 writer.transport.abort()
@@ -75,8 +90,9 @@ class HttpClient:
             self._idle_connections.append((reader, writer))
             return response
 
-    async def submit_group(self, key: GroupKey, legs: list[Leg]) -> Reply:
-        return await self._request_group("POST", "/v1/groups", format_group(key, legs))
+    async def submit_group(self, key: GroupKey, legs: list[Leg], timeout_ms: int = DEFAULT_START_TIMEOUT_MS) -> Reply:
+        options = {} if timeout_ms == DEFAULT_START_TIMEOUT_MS else {"timeoutMs": timeout_ms}
+        return await self._request_group("POST", "/v1/groups", format_group(key, legs) | options)
 
     async def get_status(self, key: GroupKey) -> Reply:
         return await self._request_group("GET", f"/v1/groups/{quote(key.group_id, safe='')}?account={key.account}")
@@ -98,12 +114,11 @@ class HttpClient:
             self._idle_connections.pop()[1].transport.abort()
 
     async def _request_group(self, method: str, path: str, document: Json | None = None) -> Reply:
+        write_times_s: list[float] = []
         try:
-            http_code, body = await self.send_request(method, path, document)
-        except ConnectionRefusedError:
-            return Reply("NOT_SENT")
+            http_code, body = await self.send_request(method, path, document, on_write=write_times_s.append)
         except CONNECTION_ERRORS:
-            return Reply("UNKNOWN", "DISCONNECTED")
-        if http_code == 200:
-            return parse_group(json.loads(body))
-        return Reply(STATUS_BY_HTTP_CODE.get(http_code, f"HTTP_{http_code}"), json.loads(body)["code"])
+            reply = Reply("UNKNOWN", "DISCONNECTED")
+        else:
+            reply = parse_response(http_code, json.loads(body))
+        return replace(reply, sent_s=write_times_s[0]) if write_times_s else Reply("NOT_SENT")

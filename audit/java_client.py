@@ -7,7 +7,7 @@ import os
 from pathlib import Path
 
 from deployment import Deployment
-from records import FeedPage, GroupKey, Json, Leg, Reply, parse_reply
+from records import DEFAULT_START_TIMEOUT_MS, FeedPage, GroupKey, Json, Leg, Reply, parse_reply
 
 MAX_LINE_BYTES = 1 << 28
 CALL_TIMEOUT_S = 60
@@ -69,8 +69,8 @@ class JavaClient:
         self.node = node
         self._driver = driver
 
-    async def submit_group(self, key: GroupKey, legs: list[Leg]) -> Reply:
-        return parse_reply(await self._driver.call_method("submit", key=key, legs=legs))
+    async def submit_group(self, key: GroupKey, legs: list[Leg], timeout_ms: int = DEFAULT_START_TIMEOUT_MS) -> Reply:
+        return parse_reply(await self._driver.call_method("submit", key=key, legs=legs, timeoutMs=timeout_ms))
 
     async def get_status(self, key: GroupKey) -> Reply:
         return parse_reply(await self._driver.call_method("status", key=key, node=int(self.node[1:])))

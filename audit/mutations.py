@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from checks import check_group
 from evidence import GroupEvidence, LedgerEvent
-from records import Leg, Outage, Reply
+from records import Leg, Operation, Outage, Reply
 from timeline import Timeline
 
 
@@ -40,7 +40,7 @@ def generate_mutants(group: GroupEvidence) -> Iterator[tuple[str, GroupEvidence,
         return [Outage(name, 0, 0, later_s + 9, later_s + 9, False) for name in names]
 
     refused = [replace(entry, reply=Reply("REFUSED")) if entry.sent_legs else entry for entry in group.operations]
-    delayed_events = [replace(event, time_s=later_s + 9) for event in group.events]
+    reserved_s = min(event.time_s for event in group.events)
     mutants_by_rule = {
         "P1.executed_twice": replace_event(execution, execution, execution),
         "P1.partial_execution": change_execution(is_discarded=True),
@@ -70,10 +70,24 @@ def generate_mutants(group: GroupEvidence) -> Iterator[tuple[str, GroupEvidence,
         "reply.undocumented": add_replies(Reply("NO_REPLY")),
         "feed.duplicate": add_replies(outcome, kind="feed"),
         "feed.missing": GroupEvidence([entry for entry in group.operations if entry is not feed_entry], group.events),
-        "timeout.committed_after_start_timeout": GroupEvidence(group.operations, delayed_events),
+        "lease.committed_after_ttl": replace_event(reservation, replace(reservation, time_s=reserved_s - 0.16)),
+        "timeout.aborted_group_reached_venue": add_replies(Reply("ABORTED", "START_TIMEOUT")),
     }
     for rule, mutant in mutants_by_rule.items():
         yield rule, mutant, []
+    # Each reservation is 10 ms past its limit. Only FIX has an excuse in an outage, and only until the list is stale.
+    for interface, timeout_ms, delay_s, age_s, names in (
+        ("java", 100, 0.26, 0, ("C0",)),
+        ("http", 1000, 2.01, 0, ("C0",)),
+        ("fix", 1000, 2.01, 0, ()),
+        ("fix", 1000, 7.01, 0, ("C0",)),
+        ("fix", 1000, 0.01, 7, ()),
+    ):
+        sent_s = reserved_s - delay_s
+        reply = replace(outcome, sent_s=sent_s)
+        late = Operation(submission.key, "submit", interface, "C0", sent_s, later_s, legs, reply, timeout_ms)
+        mutant = GroupEvidence([replace(late, created_s=sent_s - age_s)], group.events)
+        yield "timeout.committed_after_start_timeout", mutant, create_outages(*names)
     peer = next(leg.venue for leg in legs if leg.venue != execution.venue)
     # None of these outages excuses a late lock, because each leaves a quorum.
     for names in ((), ("C0", "C1", "C2"), ("C0", peer)):

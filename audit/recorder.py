@@ -2,11 +2,13 @@
 
 import asyncio
 import gc
+import json
 import multiprocessing
+import re
 import resource
 import time
 from collections.abc import Callable, Coroutine, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from multiprocessing.synchronize import Barrier, Event
 from pathlib import Path
 
@@ -19,6 +21,22 @@ from workload import Workload
 PROBE_INTERVAL_S = 0.05
 PROBE_TIMEOUT_S = 0.4
 START_TIMEOUT_S = 60
+METRICS_INTERVAL_S = 2
+# Clients and ledgers cannot show that these mechanisms ran. The counters prove only that, and no promise.
+MECHANISM_METRICS = {
+    "queuedStarts": r"groups_queued\w*",
+    "repeatedReserves": r"repeated_reserves\w*",
+    "ballots": r'events_total\{event="ballot_started"\}',
+}
+
+
+async def is_port_closed(process: Process) -> bool:
+    try:
+        _, writer = await asyncio.wait_for(asyncio.open_connection(process.host, process.port), PROBE_TIMEOUT_S)
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    writer.close()
+    return False
 
 
 async def monitor_process(deployment: Deployment, process: Process, writer: RecordWriter, stop: Event) -> None:
@@ -33,7 +51,9 @@ async def monitor_process(deployment: Deployment, process: Process, writer: Reco
             if isinstance(error, ConnectionRefusedError):
                 if not outage.is_restart:
                     outage.is_restart, outage.certain_start_s = True, time.time()
-                outage.certain_end_s = start_s
+                # A starting node can serve its shards for seconds before its HTTP port listens.
+                if await is_port_closed(process):
+                    outage.certain_end_s = start_s
         else:
             if outage:
                 outage.end_s = time.time()
@@ -44,19 +64,42 @@ async def monitor_process(deployment: Deployment, process: Process, writer: Reco
         raise RuntimeError(f"process {process.name} was unreachable at the end of the recording")
 
 
-async def record_outages(deployment: Deployment, output_directory: Path, stop: Event) -> None:
+async def sample_mechanisms(client: HttpClient, max_counts: dict[str, int], stop: Event) -> None:
+    """A counter restarts with its process, so `max_counts` keeps the highest sample of each."""
+    while not stop.is_set():
+        with suppress(*CONNECTION_ERRORS):
+            _, body = await client.send_request("GET", "/metrics", timeout_s=METRICS_INTERVAL_S)
+            for name, pattern in MECHANISM_METRICS.items():
+                values = re.findall(rf"^leglock_{pattern} (\S+)", body.decode(), re.MULTILINE)
+                max_counts[name] = max(max_counts[name], int(sum(map(float, values))))
+        await asyncio.sleep(METRICS_INTERVAL_S)
+
+
+async def monitor_cluster(deployment: Deployment, output_directory: Path, stop: Event) -> None:
+    max_counts = dict.fromkeys(MECHANISM_METRICS, 0)
     with closing(RecordWriter(output_directory / "outages-probed.jsonl")) as writer:
-        await asyncio.gather(*(monitor_process(deployment, process, writer, stop) for process in deployment.processes))
+        async with asyncio.TaskGroup() as tasks:
+            for process in deployment.processes:
+                tasks.create_task(monitor_process(deployment, process, writer, stop))
+                tasks.create_task(sample_mechanisms(HttpClient(process, "", deployment.tls), max_counts, stop))
+    (output_directory / "mechanisms.json").write_text(json.dumps(max_counts))
 
 
 async def record_workload(
-    deployment: Deployment, path: Path, rate: float, seed: int, feed_interface: str, start: Barrier, stop: Event
+    deployment: Deployment,
+    path: Path,
+    rate: float,
+    seed: int,
+    feed_interface: str,
+    start: Barrier,
+    stop: Event,
+    drained: Barrier,
 ) -> None:
     driver = await JavaDriver.start_process(deployment, deployment.admin_token)
     start.wait()
     with closing(RecordWriter(path)) as writer:
         stop_task = asyncio.ensure_future(asyncio.to_thread(stop.wait))
-        await Workload(deployment, driver, writer, seed).run(rate, stop_task, feed_interface)
+        await Workload(deployment, driver, writer, seed).run(rate, stop_task, drained, feed_interface)
     await driver.close()
 
 
@@ -73,10 +116,11 @@ def record_history(deployment: Deployment, output_directory: Path, rate: float, 
     context = multiprocessing.get_context("fork")
     workload_count = len(FEED_INTERFACES)
     start, stop = context.Barrier(workload_count + 1, timeout=START_TIMEOUT_S), context.Event()
-    calls: list[tuple[object, ...]] = [(record_outages, deployment, output_directory, stop)]
+    signals = (start, stop, context.Barrier(workload_count))
+    calls: list[tuple[object, ...]] = [(monitor_cluster, deployment, output_directory, stop)]
     for index, interface in enumerate(FEED_INTERFACES):
         path, workload_seed = output_directory / f"history-{index}.jsonl", seed * workload_count + index
-        calls.append((record_workload, deployment, path, rate / workload_count, workload_seed, interface, start, stop))
+        calls.append((record_workload, deployment, path, rate / workload_count, workload_seed, interface, *signals))
     processes = [context.Process(target=run_coroutine, args=call, daemon=True) for call in calls]
     for process in processes:
         process.start()

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 Json = dict[str, Any]
 FINAL_STATUSES = ("COMMITTED", "ABORTED")
 FEED_INTERFACES = ("http", "java")
+DEFAULT_START_TIMEOUT_MS = 1000
 
 
 class GroupKey(NamedTuple):
@@ -32,18 +33,25 @@ class Fill(NamedTuple):
 
 @dataclass
 class Reply:
-    """An answer in the Java client's terms. A field is None if the interface did not return it."""
+    """An answer in the Java client's terms. A field is None if the interface did not return it.
+
+    `sent_s` is taken just after a submission was written to its socket, or passed to the Java library.
+    """
 
     status: str
     code: str | None = None
     legs: list[Leg] | None = None
     fills: list[Fill] | None = None
     execution_ids: list[str] | None = None
+    sent_s: float | None = None
 
 
 @dataclass
 class Operation:
-    """One request and its reply. `kind` is submit, resend (FIX PossResend), status or feed."""
+    """One request and its reply. `kind` is submit, resend (FIX PossResend), status or feed.
+
+    `start_s` precedes the request and its connection setup. `created_s` is the TransactTime of a resend.
+    """
 
     key: GroupKey
     kind: str
@@ -53,6 +61,8 @@ class Operation:
     end_s: float
     sent_legs: list[Leg] | None
     reply: Reply
+    start_timeout_ms: int = DEFAULT_START_TIMEOUT_MS
+    created_s: float | None = None
 
 
 @dataclass
@@ -66,7 +76,7 @@ class FeedPage:
 class Outage:
     """A process was possibly down from `start_s` to `end_s`, and certainly down in the inner interval.
 
-    Only a refused connection or an injected pause is certain: a probe also times out on a slow process.
+    Only a refused connection or an injected fault is certain: a probe also times out on a slow process.
     """
 
     process: str

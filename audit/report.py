@@ -6,12 +6,14 @@ from collections import Counter
 from pathlib import Path
 
 from checks import TERMINATION_BOUND_S, check_group, list_lock_intervals
+from deployment import GATEWAY_NAME
 from evidence import GroupEvidence, load_evidence
 from mutations import generate_mutants, is_mutation_candidate
 from records import Json
 from timeline import Timeline
 
 MAX_EXAMPLES_PER_RULE = 5
+REQUIRED_COUNTS = ("commitsAfterLastOutage", "gatewayProcessCommits", "mechanisms")
 
 
 def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
@@ -19,6 +21,7 @@ def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
     replies: Counter[str] = Counter()
     quorum_loss_replies: Counter[str] = Counter()
     commits_after_recovery = dict.fromkeys(("java", "http", "fix"), 0)
+    gateway_commits = dict.fromkeys(("http", "fix"), 0)
     certain_outages = [outage for outage in timeline.outages if outage.certain_start_s < outage.certain_end_s]
     recovery_s = max((outage.end_s for outage in certain_outages), default=float("inf"))
     max_lock_s = 0.0
@@ -37,6 +40,8 @@ def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
         first = min(group.list_submissions(), key=lambda submission: submission.start_s, default=None)
         if first and first.start_s > recovery_s and first.reply.status == "COMMITTED":
             commits_after_recovery[first.interface] += 1
+        if first and first.node == GATEWAY_NAME and first.reply.status == "COMMITTED":
+            gateway_commits[first.interface] += 1
         for start_s, end_s in timeline.certain_quorum_losses:
             if first and start_s < first.start_s < end_s:
                 quorum_loss_replies[first.reply.status if first.end_s < end_s else "answeredLater"] += 1
@@ -46,6 +51,7 @@ def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
         "maxLockWithQuorumMs": round(max_lock_s * 1000),
         "newGroupsWithoutQuorum": quorum_loss_replies,
         "commitsAfterLastOutage": commits_after_recovery,
+        "gatewayProcessCommits": gateway_commits,
         "replyCount": replies.total(),
         "replies": dict(sorted(replies.items())),
     }
@@ -67,11 +73,13 @@ def check_recording(directory: Path) -> Json:
     mutants = list(generate_mutants(candidate)) if candidate else []
     missed_rules = [rule for rule, mutant, outages in mutants if rule not in check_group(mutant, Timeline(outages))]
     coverage = count_coverage(groups, timeline)
-    has_recovered = all(coverage["commitsAfterLastOutage"].values())
+    coverage["mechanisms"] = json.loads((directory / "mechanisms.json").read_text())
+    unexercised = [f"{kind}.{name}" for kind in REQUIRED_COUNTS for name, count in coverage[kind].items() if not count]
     report = {
-        "passed": not violations and bool(mutants) and not missed_rules and has_recovered,
+        "passed": not violations and bool(mutants) and not missed_rules and not unexercised,
         "violations": violations,
         "plantedViolations": {"count": len(mutants), "missed": missed_rules},
+        "unexercised": unexercised,
         **coverage,
     }
     (directory / "report.json").write_text(json.dumps(report, indent=2) + "\n")

@@ -6,8 +6,6 @@ from collections.abc import Iterable
 from records import Outage
 
 Interval = tuple[float, float]
-# A starting node serves its binary protocol before it answers health probes.
-STARTUP_MARGIN_S = 1.0
 
 
 def merge_intervals(intervals: Iterable[Interval]) -> list[Interval]:
@@ -28,10 +26,7 @@ class Timeline:
     def __init__(self, outages: list[Outage]) -> None:
         self.outages = outages
         node_outages = [outage for outage in outages if outage.process.startswith("C")]
-        certain = [
-            (outage.certain_start_s, outage.certain_end_s - (STARTUP_MARGIN_S if outage.is_restart else 0))
-            for outage in node_outages
-        ]
+        certain = [(outage.certain_start_s, outage.certain_end_s) for outage in node_outages]
         self.certain_quorum_losses = intersect_pairs(itertools.combinations(certain, 2))
         # A restarted replica waits for both others, so its outage lasts until all three run.
         degraded = merge_intervals((outage.start_s, outage.end_s) for outage in node_outages)

@@ -5,12 +5,13 @@ import itertools
 import random
 import time
 import uuid
+from multiprocessing.synchronize import Barrier
 
 from deployment import Deployment
 from fix_client import FixClient
 from http_client import HttpClient
 from java_client import JavaClient, JavaDriver
-from records import FINAL_STATUSES, GroupKey, Leg, Operation, RecordWriter
+from records import DEFAULT_START_TIMEOUT_MS, FINAL_STATUSES, GroupKey, Leg, Operation, RecordWriter
 
 Client = HttpClient | FixClient | JavaClient
 FeedClient = HttpClient | JavaClient
@@ -18,6 +19,8 @@ PRINTABLE_ASCII = [chr(code) for code in range(32, 127)]
 MAX_OPEN_REQUESTS_PER_CLIENT = 400
 MAX_RESUBMISSION_COUNT = 4
 MAX_FOLLOW_UP_DELAY_S = 30
+SHORT_START_TIMEOUT_MS = 100
+DRAIN_TIMEOUT_S = 180
 QUIESCENCE_DELAY_S = 3
 FEED_TIMEOUT_S = 120
 
@@ -37,19 +40,19 @@ def generate_legs(generator: random.Random, venue_names: list[str]) -> list[Leg]
 
 class Workload:
     def __init__(self, deployment: Deployment, driver: JavaDriver, writer: RecordWriter, seed: int) -> None:
-        nodes, token, tls = deployment.coordinators, deployment.admin_token, deployment.tls
+        nodes, token, tls = deployment.api_processes, deployment.admin_token, deployment.tls
         self._venue_names = deployment.venue_names
         self._writer = writer
         self._random = random.Random(seed)
         self._fix_clients = [FixClient(node, token, tls) for node in nodes]
         self._feed_clients: list[FeedClient] = [HttpClient(node, token, tls) for node in nodes]
-        self._feed_clients += [JavaClient(driver, node.name) for node in nodes]
+        self._feed_clients += [JavaClient(driver, node.name) for node in deployment.coordinators]
         self._clients: list[Client] = [*self._feed_clients, *self._fix_clients]
         self._open_request_counts = dict.fromkeys(self._clients, 0)
         self._keys: list[GroupKey] = []
         self._is_quiescent = False
 
-    async def run(self, rate: float, stop: asyncio.Future[object], feed_interface: str) -> None:
+    async def run(self, rate: float, stop: asyncio.Future[object], drained: Barrier, feed_interface: str) -> None:
         """Offers `rate` groups/s until `stop` completes, then reads every ID once more."""
         feed_task = asyncio.create_task(self._follow_feed(feed_interface))
         async with asyncio.TaskGroup() as tasks:
@@ -59,6 +62,8 @@ class Workload:
                 next_start_s += self._random.expovariate(rate)
                 if next_start_s > time.time():
                     await asyncio.sleep(next_start_s - time.time())
+        # The feed has the groups of every workload, so it ends only after the last submission of any.
+        await asyncio.to_thread(drained.wait, DRAIN_TIMEOUT_S)
         await asyncio.sleep(QUIESCENCE_DELAY_S)
         self._is_quiescent = True
         await asyncio.gather(*(self._read_remaining_keys() for _ in range(64)))
@@ -98,16 +103,21 @@ class Workload:
         if self._open_request_counts[client] >= MAX_OPEN_REQUESTS_PER_CLIENT:
             return "NOT_SENT"
         self._open_request_counts[client] += 1
-        start_s = time.time()
+        start_s, timeout_ms = time.time(), DEFAULT_START_TIMEOUT_MS
         if legs is None:
             kind, reply = "status", await client.get_status(key)
-        elif created_s and isinstance(client, FixClient):
-            kind, reply = "resend", await client.submit_group(key, legs, created_s)
+        elif isinstance(client, FixClient):
+            kind, reply = "resend" if created_s else "submit", await client.submit_group(key, legs, created_s)
         else:
-            kind, reply = "submit", await client.submit_group(key, legs)
+            if self._random.random() < 0.1:
+                timeout_ms = SHORT_START_TIMEOUT_MS
+            kind, reply = "submit", await client.submit_group(key, legs, timeout_ms)
         self._open_request_counts[client] -= 1
         if reply.status != "NOT_SENT":
-            self._writer.write(Operation(key, kind, client.interface, client.node, start_s, time.time(), legs, reply))
+            operation = Operation(
+                key, kind, client.interface, client.node, start_s, time.time(), legs, reply, timeout_ms, created_s
+            )
+            self._writer.write(operation)
         return reply.status
 
     async def _read_remaining_keys(self) -> None:
