@@ -101,7 +101,9 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     actor = router.actor;
     // A sibling writes in the rounds of the host that created it.
     pacer =
-        hasListener && settings.maxWritesPerSecond() > 0
+        hasListener
+                && settings.self().role() == Role.COORDINATOR
+                && settings.maxWritesPerSecond() > 0
             ? new WritePacer(settings.maxWritesPerSecond())
             : null;
   }
@@ -350,9 +352,13 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
 
   /** Polls the actor and, if a round of writes is due, releases its output. Returns a deadline. */
   private long pollPaced(WritePacer writePacer) {
+    long deadlineNs = actor.poll(getNowNs());
+    // The round gets a second, short poll, so that its leases do not include the first one's work.
     long nowNs = getNowNs();
     writePacer.openRoundIfDue(nowNs);
-    long deadlineNs = actor.poll(nowNs);
+    if (writePacer.isRoundOpen()) {
+      deadlineNs = actor.poll(nowNs);
+    }
     int offloadedCount = offload == null ? 0 : offload.peersWithOutput().cardinality();
     int writeCount = router.getPacedPeerCount() + offloadedCount;
     if (!writePacer.isRoundOpen()) {

@@ -41,7 +41,7 @@ final class Router {
   private final Set<Connection> unidentifiedConnections = new LinkedHashSet<>();
   private final ArrayDeque<Peer> peersWithOutput = new ArrayDeque<>();
   private final ArrayDeque<Peer> pacedPeers = new ArrayDeque<>();
-  private final boolean isPaced;
+  private final @Nullable WriteQueue writeQueue;
   private long nextTickNs;
   private List<Peer> standbyPeers = List.of();
   private int nextStandbyIndex;
@@ -55,7 +55,10 @@ final class Router {
   Router(HostSettings settings, LinkTimeouts timeouts, EventLoop loop, Metrics processMetrics) {
     this.timeouts = timeouts;
     self = settings.self();
-    isPaced = settings.maxWritesPerSecond() > 0;
+    int maxWritesPerSecond = settings.maxWritesPerSecond();
+    long maxDelayNs =
+        self.role() == Role.VENUE ? WritePacer.MAX_DELAY_NS : WritePacer.MAX_CLIENT_DELAY_NS;
+    writeQueue = maxWritesPerSecond == 0 ? null : new WriteQueue(maxWritesPerSecond, maxDelayNs);
     faults = settings.linkFaults();
     directory = new PeerDirectory(settings);
     metrics = new LinkMetrics(self, processMetrics);
@@ -73,16 +76,28 @@ final class Router {
       return;
     }
     if (peer.output.getByteCount() == 0) {
-      // Raft keeps one entry in flight, so it batches by itself.
-      boolean isReplication = self.role() == Role.COORDINATOR && receiver.role() == self.role();
-      (isPaced && !isReplication ? pacedPeers : peersWithOutput).add(peer);
+      scheduleWrite(peer);
     }
     peer.output.appendMessage(message);
   }
 
+  private void scheduleWrite(Peer peer) {
+    Role role = peer.address.role();
+    boolean isCoordinator = self.role() == Role.COORDINATOR;
+    // Raft keeps one entry in flight, so it batches by itself.
+    if (writeQueue == null || (isCoordinator && role == Role.COORDINATOR)) {
+      peersWithOutput.add(peer);
+    } else if (isCoordinator && role == Role.VENUE) {
+      pacedPeers.add(peer);
+    } else {
+      writeQueue.addPeer(peer);
+    }
+  }
+
   /** Writes queued output, dials and applies timeouts. Returns when to call it again. */
   long flushOutput(long nowNs) {
-    long deadlineNs = Actor.NO_DEADLINE;
+    long deadlineNs =
+        writeQueue == null ? Actor.NO_DEADLINE : writeQueue.releaseDuePeers(nowNs, peersWithOutput);
     for (int count = peersWithOutput.size(); count > 0 && actor.isRunning(); count--) {
       Peer peer = peersWithOutput.remove();
       Connection connection = peer.getActiveConnection();

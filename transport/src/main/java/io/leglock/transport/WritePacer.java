@@ -3,16 +3,20 @@ package io.leglock.transport;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits a host's socket writes per second, so that messages share packets. Writes happen in
- * rounds, and a round of n writes delays the next round by n write intervals.
+ * Limits a coordinator's writes to venues per second, so that messages share packets. They happen
+ * in rounds, so that a group's RESERVEs leave together when its lease starts. A round of n writes
+ * delays the next by n write intervals. Other links use a {@link WriteQueue}.
  *
- * <p>It is off by default because it delays messages by up to {@link #MAX_DELAY_NS}. Set the system
- * property {@code leglock.maxWritesPerSecond} where packets cost more CPU than groups do, as on an
- * overlay network with many shards and venues. journal/scaling.md has the gain.
+ * <p>It is off by default because it delays messages. Set the system property {@code
+ * leglock.maxWritesPerSecond} where packets cost more CPU than groups do, as on an overlay network
+ * with many shards and venues. journal/scaling.md has the gain.
  */
 final class WritePacer {
   /** A vote may wait this long, out of a lease of about 50 ms. */
   static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A client link may wait longer, since no lease runs meanwhile. */
+  static final long MAX_CLIENT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private final long writeIntervalNs;
   private long nextRoundNs;

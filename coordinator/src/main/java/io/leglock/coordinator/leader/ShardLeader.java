@@ -214,7 +214,8 @@ public final class ShardLeader implements GroupListener {
 
   /** Runs the timers, proposes the batched commands and returns the next deadline. */
   public long poll() {
-    if (lane.getNowNs() >= nextTickNs) {
+    boolean isHeartbeatDue = lane.getNowNs() >= nextHeartbeatNs && lane.getNetwork().isWriteDue();
+    if (lane.getNowNs() >= nextTickNs || isHeartbeatDue) {
       nextTickNs = lane.getNowNs() + TIMER_TICK_NS;
       nextHeartbeatNs = venueLinks.poll(settlement::addOpenGroups);
       admission.poll();

@@ -62,7 +62,8 @@ public final class VenueLinks {
   public long poll(Consumer<Watermarks> openGroupSource) {
     long nowNs = context.lane().getNowNs();
     links.forEach(VenueLink::poll);
-    if (nowNs >= nextHeartbeatNs) {
+    // A heartbeat that waited for a paced write would make its venue look slow.
+    if (nowNs >= nextHeartbeatNs && context.lane().getNetwork().isWriteDue()) {
       // Aligned, so that the logons of a lane's shards share their writes.
       nextHeartbeatNs = (nowNs / heartbeatIntervalNs + 1) * heartbeatIntervalNs;
       Watermarks watermarks = new Watermarks(links.size(), context.state().getNextSequence());
