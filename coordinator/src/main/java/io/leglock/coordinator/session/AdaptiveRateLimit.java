@@ -97,7 +97,7 @@ final class AdaptiveRateLimit {
     previousQueueRatio = 0;
   }
 
-  private boolean isLimited() {
+  boolean isLimited() {
     return groupsPerNs != UNLIMITED;
   }
 

@@ -59,7 +59,7 @@ final class DelayBaseline {
     return computeQueueRatio(delayNs);
   }
 
-  private double computeQueueRatio(long delayNs) {
+  double computeQueueRatio(long delayNs) {
     double referenceNs = Math.max(baselineNs, probeBaselineNs);
     return Math.max(0, delayNs - referenceNs) / (QUEUE_SHARE * leaseNs);
   }

@@ -21,7 +21,9 @@ public final class FairShare {
 
   private static final double MIN_FLOOD_SHARE = 0.25;
   private static final int MIN_FLOOD_TO_MEAN_RATIO = 4;
-  private static final int MIN_FLOOD_REQUEST_COUNT = 16;
+  private static final int MIN_FLOOD_REQUEST_COUNT = 32;
+  private static final int EXACT_REQUEST_COUNT = 256;
+  private static final int SAMPLING_INTERVAL = 13;
   private static final double DECREASE_SHARE = 0.1;
   private static final double INCREASE_SHARE = 0.015;
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -32,9 +34,18 @@ public final class FairShare {
   private static final class Demand {
     final Int2IntCounterMap requestsByAccount = new Int2IntCounterMap(0);
     int requestCount;
+    int maxAccountCount;
+
+    /** Samples all but the first requests, because a refusal under overload must be cheap. */
+    void countRequest(int account) {
+      int weight = ++requestCount <= EXACT_REQUEST_COUNT ? 1 : SAMPLING_INTERVAL;
+      if (requestCount % weight == 0) {
+        maxAccountCount = Math.max(maxAccountCount, requestsByAccount.addAndGet(account, weight));
+      }
+    }
 
     boolean isFlooding(int account) {
-      long ownCount = requestsByAccount.get(account);
+      long ownCount = Math.min(requestsByAccount.get(account), requestCount);
       return ownCount > Math.max(MIN_FLOOD_REQUEST_COUNT, MIN_FLOOD_SHARE * requestCount)
           && ownCount * (requestsByAccount.size() - 1)
               > MIN_FLOOD_TO_MEAN_RATIO * (requestCount - ownCount);
@@ -47,7 +58,6 @@ public final class FairShare {
   private long activeUntilNs = Long.MIN_VALUE;
   private boolean wasNearlyFull;
   private boolean wasFull;
-  private int maxAccountRequestCount;
   private int floodPassCount;
   private int admittedCount;
   private double floodGroupsPerInterval;
@@ -68,9 +78,7 @@ public final class FairShare {
       adjustFloodRate();
       startInterval(nowNs);
     }
-    maxAccountRequestCount =
-        Math.max(maxAccountRequestCount, current.requestsByAccount.incrementAndGet(account));
-    current.requestCount++;
+    current.countRequest(account);
     wasNearlyFull |= load != Load.NORMAL;
     wasFull |= load == Load.FULL;
     boolean isWithinShare = tryPassRequest(account, nowNs);
@@ -98,7 +106,7 @@ public final class FairShare {
   }
 
   private void adjustFloodRate() {
-    int otherCount = current.requestCount - maxAccountRequestCount;
+    int otherCount = current.requestCount - current.maxAccountCount;
     if (floodPassCount == 0) {
       // A new flood starts from half of what the admissions exceeded the others' requests by.
       floodGroupsPerInterval = (admittedCount - otherCount) / 2.0;
@@ -114,6 +122,7 @@ public final class FairShare {
     Demand recycled = previous;
     recycled.requestsByAccount.clear();
     recycled.requestCount = 0;
+    recycled.maxAccountCount = 0;
     previous = current;
     current = recycled;
     intervalEndNs = nowNs + INTERVAL_NS;
@@ -121,6 +130,5 @@ public final class FairShare {
     wasFull = false;
     floodPassCount = 0;
     admittedCount = 0;
-    maxAccountRequestCount = 0;
   }
 }

@@ -89,9 +89,14 @@ final class LinkAdmission {
     }
   }
 
-  /** Returns whether recent votes waited in a standing queue. */
+  /** Returns whether votes wait in a queue now, or did so in the last interval. */
   boolean hasQueue(long nowNs) {
-    return rateLimit.getQueueRatio(nowNs) > 1;
+    return rateLimit.getQueueRatio(nowNs) > 1
+        || baseline.computeQueueRatio(voteTimer.getStallNs(nowNs)) > 1;
+  }
+
+  boolean isRateLimited() {
+    return rateLimit.isLimited();
   }
 
   boolean isSlow() {

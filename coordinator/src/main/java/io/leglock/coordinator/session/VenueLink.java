@@ -167,7 +167,7 @@ public final class VenueLink {
 
   /** Sends an optional message, or drops it if new groups may need the budget. */
   public void sendIfBudgetIsSpare(GroupMessage message) {
-    if (isLoadBelow(OPTIONAL_SHARE)) {
+    if (!admission.isRateLimited() && isLoadBelow(OPTIONAL_SHARE)) {
       transmit(getRoute(), message);
     }
   }

@@ -11,6 +11,7 @@ import org.agrona.collections.LongArrayQueue;
  */
 final class VoteTimer {
   private static final long BATCH_NS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final int MIN_STALLED_BATCH_COUNT = 6;
   private static final int MAX_BATCH_COUNT = 1_024;
 
   private final LongArrayQueue firstSequences = new LongArrayQueue();
@@ -21,6 +22,11 @@ final class VoteTimer {
 
   VoteTimer(LongConsumer roundTripConsumer) {
     this.roundTripConsumer = roundTripConsumer;
+  }
+
+  /** Returns how long the oldest batch has waited, or 0 if too few wait to show a queue. */
+  long getStallNs(long nowNs) {
+    return sendTimesNs.size() < MIN_STALLED_BATCH_COUNT ? 0 : nowNs - sendTimesNs.peekLong();
   }
 
   void onReserveSent(long sequence, long nowNs) {

@@ -76,6 +76,15 @@ class LinkAdmissionTest {
   }
 
   @Test
+  void reportsAQueueWhileTheVenueIsStalled() {
+    link.offerLoad(500, 5);
+    assertThat(link.hasQueue()).isFalse();
+    link.votesPerMs = 0;
+    link.offerLoad(10, 5);
+    assertThat(link.hasQueue()).isTrue();
+  }
+
+  @Test
   void adoptsALastingRiseInLatencyAsTheBaseline() {
     link.offerLoad(1_000, 50);
     link.roundTripMs = 40;

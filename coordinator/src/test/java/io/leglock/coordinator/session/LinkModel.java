@@ -62,6 +62,10 @@ final class LinkModel {
     return counts;
   }
 
+  boolean hasQueue() {
+    return admission.hasQueue(nowNs);
+  }
+
   private void submitGroup(int account, Counts counts) {
     if (admission.checkGroup(
             account, (budget.getUsage(nowNs) + 1) / GROUPS_PER_WINDOW, GROUPS_PER_WINDOW, nowNs)
