@@ -24,8 +24,11 @@ final class Dispatcher {
   /** Far above a normal group's latency. A failover is announced, and does not wait for this. */
   static final long ATTEMPT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Queued requests leave at 50,000 a second for each shard. New requests are not paced. */
-  static final int PACED_BATCH_SIZE = 50;
+  /**
+   * A backlog reaches a new leader while it still logs on, and the leader spreads the starts. New
+   * requests are not paced.
+   */
+  static final int PACED_BATCH_SIZE = 250;
 
   private static final long PACING_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long PINNED_LINK_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(50);

@@ -87,7 +87,7 @@ class ClientActorTest {
   @Test
   void aLeaderNoticeResendsOpenRequestsInPacedBatches() {
     fixture.advanceTime(10);
-    for (int index = 0; index < 200; index++) {
+    for (int index = 0; index < 2 * Dispatcher.PACED_BATCH_SIZE; index++) {
       fixture.submitGroup(createGroup("basket-" + index));
     }
     fixture.attempts.clear();
@@ -99,7 +99,9 @@ class ClientActorTest {
     fixture.advanceTime(5);
     fixture.deliverMessage(2, new LeaderNotice(0, 5));
     fixture.advanceTime(5);
-    assertThat(fixture.attempts).hasSize(200).allMatch(attempt -> attempt.node() == 2);
+    assertThat(fixture.attempts)
+        .hasSize(2 * Dispatcher.PACED_BATCH_SIZE)
+        .allMatch(attempt -> attempt.node() == 2);
   }
 
   @Test

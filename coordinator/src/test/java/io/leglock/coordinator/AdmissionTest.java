@@ -16,6 +16,7 @@ import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Throttled;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -85,6 +86,22 @@ class AdmissionTest {
       script.commitLog();
     }
     assertThat(script.takeVenueMessages(0)).filteredOn(Reserve.class::isInstance).hasSize(2);
+  }
+
+  @Test
+  void queuesANewGroupWhileTheBacklogOfALeaderChangeFillsTheBudget() {
+    ScriptedShard script = new ScriptedShard();
+    script.windowLimit = 9;
+    script.startNextTerm();
+    IntStream.range(0, 6).forEach(account -> script.submitGroup(createGroup(account, "early")));
+    script.answerLogons();
+    script.commitLog();
+
+    script.submitGroup(createGroup(1, "new"));
+
+    assertThat(script.takeErrorCodes()).isEmpty();
+    script.commitLog();
+    assertThat(script.takeVenueMessages(0)).hasSize(4);
   }
 
   @Test

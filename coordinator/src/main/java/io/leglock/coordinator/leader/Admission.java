@@ -65,6 +65,9 @@ final class Admission {
   private final FairShare fairShare = new FairShare();
   private boolean suspended;
 
+  /** Until this time, the queue may hold the backlog of the leader change. */
+  private long initialBacklogEndNs;
+
   Admission(
       ShardContext context,
       CommandLog log,
@@ -124,12 +127,19 @@ final class Admission {
       redirectRequester(requester);
       return;
     }
-    boolean mustWait =
-        startQueue.isTickFull()
-            || log.isDelayed()
-            || venueAdmission.isAnyLinkLoggingOn(submit.group());
+    boolean awaitsLogon = venueAdmission.isAnyLinkLoggingOn(submit.group());
+    if (awaitsLogon) {
+      initialBacklogEndNs = lane.getNowNs() + MAX_QUEUE_WAIT_NS;
+    }
+    // That backlog and the inherited groups fill the budget for about one throttle window.
+    boolean awaitsBudget =
+        lane.getNowNs() < initialBacklogEndNs && venueAdmission.isAnyBudgetFull(submit.group());
+    boolean mustWait = startQueue.isTickFull() || log.isDelayed() || awaitsLogon || awaitsBudget;
     Refusal loadRefusal = checkShardLoad(submit.group().id().account(), mustWait);
     Refusal refusal = findRefusal(submit.group(), submit.startDeadlineNs(), loadRefusal);
+    if (refusal == null && !awaitsBudget) {
+      refusal = checkVenues(submit.group());
+    }
     if (refusal != null) {
       refuseRequest(requester, refusal);
       return;
@@ -181,11 +191,16 @@ final class Admission {
     Refusal refusal =
         findRefusal(attempt.group, attempt.startDeadlineNs, mayStart ? null : getOverloadRefusal());
     if (refusal == null) {
+      refusal = checkVenues(attempt.group);
+    }
+    if (refusal == null) {
       proposeBegin(attempt);
       return true;
     }
     attempts.remove(attempt);
-    attempt.requesters.forEach(requester -> refuseRequest(requester, refusal));
+    for (Requester requester : attempt.requesters) {
+      refuseRequest(requester, refusal);
+    }
     return true;
   }
 
@@ -242,7 +257,11 @@ final class Admission {
     if (abortThrottle.isThrottled(account, lane.getNowNs())) {
       return ABORT_THROTTLED;
     }
-    refusal = venueAdmission.checkGroup(group);
+    return null;
+  }
+
+  private @Nullable Refusal checkVenues(Group group) {
+    Refusal refusal = venueAdmission.checkGroup(group);
     if (refusal != null && refusal.code() == ErrorCode.OVERLOADED) {
       startQueue.countLinkRefusal();
     }

@@ -42,7 +42,13 @@ final class StartQueue<T> {
    * Waiting groups fill a tick up to this many starts, or add a quarter to the new arrivals of a
    * tick shorter than {@link #BUSY_TICK_NS}.
    */
-  private static final int DRAIN_STARTS_PER_TICK = 48;
+  private static final int DRAIN_STARTS_PER_TICK = 32;
+
+  /**
+   * The first groups of a burst drain twice as fast, so that a short pause makes few of them late.
+   * A failover's whole backlog at that rate would overload a venue that other shards use too.
+   */
+  static final int FAST_DRAIN_GROUP_COUNT = 768;
 
   private static final long BUSY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int ARRIVALS_PER_DRAINED_GROUP = 4;
@@ -53,6 +59,7 @@ final class StartQueue<T> {
   private final ArrayDeque<T> queue = new ArrayDeque<>();
   private double startLimit = MAX_STARTS_PER_TICK;
   private int startCredit = MAX_STARTS_PER_TICK;
+  private int drainedCount;
   private long tickStartNs;
   private int tickStartCount;
   private long intervalStartNs;
@@ -111,17 +118,21 @@ final class StartQueue<T> {
     tickStartNs = nowNs;
     if (queue.isEmpty()) {
       growthIntervalCount = 0;
+      drainedCount = 0;
     }
     if (nowNs - intervalStartNs >= INTERVAL_NS) {
       endInterval((nowNs - intervalStartNs) / intervalTickCount);
       intervalStartNs = nowNs;
     }
     int extraCount = tickNs < BUSY_TICK_NS ? tickStartCount / ARRIVALS_PER_DRAINED_GROUP : 1;
-    int drainCount = Math.max(DRAIN_STARTS_PER_TICK - tickStartCount, extraCount);
+    int fillCount = (drainedCount < FAST_DRAIN_GROUP_COUNT ? 2 : 1) * DRAIN_STARTS_PER_TICK;
+    int drainCount = Math.max(fillCount - tickStartCount, extraCount);
     int count = Math.min(queue.size(), overloaded ? 4 * MAX_STARTS_PER_TICK : drainCount);
     for (; count > 0; count--) {
       T group = queue.remove();
-      if (!handler.test(group)) {
+      if (handler.test(group)) {
+        drainedCount++;
+      } else {
         queue.add(group);
       }
     }

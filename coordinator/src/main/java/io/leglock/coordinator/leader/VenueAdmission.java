@@ -9,6 +9,7 @@ import io.leglock.protocol.group.NameFormat;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +62,16 @@ final class VenueAdmission {
   }
 
   boolean isAnyLinkLoggingOn(Group group) {
+    return matchesAnyLink(group, VenueLink::isLoggingOn);
+  }
+
+  boolean isAnyBudgetFull(Group group) {
+    return matchesAnyLink(group, VenueLink::isBudgetFull);
+  }
+
+  private boolean matchesAnyLink(Group group, Predicate<VenueLink> condition) {
     for (Leg leg : group.legs()) {
-      if (venueLinks.getLink(leg.venue()).isLoggingOn()) {
+      if (condition.test(venueLinks.getLink(leg.venue()))) {
         return true;
       }
     }

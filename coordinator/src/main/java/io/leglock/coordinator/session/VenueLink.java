@@ -113,7 +113,7 @@ public final class VenueLink {
     if (!isAvailable()) {
       return LinkRefusal.UNAVAILABLE;
     }
-    int usage = budget.getForecastUsage(lane.getNowNs()) + backlog.size() + MESSAGES_PER_GROUP;
+    int usage = forecastUsageWithGroup();
     double limit = capacity * ADMISSION_SHARE;
     return admission.checkGroup(
         account, usage / limit, limit / MESSAGES_PER_GROUP, lane.getNowNs());
@@ -157,6 +157,15 @@ public final class VenueLink {
   /** Returns whether the link can take more than new groups may need. */
   public boolean hasSpareCapacity() {
     return isLoadBelow(QUEUED_GROUP_SHARE);
+  }
+
+  /** Returns whether the session budget has no room for a new group. */
+  public boolean isBudgetFull() {
+    return isAvailable() && forecastUsageWithGroup() > capacity * ADMISSION_SHARE;
+  }
+
+  private int forecastUsageWithGroup() {
+    return budget.getForecastUsage(lane.getNowNs()) + backlog.size() + MESSAGES_PER_GROUP;
   }
 
   private boolean isLoadBelow(double share) {

@@ -28,6 +28,17 @@ class StartQueueTest {
   }
 
   @Test
+  void drainsOnlyTheFirstGroupsOfABurstAtTheHigherRate() {
+    offerLoad(1, 5_000);
+    offerLoad(25, 24);
+    assertThat(delayedCount).isGreaterThanOrEqualTo(StartQueue.FAST_DRAIN_GROUP_COUNT);
+
+    delayedCount = 0;
+    offerLoad(100, 24);
+    assertThat(delayedCount).isEqualTo(100 * 8);
+  }
+
+  @Test
   void refusesALastingExcessWithoutQueueingItAndThenRecovers() {
     offerLoad(300, StartQueue.MAX_STARTS_PER_TICK + 100);
     delayedCount = 0;

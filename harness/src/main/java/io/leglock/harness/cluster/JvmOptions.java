@@ -83,6 +83,8 @@ public final class JvmOptions {
           PRE_TOUCH,
           "-Xmn512m",
           "-XX:MaxTenuringThreshold=2",
+          // With more, a restarted node compiles on five cores at once, and delays its neighbors.
+          "-XX:CICompilerCount=" + Math.min(4, 1 + Runtime.getRuntime().availableProcessors()),
           GC_THREADS,
           SERVER_LOGGING);
 
