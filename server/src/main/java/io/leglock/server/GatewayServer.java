@@ -30,7 +30,6 @@ public final class GatewayServer {
    */
   public static void runServer(Path configFile, String name, int httpPort, int fixPort)
       throws IOException, InterruptedException {
-
     ClusterDirectory directory = ClusterDirectory.ofConfigFile(configFile);
     ConfigStore configStore = new ConfigStore(directory, name);
     ProcessConfig node = configStore.getConfig().getProcess(name).requireRole("coordinator");
@@ -65,7 +64,6 @@ public final class GatewayServer {
   /** The gateway has its own client, so that FIX and HTTP share no in-flight limit. */
   static void startFix(ServerContext context, int port) throws IOException {
     ClusterConfig config = context.configStore.getConfig();
-
     FixSettings settings =
         new FixSettings(
             new Endpoint(context.getBindHost(), port),

@@ -46,11 +46,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * What coordinator nodes and venues share: config, hosts, logs, faults and the order of closing.
- */
+/** What the server processes share: config, hosts, logs, faults and the order of closing. */
 final class ServerContext implements AutoCloseable {
-
   private static final Logger LOG = LoggerFactory.getLogger(ServerContext.class);
   private static final long MAX_FSYNC_DELAY_MS = 60_000;
 
@@ -110,10 +107,9 @@ final class ServerContext implements AutoCloseable {
         HostSettings.forNode(config.clusterId(), address, config.toTopology())
             .withBindHost(getBindHost())
             .withTls(tls)
-            .withLinkFaults(linkFaults);
-    ActorHost host = new ActorHost(settings, metrics, fatalHandler);
-    host.enableUnixSockets();
-    return host;
+            .withLinkFaults(linkFaults)
+            .withUnixSockets();
+    return new ActorHost(settings, metrics, fatalHandler);
   }
 
   /** Opens the log of the actor on {@code host}. {@link #close} closes the host, then the log. */

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -35,16 +34,14 @@ import org.jspecify.annotations.Nullable;
  * for input, a task or the actor's deadline, delivers what has arrived, polls the actor once, and
  * then writes once to each peer that has output.
  *
- * <p>Only the actor's thread may call {@link #send}. Every other method is thread-safe.
+ * <p>Only the actor's thread may call {@link #send}. The methods that configure the host precede
+ * {@link #start}, and the other public ones are thread-safe.
  */
 public final class ActorHost implements Network, Executor, AutoCloseable {
   private static final long CLOCK_ORIGIN_NS = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
 
   /** The actor is polled after this long, even if another thread keeps adding tasks. */
   private static final long MAX_TASK_TIME_NS = TimeUnit.MICROSECONDS.toNanos(500);
-
-  /** A second host that owns the sockets of all peers of one role. */
-  private record Offload(Role role, ActorHost host, Mailbox mailbox, BitSet peersWithOutput) {}
 
   private final HostSettings settings;
   private final LinkTimeouts timeouts;
@@ -60,8 +57,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   private final CompletableFuture<Runnable> startupTask = new CompletableFuture<>();
   private long maxInputDelayNs;
   private long lastReadNs;
-  private boolean usesUnixSockets;
-  private @Nullable Offload offload;
+  private @Nullable PeerOffload offload;
   private LongSupplier batchEndTask = () -> Actor.NO_DEADLINE;
 
   /**
@@ -134,16 +130,6 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     batchEndTask = task;
   }
 
-  /**
-   * Also listens on a Unix socket if this host is on loopback, and dials loopback peers through
-   * theirs, which costs less CPU per write; see journal/wake-ups.md. It is off by default because a
-   * client's loopback endpoint may be a tunnel. Servers call it before {@link #start}.
-   */
-  public void enableUnixSockets() {
-    router.connector.enableUnixSockets();
-    usesUnixSockets = true;
-  }
-
   /** Returns a host with the same identity and no listener, whose thread has {@code name}. */
   public ActorHost createSibling(String name) {
     return new ActorHost(settings, timeouts, metrics, fatalHandler, name);
@@ -162,13 +148,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
    * many such peers and the machine has a spare core; see journal/threads.md.
    */
   public void offloadPeers(Role role) {
-    ActorHost sibling = createSibling("sockets");
-    if (usesUnixSockets) {
-      sibling.enableUnixSockets();
-    }
-    Mailbox mailbox =
-        new Mailbox(sibling, (peer, message, sentNs) -> sibling.send(peer, message), metrics);
-    offload = new Offload(role, sibling, mailbox, new BitSet());
+    offload = new PeerOffload(role, createSibling("sockets"), metrics);
     router.offloadedRole = role;
   }
 
@@ -188,7 +168,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
    */
   public <A extends Actor> A start(LongFunction<A> actorFactory) {
     if (offload != null) {
-      offload.host().start(nowNs -> createProxy());
+      offload.getSocketHost().start(nowNs -> createProxy());
     }
     CompletableFuture<A> started =
         CompletableFuture.supplyAsync(() -> startActor(actorFactory), startupTask::complete);
@@ -209,9 +189,8 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
               + ": expected "
               + thread.getName());
     }
-    if (offload != null && receiver.role() == offload.role()) {
-      offload.mailbox().send(receiver, message);
-      offload.peersWithOutput().set(receiver.index());
+    if (offload != null && offload.ownsPeer(receiver)) {
+      offload.queueMessage(receiver, message);
     } else {
       router.queueMessage(receiver, message);
     }
@@ -248,7 +227,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   public void updateTopology(Topology topology) {
     router.directory.setTopology(topology);
     if (offload != null) {
-      offload.host().updateTopology(topology);
+      offload.getSocketHost().updateTopology(topology);
     }
   }
 
@@ -325,7 +304,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
       }
     } finally {
       if (offload != null) {
-        offload.host().close();
+        offload.getSocketHost().close();
       }
       loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       while (!loop.isTerminated()) {
@@ -359,24 +338,26 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     if (writePacer.isRoundOpen()) {
       deadlineNs = actor.poll(nowNs);
     }
-    int offloadedCount = offload == null ? 0 : offload.peersWithOutput().cardinality();
+    int offloadedCount = offload == null ? 0 : offload.getPacedPeerCount();
     int writeCount = router.getPacedPeerCount() + offloadedCount;
     if (!writePacer.isRoundOpen()) {
       return writeCount == 0 ? deadlineNs : Math.min(deadlineNs, writePacer.getNextRoundNs());
     }
     writePacer.closeRound(writeCount);
-    router.releasePacedPeers();
-    if (offload != null && offloadedCount > 0) {
-      offload.peersWithOutput().clear();
-      offload.mailbox().flush();
-      offload.host().execute(offload.host().router::releasePacedPeers);
-    }
+    releasePacedPeers();
     return deadlineNs;
+  }
+
+  void releasePacedPeers() {
+    router.releasePacedPeers();
+    if (offload != null) {
+      offload.releasePacedPeers();
+    }
   }
 
   private long flushOutput() {
     if (offload != null) {
-      offload.mailbox().flush();
+      offload.flushOutput();
     }
     return router.flushOutput(getNowNs());
   }

@@ -27,12 +27,13 @@ final class Connector {
   private final Router router;
   private final EventLoop loop;
   private final @Nullable TlsSettings tls;
-  private boolean usesUnixSockets;
+  private final boolean usesUnixSockets;
 
-  Connector(Router router, EventLoop loop, @Nullable TlsSettings tls) {
+  Connector(Router router, EventLoop loop, HostSettings settings) {
     this.router = router;
     this.loop = loop;
-    this.tls = tls;
+    this.tls = settings.tls();
+    this.usesUnixSockets = settings.usesUnixSockets();
   }
 
   ChannelFuture bindListener(SocketAddress address) {
@@ -83,10 +84,6 @@ final class Connector {
                       }
                     }));
     return true;
-  }
-
-  void enableUnixSockets() {
-    usesUnixSockets = true;
   }
 
   @Nullable SocketAddress findUnixAddress(Endpoint endpoint) {

@@ -22,7 +22,8 @@ public record HostSettings(
     @Nullable String bindHost,
     @Nullable TlsSettings tls,
     @Nullable LinkFaults linkFaults,
-    int maxWritesPerSecond) {
+    int maxWritesPerSecond,
+    boolean usesUnixSockets) {
 
   /** Returns the settings of a coordinator lane or a venue, which listens on its endpoint. */
   public static HostSettings forNode(String clusterId, Address self, Topology topology) {
@@ -39,7 +40,8 @@ public record HostSettings(
         null,
         null,
         null,
-        NetworkProperties.readMaxWritesPerSecond());
+        WritePacer.readLimitProperty(),
+        /* usesUnixSockets= */ false);
   }
 
   /** Returns the settings of a client, which has no listener. */
@@ -55,25 +57,61 @@ public record HostSettings(
         null,
         null,
         null,
-        NetworkProperties.readMaxWritesPerSecond());
+        WritePacer.readLimitProperty(),
+        /* usesUnixSockets= */ false);
   }
 
   public HostSettings withBindHost(@Nullable String newBindHost) {
     return new HostSettings(
-        clusterId, self, topology, seeds, newBindHost, tls, linkFaults, maxWritesPerSecond);
+        clusterId,
+        self,
+        topology,
+        seeds,
+        newBindHost,
+        tls,
+        linkFaults,
+        maxWritesPerSecond,
+        usesUnixSockets);
   }
 
   HostSettings withMaxWritesPerSecond(int newLimit) {
-    return new HostSettings(clusterId, self, topology, seeds, bindHost, tls, linkFaults, newLimit);
+    return new HostSettings(
+        clusterId, self, topology, seeds, bindHost, tls, linkFaults, newLimit, usesUnixSockets);
+  }
+
+  /**
+   * Also listens on a Unix socket if the host is on loopback, and dials loopback peers through
+   * theirs, which costs less CPU per write; see journal/wake-ups.md. It is off by default because a
+   * client's loopback endpoint may be a tunnel. Servers and the load generator turn it on.
+   */
+  public HostSettings withUnixSockets() {
+    return new HostSettings(
+        clusterId, self, topology, seeds, bindHost, tls, linkFaults, maxWritesPerSecond, true);
   }
 
   public HostSettings withTls(@Nullable TlsSettings newTls) {
     return new HostSettings(
-        clusterId, self, topology, seeds, bindHost, newTls, linkFaults, maxWritesPerSecond);
+        clusterId,
+        self,
+        topology,
+        seeds,
+        bindHost,
+        newTls,
+        linkFaults,
+        maxWritesPerSecond,
+        usesUnixSockets);
   }
 
   public HostSettings withLinkFaults(@Nullable LinkFaults newLinkFaults) {
     return new HostSettings(
-        clusterId, self, topology, seeds, bindHost, tls, newLinkFaults, maxWritesPerSecond);
+        clusterId,
+        self,
+        topology,
+        seeds,
+        bindHost,
+        tls,
+        newLinkFaults,
+        maxWritesPerSecond,
+        usesUnixSockets);
   }
 }

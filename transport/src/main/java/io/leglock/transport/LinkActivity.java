@@ -8,7 +8,6 @@ final class LinkActivity {
   static final int TICK_MS = 200;
 
   private long ageMs;
-
   private long lastInputAgeMs;
   private long lastOutputAgeMs;
   private long firstUnansweredAgeMs = -1;
@@ -23,7 +22,6 @@ final class LinkActivity {
   }
 
   void onMessagesReceived() {
-
     lastInputAgeMs = ageMs;
     isHeartbeatDue = true;
   }

@@ -62,7 +62,7 @@ final class Router {
     faults = settings.linkFaults();
     directory = new PeerDirectory(settings);
     metrics = new LinkMetrics(self, processMetrics);
-    connector = new Connector(this, loop, settings.tls());
+    connector = new Connector(this, loop, settings);
   }
 
   /** Only encodes, so the actor is never called back from within its own send. */
@@ -183,7 +183,6 @@ final class Router {
     peer.addConnection(connection);
     peersWithOutput.add(peer);
     if (address.role() == Role.CLIENT) {
-
       closeIfOverLimit(connection);
     }
   }

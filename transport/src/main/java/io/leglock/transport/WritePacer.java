@@ -18,12 +18,24 @@ final class WritePacer {
   /** A client link may wait longer, since no lease runs meanwhile. */
   static final long MAX_CLIENT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
+  private static final String LIMIT_PROPERTY = "leglock.maxWritesPerSecond";
+
   private final long writeIntervalNs;
   private long nextRoundNs;
   private boolean isRoundOpen;
 
   WritePacer(int maxWritesPerSecond) {
     writeIntervalNs = TimeUnit.SECONDS.toNanos(1) / maxWritesPerSecond;
+  }
+
+  /** Returns the limit that the process's system property sets, or 0 for none. */
+  static int readLimitProperty() {
+    String value = System.getProperty(LIMIT_PROPERTY, "0");
+    if (!value.matches("[0-9]{1,6}")) {
+      throw new IllegalArgumentException(
+          LIMIT_PROPERTY + " is \"" + value + "\": expected a whole number from 0 to 999999");
+    }
+    return Integer.parseInt(value);
   }
 
   long getNextRoundNs() {

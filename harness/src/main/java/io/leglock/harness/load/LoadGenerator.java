@@ -95,8 +95,8 @@ public final class LoadGenerator implements Closeable {
     Path file = Files.createFile(historyDirectory.resolve(name));
     HistoryRecorder history = new HistoryRecorder(file, number, topology.shards().size());
     Metrics metrics = new Metrics();
-    ActorHost host = new ActorHost(hostSettings, metrics, error -> failure = error);
-    host.enableUnixSockets();
+    ActorHost host =
+        new ActorHost(hostSettings.withUnixSockets(), metrics, error -> failure = error);
     ClientActor actor =
         new ClientActor(
             host.getSeedAddresses(),
