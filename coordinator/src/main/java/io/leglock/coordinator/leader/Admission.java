@@ -13,6 +13,8 @@ import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.HaltReply;
+import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
 import java.util.concurrent.TimeUnit;
@@ -59,9 +61,7 @@ final class Admission {
   private final LeaderMetrics metrics;
   private final PreTradeLimits preTradeLimits;
   private final AbortThrottle abortThrottle = new AbortThrottle();
-
   private final StartQueue<Attempt> startQueue = new StartQueue<>();
-
   private final FairShare fairShare = new FairShare();
   private boolean suspended;
 
@@ -106,6 +106,16 @@ final class Admission {
       String detail = "id \"" + known.group.id().text() + "\" is being started with different legs";
       refuseRequest(requester, new Refusal(ErrorCode.OVERLOADED, detail));
     }
+  }
+
+  /** Logs a change of the kill switch, and replies once it is applied. */
+  void setHalted(Requester requester, HaltRequest request) {
+    if (!log.hasCallbackCapacity()) {
+      requester.sendError(ErrorCode.OVERLOADED, "the shard's log is full");
+      return;
+    }
+    log.append(new Command.SetHalted(request.account(), request.halted()));
+    log.runAfterApply(() -> requester.sendReply(new HaltReply(request.requestId())));
   }
 
   /** While admission is suspended, clients keep their new groups for the next leader. */

@@ -6,20 +6,17 @@ import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.Attempt.Proposal;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.session.VenueLinks;
-import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.GroupListener;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ErrorCode;
-import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.commit.Accept;
@@ -40,7 +37,6 @@ import java.util.concurrent.TimeUnit;
  */
 public final class ShardLeader implements GroupListener {
   private static final long TIMER_TICK_NS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final int MAX_PENDING_READS = 16_384;
 
   private final ShardContext context;
   private final LaneContext lane;
@@ -55,7 +51,7 @@ public final class ShardLeader implements GroupListener {
   private final RecoveryResponder recovery;
   private final ReplayResponder replay;
   private final LeadershipHandover handover;
-  private int pendingReadCount;
+  private final StatusReader statusReader;
   private long nextTickNs;
   private long nextHeartbeatNs;
 
@@ -73,6 +69,7 @@ public final class ShardLeader implements GroupListener {
     this.recovery = new RecoveryResponder(context, log, attempts, voting, settlement);
     this.replay = new ReplayResponder(context, log, attempts, settlement);
     this.handover = new LeadershipHandover(context, log, attempts, admission, announcer);
+    this.statusReader = new StatusReader(context, attempts);
     context.state().listOpenGroups().forEach(this::inheritGroup);
     context.state().setListener(this);
   }
@@ -176,36 +173,12 @@ public final class ShardLeader implements GroupListener {
     }
   }
 
-  /** Reads a group linearizably, so that no client sees PENDING or NOT_FOUND after an outcome. */
   public void readStatus(Requester requester, GroupId id) {
-    if (pendingReadCount >= MAX_PENDING_READS) {
-      requester.sendError(ErrorCode.OVERLOADED, MAX_PENDING_READS + " status reads are waiting");
-      return;
-    }
-    pendingReadCount++;
-    context.replica().readLinearizably(() -> sendStatus(requester, id));
-  }
-
-  private void sendStatus(Requester requester, GroupId id) {
-    pendingReadCount--;
-    FinalGroup archived = context.archive().find(id);
-    Attempt attempt = attempts.findById(id);
-    if (archived != null) {
-      requester.sendStatus(archived.group(), archived.outcome());
-    } else if (attempt != null && attempt.hasBegun()) {
-      requester.sendStatus(attempt.group, null);
-    } else {
-      requester.sendError(ErrorCode.NOT_FOUND, "no group with id \"" + id.text() + "\" has begun");
-    }
+    statusReader.readStatus(requester, id);
   }
 
   public void setHalted(Requester requester, HaltRequest request) {
-    if (!log.hasCallbackCapacity()) {
-      requester.sendError(ErrorCode.OVERLOADED, "the shard's log is full");
-      return;
-    }
-    log.append(new Command.SetHalted(request.account(), request.halted()));
-    log.runAfterApply(() -> requester.sendReply(new HaltReply(request.requestId())));
+    admission.setHalted(requester, request);
   }
 
   public void proposeCommands() {

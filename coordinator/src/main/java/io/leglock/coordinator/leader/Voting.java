@@ -9,26 +9,17 @@ import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.message.commit.Release;
-import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Vote;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 
 /**
- * The first phase of the commit protocol: RESERVE, the votes, the lease rule and the decision.
- *
- * <p>A venue with a contended book gets its RESERVE last: after the other votes, or after a quarter
- * of the lease. Its lock then does not wait for slower venues. See journal/hot-venue.md.
+ * The first phase of the commit protocol: the lease rule, the votes and the decision. {@link
+ * ReserveSender} chooses when each RESERVE leaves within the lease.
  */
 final class Voting {
   private static final Comparator<Fill> BY_LEG = Comparator.comparingInt(Fill::legIndex);
-
-  /** Below this conflict share, a deferral costs latency and prevents almost no abort. */
-  private static final double MIN_DEFERRAL_CONFLICT_SHARE = 0.01;
-
-  private static final int LEASE_TO_DEFERRAL_RATIO = 4;
 
   private final int shard;
   private final LaneContext lane;
@@ -39,9 +30,7 @@ final class Voting {
   private final ArrayDeque<Attempt> heldAttempts = new ArrayDeque<>();
 
   private final TimeoutQueue leases;
-  private final TimeoutQueue deferrals;
-  private final HedgeTimers hedges;
-  private final BookContention contention = new BookContention();
+  private final ReserveSender reserves;
 
   Voting(ShardContext context, CommandLog log, Attempts attempts) {
     this.shard = context.shard();
@@ -49,10 +38,7 @@ final class Voting {
     this.log = log;
     this.attempts = attempts;
     this.leases = new TimeoutQueue(lane.getSettings().getLeaseNs(), this::onLeaseEnd);
-    this.deferrals =
-        new TimeoutQueue(
-            lane.getSettings().getLeaseNs() / LEASE_TO_DEFERRAL_RATIO, this::onDeferralEnd);
-    this.hedges = new HedgeTimers(lane.getSettings().getLeaseNs(), this::hedgeReserves);
+    this.reserves = new ReserveSender(context, attempts);
   }
 
   /** Starts the vote on a group whose BEGIN this leader proposed and has now applied. */
@@ -78,50 +64,7 @@ final class Voting {
     }
     // No lock is older than the first RESERVE, so a lease that starts here ends before every TTL.
     attempt.leaseDeadlineNs = leases.startTimer(attempt.getSequence(), lane.getNowNs());
-    hedges.startTimer(attempt.getSequence(), attempt.links.length, lane.getNowNs());
-    contention.recordAttempt(attempt);
-    boolean isDeferred =
-        attempt.conflictShare >= MIN_DEFERRAL_CONFLICT_SHARE && attempt.links.length > 1;
-    if (isDeferred) {
-      deferrals.startTimer(attempt.getSequence(), lane.getNowNs());
-    }
-    for (int participant = 0; participant < attempt.links.length; participant++) {
-      if (!isDeferred || participant != attempt.contendedParticipant) {
-        sendReserve(attempt, participant);
-      }
-    }
-  }
-
-  private void sendDeferredReserve(Attempt attempt) {
-    if (attempt.reservedMask != attempt.getFullMask()) {
-      sendReserve(attempt, attempt.contendedParticipant);
-    }
-  }
-
-  private void sendReserve(Attempt attempt, int participant) {
-    attempt.reservedMask |= 1 << participant;
-    attempt.links[participant].sendBudgeted(createReserve(attempt, participant));
-  }
-
-  /** Repeats each unanswered RESERVE. A venue locks once, however many copies it receives. */
-  private void hedgeReserves(long sequence) {
-    Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt == null || attempt.proposal != Proposal.BEGIN) {
-      return;
-    }
-    attempt.hedgedMask = attempt.reservedMask & ~attempt.yesVoteMask;
-    for (int participant = 0; participant < attempt.links.length; participant++) {
-      if (Attempt.hasParticipant(attempt.hedgedMask, participant)) {
-        hedges.recordOverdueReserve();
-        attempt.links[participant].sendIfBudgetIsSpare(createReserve(attempt, participant));
-      }
-    }
-  }
-
-  private Reserve createReserve(Attempt attempt, int participant) {
-    VenueOrder order = attempt.group.toVenueOrder(attempt.links[participant].getVenue());
-    return new Reserve(
-        shard, attempt.getSequence(), order, lane.getSettings().lockTtlMs(), attempt.venues);
+    reserves.sendFirstReserves(attempt);
   }
 
   void onVote(Attempt attempt, int participant, Vote vote) {
@@ -130,15 +73,11 @@ final class Voting {
       return;
     }
     AbortReason refusal = vote.refusal();
-    if (refusal != null
-        && refusal.code() == AbortCode.LOCK_EXPIRED
-        && Attempt.hasParticipant(attempt.hedgedMask, participant)) {
-      // The second copy found the group aborted. The vote on the first copy says why.
-      attempt.hedgedMask &= ~(1 << participant);
+    if (refusal != null && ReserveSender.takeHedgeRefusal(attempt, participant, refusal)) {
       return;
     }
     if (refusal != null) {
-      contention.recordRefusal(attempt.group, refusal);
+      reserves.recordRefusal(attempt, refusal);
       abortIfUndecided(attempt, refusal);
     } else if (lane.getNowNs() >= attempt.leaseDeadlineNs) {
       abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.LEASE_EXPIRED, participant));
@@ -152,7 +91,7 @@ final class Voting {
             new Command.DecideCommit(
                 attempt.getSequence(), Encoded.of(Outcome.ofCommit(attempt.fills))));
       } else if (attempt.yesVoteMask == attempt.reservedMask) {
-        sendDeferredReserve(attempt);
+        reserves.sendDeferredReserve(attempt);
       }
     }
   }
@@ -178,16 +117,7 @@ final class Voting {
 
   void poll() {
     leases.expireTimers(lane.getNowNs());
-    deferrals.expireTimers(lane.getNowNs());
-    hedges.expireTimers(lane.getNowNs());
-    contention.decayCounts(lane.getNowNs());
-  }
-
-  private void onDeferralEnd(long sequence) {
-    Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt != null && attempt.proposal == Proposal.BEGIN) {
-      sendDeferredReserve(attempt);
-    }
+    reserves.poll();
   }
 
   private void onLeaseEnd(long sequence) {

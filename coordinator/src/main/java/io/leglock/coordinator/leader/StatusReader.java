@@ -1,0 +1,43 @@
+package io.leglock.coordinator.leader;
+
+import io.leglock.coordinator.Requester;
+import io.leglock.coordinator.ShardContext;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.message.client.ErrorCode;
+
+/** Reads groups linearizably, so that no client sees PENDING or NOT_FOUND after an outcome. */
+final class StatusReader {
+  private static final int MAX_PENDING_READS = 16_384;
+
+  private final ShardContext context;
+  private final Attempts attempts;
+  private int pendingReadCount;
+
+  StatusReader(ShardContext context, Attempts attempts) {
+    this.context = context;
+    this.attempts = attempts;
+  }
+
+  void readStatus(Requester requester, GroupId id) {
+    if (pendingReadCount >= MAX_PENDING_READS) {
+      requester.sendError(ErrorCode.OVERLOADED, MAX_PENDING_READS + " status reads are waiting");
+      return;
+    }
+    pendingReadCount++;
+    context.replica().readLinearizably(() -> sendStatus(requester, id));
+  }
+
+  private void sendStatus(Requester requester, GroupId id) {
+    pendingReadCount--;
+    FinalGroup archived = context.archive().find(id);
+    Attempt attempt = attempts.findById(id);
+    if (archived != null) {
+      requester.sendStatus(archived.group(), archived.outcome());
+    } else if (attempt != null && attempt.hasBegun()) {
+      requester.sendStatus(attempt.group, null);
+    } else {
+      requester.sendError(ErrorCode.NOT_FOUND, "no group with id \"" + id.text() + "\" has begun");
+    }
+  }
+}
