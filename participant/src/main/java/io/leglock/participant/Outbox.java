@@ -22,10 +22,6 @@ final class Outbox {
   private final Network network;
   private final PeerPacer peerPacer;
   private final Metrics metrics;
-  private long sampledPosition;
-  private long sampleStartNs;
-  private long lastSyncDelayNs;
-  private long previousSyncDelayNs;
 
   Outbox(LedgerWriter ledger, Network network, PeerPacer peerPacer, Metrics metrics) {
     this.ledger = ledger;
@@ -43,27 +39,8 @@ final class Outbox {
     }
   }
 
-  /** Returns the shorter of the last two waits for the disk, so that one pause does not count. */
-  long getSyncDelayNs() {
-    return Math.min(lastSyncDelayNs, previousSyncDelayNs);
-  }
-
-  private void sampleSyncDelay(long durablePosition, long nowNs) {
-    if (sampledPosition > durablePosition) {
-      return;
-    }
-    if (sampledPosition > 0) {
-      previousSyncDelayNs = lastSyncDelayNs;
-      lastSyncDelayNs = nowNs - sampleStartNs;
-    }
-    sampledPosition =
-        ledger.getAppendedPosition() > durablePosition ? ledger.getAppendedPosition() : 0;
-    sampleStartNs = nowNs;
-  }
-
-  void sendDurableMessages(long nowNs) {
+  void sendDurableMessages() {
     long durablePosition = ledger.getDurablePosition();
-    sampleSyncDelay(durablePosition, nowNs);
     while (!queue.isEmpty() && queue.getFirst().ledgerPosition() <= durablePosition) {
       PendingMessage pending = queue.removeFirst();
       if (pending.receiver().role() == Address.Role.VENUE) {

@@ -44,6 +44,7 @@ public final class Participant implements Actor {
   private final Runnable checkpointWriter;
   private final PeerPacer peerPacer;
   private final Outbox outbox;
+  private final SyncDelaySampler syncDelay;
   private final LockTable lockTable;
   private final LockTimers timers;
   private final ReserveQueue reserves;
@@ -76,11 +77,13 @@ public final class Participant implements Actor {
     checkpointWriter = () -> Checkpoint.writeState(shards, ledger);
     peerPacer = new PeerPacer(network, metrics);
     outbox = new Outbox(ledger, network, peerPacer, metrics);
+    syncDelay = new SyncDelaySampler(ledger);
     lockTable = new LockTable(liquidity, ledger, settings.maxOpenLocks(), metrics);
     // The time keeps incarnations distinct even if the host reuses the seed of random.
     long incarnation = (random.nextLong() ^ hostMicros.getAsLong()) & Long.MAX_VALUE;
     VenueContext context =
-        new VenueContext(venue, incarnation, lockTable, outbox, peerPacer, random, metrics);
+        new VenueContext(
+            venue, incarnation, lockTable, outbox, syncDelay, peerPacer, random, metrics);
     timers = new LockTimers(context);
     reserves = new ReserveQueue(context, new Voter(context, liquidity, timers, backlog));
     acceptor = new VenueAcceptor(lockTable, metrics);
@@ -149,7 +152,8 @@ public final class Participant implements Actor {
       ledger.startSegment(checkpointWriter);
     }
     ledger.flush();
-    outbox.sendDurableMessages(nowNs);
+    syncDelay.poll(nowNs);
+    outbox.sendDurableMessages();
     return Math.min(deadlineNs, peerPacer.poll(nowNs));
   }
 
@@ -182,11 +186,9 @@ public final class Participant implements Actor {
   private @Nullable GroupMessage handleRecoveryMessage(
       Shard shard, Address sender, Message message, long nowNs) {
     if (message instanceof Prepare prepare) {
-      return acceptor.answerBallot(
-          shard, prepare.sequence(), state -> state.promise(prepare.ballot()));
+      return acceptor.answerBallot(shard, prepare.sequence(), prepare.ballot(), null);
     } else if (message instanceof Accept accept) {
-      return acceptor.answerBallot(
-          shard, accept.sequence(), state -> state.accept(accept.ballot(), accept.value()));
+      return acceptor.answerBallot(shard, accept.sequence(), accept.ballot(), accept.value());
     } else if (message instanceof BallotReply reply) {
       Lock lock = shard.openLocks.get(reply.sequence());
       if (lock != null && lock.proposer != null) {

@@ -48,7 +48,7 @@ final class Proposer {
     this.schedule =
         new BallotSchedule(
             venues.indexOf(context.venue()),
-            context.outbox().getSyncDelayNs(),
+            context.syncDelay().getDelayNs(),
             context.random(),
             nowNs);
   }

@@ -35,6 +35,7 @@ final class Shard {
     return verdict == null ? null : createResolved(sequence, verdict);
   }
 
+  /** Separate, so that its first call deoptimizes no hot method; see journal/jvm-options.md. */
   private GroupMessage createForgotten(long sequence) {
     return new Forgotten(index, sequence);
   }

@@ -5,7 +5,7 @@ import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
-import java.util.function.UnaryOperator;
+import io.leglock.protocol.paxos.Ballot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,15 +40,15 @@ final class VenueAcceptor {
   }
 
   /**
-   * Answers PREPARE or ACCEPT, whose effect on an acceptor is {@code transition}.
+   * Answers PREPARE if {@code value} is null, and otherwise ACCEPT.
    *
    * @return null if the venue cannot answer before its replay is complete
    */
   @Nullable GroupMessage answerBallot(
-      Shard shard, long sequence, UnaryOperator<Acceptor> transition) {
+      Shard shard, long sequence, Ballot ballot, @Nullable Verdict value) {
     Lock lock = shard.openLocks.get(sequence);
     if (lock != null) {
-      lockTable.updateAcceptor(lock, transition.apply(lock.acceptor));
+      lockTable.updateAcceptor(lock, lock.acceptor.joinBallot(ballot, value));
       return createBallotReply(lock);
     }
     GroupMessage outcome = shard.findOutcomeMessage(sequence);
@@ -59,7 +59,8 @@ final class VenueAcceptor {
       // A lost yes vote rules out a tombstone. The reply needs no durable state: it counts only in
       // the full set, whose other members remember every ballot.
       metrics.countEvent("ballot_without_lock");
-      return new BallotReply(shard.index, sequence, transition.apply(Acceptor.INITIAL), true);
+      return new BallotReply(
+          shard.index, sequence, Acceptor.INITIAL.joinBallot(ballot, value), true);
     }
     // This venue has not voted yes and now never will, so the group cannot commit.
     lockTable.addTombstone(shard, sequence);

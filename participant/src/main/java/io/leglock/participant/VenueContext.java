@@ -13,6 +13,7 @@ record VenueContext(
     long incarnation,
     LockTable lockTable,
     Outbox outbox,
+    SyncDelaySampler syncDelay,
     PeerPacer peerPacer,
     Random random,
     Metrics metrics) {}

@@ -28,11 +28,11 @@ final class Voter {
   private final AtomicLong repeatedReserves;
 
   Voter(VenueContext context, Liquidity liquidity, LockTimers timers, InputBacklog backlog) {
-    this.backlog = backlog;
-    this.lateReserves = context.metrics().getCounter("late_reserves");
     this.context = context;
     this.liquidity = liquidity;
     this.timers = timers;
+    this.backlog = backlog;
+    this.lateReserves = context.metrics().getCounter("late_reserves");
     this.repeatedReserves = context.metrics().getCounter("repeated_reserves");
   }
 
