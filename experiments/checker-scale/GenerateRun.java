@@ -52,7 +52,9 @@ public final class GenerateRun {
 
     void writeTrades(List<Trade> trades) {
       trades.stream().filter(trade -> trade.venues.contains(venue)).forEach(this::writeTrade);
-      writer.rollSegmentIfFull(SEGMENT_BYTES, () -> {});
+      if (writer.isSegmentFull(SEGMENT_BYTES)) {
+        writer.startSegment(() -> {});
+      }
       writer.flush();
     }
 

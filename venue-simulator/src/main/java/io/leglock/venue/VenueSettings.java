@@ -106,7 +106,7 @@ public record VenueSettings(Latency latency, Throttle throttle, Books books, Clo
       requireRange("books.takerRatio", takerRatio, 0, 10);
     }
 
-    /** Returns whether the venue needs a second thread and a larger heap. */
+    /** Returns whether the venue needs a second thread and a larger heap from its start. */
     public boolean expectsHeavyLoad() {
       return expectedLegsPerSecond > 50_000;
     }
