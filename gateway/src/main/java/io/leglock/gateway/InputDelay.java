@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Estimates how long the input that is now being read has waited in its socket, from the lateness
@@ -20,8 +21,8 @@ public final class InputDelay {
 
   private static final long MIN_STALL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** A new connection takes this many iterations: accept, register and read. */
-  private static final int SAMPLE_COUNT = 3;
+  /** Covers a new connection's iterations after the stalled one: accept, register and read. */
+  private static final int SAMPLE_COUNT = 4;
 
   private final List<LoopTimer> timers = new ArrayList<>();
 
@@ -42,7 +43,7 @@ public final class InputDelay {
         : Duration.ofNanos(Math.max(0, timeout.toNanos() - delayNs));
   }
 
-  private static final class LoopTimer implements Runnable {
+  private final class LoopTimer implements Runnable {
     volatile long dueNs;
     volatile long recentLatenessNs;
     private final EventExecutor eventLoop;
@@ -60,14 +61,35 @@ public final class InputDelay {
       long sumNs = recentLatenessNs - latenessSamplesNs[sampleIndex] + latenessNs;
       latenessSamplesNs[sampleIndex] = latenessNs;
       recentLatenessNs = sumNs;
-      if (!eventLoop.isShuttingDown()) {
-        scheduleAfter(sumNs < MIN_STALL_NS ? INTERVAL_NS : INTERVAL_AFTER_STALL_NS);
+      if (sumNs < MIN_STALL_NS) {
+        scheduleAfter(INTERVAL_NS);
+      } else {
+        scheduleAfterAllLoops();
       }
+    }
+
+    /** Keeps a stall until the other loops have read the connections that this one accepted. */
+    private void scheduleAfterAllLoops() {
+      dueNs = System.nanoTime() + INTERVAL_AFTER_STALL_NS;
+      AtomicInteger remainingCount = new AtomicInteger(timers.size());
+      Runnable countDown =
+          () -> {
+            if (remainingCount.decrementAndGet() == 0) {
+              eventLoop.execute(this);
+            }
+          };
+      timers.forEach(timer -> timer.scheduleTask(countDown, INTERVAL_AFTER_STALL_NS));
     }
 
     void scheduleAfter(long delayNs) {
       dueNs = System.nanoTime() + delayNs;
-      var unused = eventLoop.schedule(this, delayNs, TimeUnit.NANOSECONDS);
+      scheduleTask(this, delayNs);
+    }
+
+    private void scheduleTask(Runnable task, long delayNs) {
+      if (!eventLoop.isShuttingDown()) {
+        var unused = eventLoop.schedule(task, delayNs, TimeUnit.NANOSECONDS);
+      }
     }
   }
 }
