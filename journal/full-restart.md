@@ -46,3 +46,17 @@ listened. So the causes above explain its counters, but the link to its late loc
 
 With ten venues on a 7-core machine, the last one is ready 26 to 28 s after the start command, before and after. The
 JVMs' start saturates those machines for that long.
+
+## The acceptance run, repeated
+
+Nine machines with 64 cores were offered 150,000 groups/s. Each row is one run of a later build, on hosts whose other
+tenants took up to a core per machine, so the rows do not isolate their differences. The hot venue's busiest thread
+used 0.85 cores in the fourth run and 0.3 in the fifth.
+
+| Build | Shards | Writes/s: leader, cold venue | Committed/s | Audit, after all faults |
+|---|---|---|---|---|
+| Before these changes | 3 | 12,000, 1,000 | 75,800, no fault | Only the full power loss: no violation |
+| With them, and paced admission | 3 | 12,000, 1,000 | About 88,000 | Not audited |
+| The same, with longer write rounds | 3 | 6,000, 600 | 85,900 | 46.5 million groups, no violation |
+| The start limit needs a saturated loop | 3 | 11,000, 1,000 | About 100,000, no fault | Not audited |
+| `0f5247a` | 6 | 5,500, 1,500 | 118,600 | 54.0 million groups, no violation |
