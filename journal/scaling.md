@@ -50,9 +50,64 @@ under 1% aborted, and already refused a third of 27,000 groups/s.
 
 Simulation later confirmed this, and [the limit was replaced](admission-pacing.md).
 
-Even with no refusal, 15% of the groups would abort at 300 machines. Each leader talks to each venue,
-and a batch can wait only a fraction of the lease, so packets per machine grow with the cluster.
-Relays between shards and venues would bound that, for one more hop. They were not built.
+That curve was 49,500, 141,000, 289,000 and 442,000 groups/s, at 5,000 offered per machine.
+
+## Where the lease goes
+
+With the refusals gone, aborts remained. Each leader talks to each venue, and a vote can wait only a
+fraction of the lease, so packets per machine grow with the cluster. From the injected latency alone,
+without hedging, an overhead of 10 ms makes 2.6% of the groups miss their lease, 20 ms 11% and 28 ms 36%.
+
+The runs of this section used the generators' counts and were not audited. Leaders and venues had 4
+cores, a leader had 25,000 to 30,000 groups/s, and a venue 80,000 to 110,000.
+
+| Machines | Change | Aborted before | After |
+|---|---|---|---|
+| 30 | With 10 ms rounds, a lease starts in the round that writes its RESERVEs (`Network.isWriteDue`) | 14.0% | 7.5% |
+| 30 | Young generations of 2 and 3 GiB in place of 256 MiB, on other machines | 8.2% | 4.0% |
+| 100 | Venues do not pace: 28,000 writes/s each in place of 4,600 | 22% | 43% |
+| 100 | 45 shards with one replica: venues hold votes for 10 ms in place of 6 | 45% | 37% |
+| 24 | Venues on one thread in place of two | 5.6% | 11.5% |
+| 24 | A plain disk in place of one that can emulate power loss | 6.7% | 5.6% |
+
+The percentages are of the admitted groups. In the first row the old concurrency limit refused 9%
+after the change and none before, which flatters it.
+
+One commit made four changes, and none has a figure of its own. `WriteQueue` spaces a venue's writes
+evenly, client links wait up to 25 ms, a round gets its own short poll, and heartbeats wait for a round.
+
+Temporary histograms then timed each stage, as mean / p99 in ms, with 10 ms pacing:
+
+| Stage | 11 shards, 10 venues | 60 shards, 6 venues: the three with 4 cores | The three with 8 cores |
+|---|---|---|---|
+| Lease start to socket write | 1.0 / 3.0 | | |
+| Network round trip, by UDP | 3.0 / 7.2 | 3.6 / 10.0 (all six) | |
+| To the venue's engine thread | 0.4 / 1.9 | 0.5 to 3.0 / 4 to 24 | 0.2 to 0.9 / 1 to 5 |
+| Wait for the ledger | 0.9 / 4.1 | 0.8 to 3.2 / 3 to 12 | 0.5 to 1.7 / 2 to 7 |
+| Longest wait for the venue's write | 9.4 / 10.7 | 9.2 / 11 to 14 | 9.3 / 10 to 11 |
+| To the leader's lane | 0.6 / 3.5 | | |
+| Aborted | 5.6% | 16% (all six) | |
+
+A leader with 42 lightly loaded venues aborted only 8%, so the fan-in at a busy venue is what hurts.
+A machine that reports 2.4 of its 4 cores busy is charged about 3.5 by its host, which also runs its
+virtual devices. The stalls are probably that host's CPU quota. The final curve therefore uses 6 cores.
+
+Wrong guesses:
+
+- **Idle cores wake slowly, so keep them spinning.** With an idle-priority spin loop on each core,
+  30 machines committed 39% in place of 89% (both audited).
+- **BBR paces the sparse links.** The lowest pacing rate of any busy link was 495 Mbit/s.
+- **Locked liquidity delays votes.** About 3% of the RESERVEs waited, at 6% aborted and at 37% alike.
+
+Relays between shards and venues would bound the packets, but a hop costs 3 ms of round trip here,
+plus its own batching, to save a mean wait of 5 ms. They were not built. Nor was one connection per
+pair of machines for all lanes of a node, which would divide a venue's fan-in by the lane count.
+
+## 3,000 clients
+
+The first audited run committed 94.4% of 15,000 groups/s, and the log delay limit refused 2.6%. With
+the start queue, the sockets thread and hedged RESERVEs together it committed 99.1%. The first run
+also showed that no client sent enough groups to start a probe, so the clients' probes are now staggered.
 
 ## 1,000 machines
 
@@ -64,8 +119,7 @@ Two changes came from reading the code beforehand, so neither has a figure of it
 
 The expected storm of TLS handshakes did not stop the cluster from forming, with the venues started
 over 15 s and the default 500 and 700 ms socket timeouts. `leglock.extraLinkTimeoutMs` was added for
-that case, never used, and removed. The one-core machines ran with the C1 compiler only, and the build had the
-patch above.
+that case, never used, and removed. The one-core machines ran with the C1 compiler only.
 
 38 machines came up after the start command, so the load had to be repeated. The machine budget then
 ran out just before the audit. Six machines were destroyed only after the load had ended, because
