@@ -26,7 +26,10 @@ import org.slf4j.LoggerFactory;
  */
 final class DataDirectory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
-  private static final int FORMAT_VERSION = 1;
+
+  /** Also covers {@code GroupId.computeHash}: under another hash, a stored ID would run again. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = ".lock";
   private static final String CORRUPTION_MARKER = ".corrupt";

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +31,19 @@ class DataDirectoryTest {
             () -> openDirectory(TEXT.replace("initialNodes: [C1]", "initialNodes: [C0]"), "C0"))
         .hasMessageContaining("initialNodes");
     openDirectory(TEXT.replace(", nodes: [C1]", ", nodes: [C0]"), "C0").close();
+  }
+
+  @Test
+  void refusesDataIndexedByAnEarlierIdHash() throws IOException {
+    String fields =
+        "formatVersion=1\nname=C0\n"
+            + String.join("\n", DataDirectory.formatImmutableSettings(parseConfig(TEXT)));
+    CRC32C checksum = new CRC32C();
+    checksum.update(fields.getBytes(StandardCharsets.UTF_8));
+    Files.writeString(
+        path.resolve("identity"), fields + "\nchecksum=" + Long.toHexString(checksum.getValue()));
+    assertThatThrownBy(() -> openDirectory(TEXT, "C0"))
+        .hasMessageContaining("created with formatVersion=1");
   }
 
   @Test

@@ -83,9 +83,11 @@ class GroupTest {
     assertThat(new Encoder().write(new GroupId(7, uuid)).getLength()).isEqualTo(18);
   }
 
-  /** Stored outcomes are found by this hash, so a library upgrade must not change it. */
+  /** Stored outcomes are found by this hash, so a change needs new data and wire versions. */
   @Test
   void keepsTheIdHashStable() {
     assertThat(new GroupId(7, "basket-1").computeHash()).isEqualTo(3116563653042207394L);
+    assertThat(new GroupId(7, "123e4567-e89b-12d3-a456-426614174000").computeHash())
+        .isEqualTo(3211459973152803657L);
   }
 }
