@@ -3,7 +3,10 @@ package io.leglock.harness.cluster;
 import io.leglock.server.config.ProcessConfig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The JVM options of every Leglock process. The environment variables {@code
@@ -92,7 +95,7 @@ public final class JvmOptions {
   private static final List<String> GATEWAY =
       List.of(
           "-XX:+UseParallelGC",
-          "-XX:ParallelGCThreads=4",
+          GC_THREADS,
           "-Xms1g",
           "-Xmx3g",
           "-Xmn768m",
@@ -174,14 +177,33 @@ public final class JvmOptions {
     }
     String extra = System.getenv(variable);
     if (extra != null && !extra.isBlank()) {
-      List<String> overrides = List.of(extra.strip().split("\\s+"));
-      // The last of two equal options wins, but two collectors are an error.
-      if (overrides.stream().anyMatch(JvmOptions::selectsCollector)) {
-        options.removeIf(JvmOptions::selectsCollector);
-      }
-      options.addAll(overrides);
+      applyOverrides(options, List.of(extra.strip().split("\\s+")));
     }
     return options;
+  }
+
+  /** The last of two equal options wins, but two collectors or -Xms above -Xmx are an error. */
+  static void applyOverrides(List<String> options, List<String> overrides) {
+    if (overrides.stream().anyMatch(JvmOptions::selectsCollector)) {
+      options.removeIf(JvmOptions::selectsCollector);
+    }
+    if (findSmallestHeapBytes(overrides) < findSmallestHeapBytes(options)) {
+      options.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
+    }
+    options.addAll(overrides);
+  }
+
+  /** Returns the smallest -Xms or -Xmx in {@code options}, or infinity if there is none. */
+  private static double findSmallestHeapBytes(List<String> options) {
+    Pattern heapOption = Pattern.compile("-xm[sx](\\d+)([kmgt]?)");
+    return options.stream()
+        .map(option -> heapOption.matcher(option.toLowerCase(Locale.ROOT)))
+        .filter(Matcher::matches)
+        .mapToDouble(
+            size ->
+                Double.parseDouble(size.group(1)) * Math.pow(1024, " kmgt".indexOf(size.group(2))))
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   private static List<String> joinLists(List<String> first, String... others) {
