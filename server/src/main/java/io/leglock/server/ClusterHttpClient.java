@@ -16,6 +16,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -70,24 +74,32 @@ public final class ClusterHttpClient {
    */
   private byte[] sendRequest(String baseUrl, String path, @Nullable String body, Duration timeout)
       throws IOException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(baseUrl + path)).timeout(timeout);
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + path));
     if (path.startsWith("/v1/")) {
       request.header("Authorization", "Bearer " + token.get());
     }
     if (body != null) {
       request.POST(HttpRequest.BodyPublishers.ofString(body));
     }
+    Future<HttpResponse<byte[]>> pendingResponse =
+        client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     HttpResponse<byte[]> response;
     try {
-      response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+      // HttpRequest.timeout ends with the headers, so a peer that dies later would block forever.
+      response = pendingResponse.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("the request to " + baseUrl + " was interrupted", e);
-    } catch (ConnectException e) {
-      throw new IOException("cannot connect to " + baseUrl, e);
-    } catch (IOException e) {
-      throw new IOException(baseUrl + " is unreachable: " + e, e);
+    } catch (TimeoutException e) {
+      throw new IOException(baseUrl + " did not answer within " + timeout.toSeconds() + " s", e);
+    } catch (ExecutionException e) {
+      throw new IOException(
+          e.getCause() instanceof ConnectException
+              ? "cannot connect to " + baseUrl
+              : baseUrl + " is unreachable: " + e.getCause(),
+          e.getCause());
+    } finally {
+      pendingResponse.cancel(true);
     }
     if (response.statusCode() / 100 != 2) {
       String text = new String(response.body(), StandardCharsets.UTF_8).strip();

@@ -1,0 +1,40 @@
+package io.leglock.server;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.leglock.server.config.ClusterDirectory;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterHttpClientTest {
+  @Test
+  @Timeout(20)
+  void timesOutWhenAPeerStopsWithinTheResponseBody(@TempDir Path path) throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress(NetUtil.LOCALHOST4, 0), 0);
+    server.createContext(
+        "/metrics",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 100);
+          exchange.getResponseBody().write('#');
+          exchange.getResponseBody().flush();
+        });
+    server.start();
+    try {
+      ClusterHttpClient http =
+          new ClusterHttpClient(
+              ClusterDirectory.ofConfigFile(path.resolve("cluster.yaml")), false, () -> "");
+      assertThatThrownBy(
+              () -> http.fetchMetrics("http://127.0.0.1:" + server.getAddress().getPort()))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("within 3 s");
+    } finally {
+      server.stop(0);
+    }
+  }
+}
