@@ -88,6 +88,7 @@ public final class EventLoop {
     while (!tasks.isEmpty()) {
       tasks.remove().accept(nowNs);
     }
+    actor.onInputEnd(nowNs);
     long deadlineNs = actor.poll(nowNs);
     if (deadlineNs != Actor.NO_DEADLINE) {
       scheduleRun(Math.max(MIN_POLL_INTERVAL_NS, process.getClock().toDelayNs(deadlineNs)));
