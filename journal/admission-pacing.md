@@ -10,8 +10,8 @@ about 165,000 groups/s, and a flooding account left the others 80%.
 ## Method
 
 `experiments/hot-venue` got CPU time per message, pauses and network jitter. A simulated node reads all
-of its input, is busy for its cost, and then writes, as an event loop does. The figures of the next two
-sections are **simulated**, with 3 shards and seed 1.
+of its input, is busy for its cost, and then writes, as an event loop does. The figures of the next
+section are **simulated**, with 3 shards and seed 1.
 
 | Case | Setup |
 |---|---|
@@ -55,3 +55,33 @@ With no fault, `peak` commits 99.74% in rows 0 and 7, and nothing is refused.
 - **Headroom by share did not protect the other accounts** when CPU was the limit, because they shared
   the queue that the flood kept at its target. An AIMD rate for the flood keeps the queue short.
 - **A lasting step in latency costs 2%** over 6 s. It cannot be told from a queue without a probe.
+
+**Repeated RESERVEs then undid much of this**, because a stalled venue makes every vote overdue. Now a link
+gets no optional message while it has a queue or a rate limit. `peak` (99.99%) is unchanged by that, and
+`wide` commits 99.97% with no refusal.
+
+| | Hot pause, % | Venue, /s | Flood: others, % |
+|---|---|---|---|
+| Repeats whenever the budget allows | 91.9 | 65,100 | 92.8 |
+| None on a congested link | 97.6 | 90,100 | 99.6 |
+
+The forecast also grew from 12 to 20 ms, for slack on slow hosts. That costs the burst case: 152,000/s
+against 162,600 (that run also had a longer deferral).
+
+## What real processes showed
+
+- **The start limit must not follow the log delay.** On nine machines it refused 60,000 of 150,000 groups/s
+  with loops 70% busy, since that network's delay does not fall with the load. It now follows the length
+  of the leader's ticks only. Unused starts carry over, because clients send in batches.
+- **A queue behind full links is harmful.** At 600,000/s the queue never drained, and a million groups
+  waited for their timeout: 110,000/s committed, with a p99 of 811 ms. Now nothing waits while the links
+  refuse a third of the groups. At 96,000/s offered to 15 hot sessions on 8 cores, goodput went from
+  29,100 to 35,500/s and p99 from 396 to 67 ms (one run each; the first was being profiled, and the builds
+  differ in more).
+- **Allowing longer ticks was a wrong guess.** At 200,000/s on three 8-core machines, one run each:
+
+| Mean tick above which the start limit falls | Committed/s | p99, ms |
+|---|---|---|
+| 2 ms | 66,300 / 23,400 / 52,800 | 116 / 240 / 118 |
+| 3 ms | 70,200 / 20,000 / 47,900 | 151 / 278 / 227 |
+| 6 ms, two of the machines | 55,700 / 48,900 | 169 / 221 |

@@ -94,3 +94,20 @@ the model predicts.
 98.0 / 98.8 / 98.3% against 96.4 / 98.7 / 98.2% committed, p99 of 110 / 70 / 106 against 147 / 73 /
 98 ms, and coordinator CPU of 107 / 111 / 101 against 126 / 108 / 97 µs per group. `wide.yaml` and the
 hot venue's CPU were not compared on real processes.
+
+## Later levers
+
+Simulated with 3 shards and 0.9 ms per log entry, seed 1. Each row changes only the first.
+
+| Variant | All | 6 legs | Top book | p99, ms |
+|---|---|---|---|---|
+| The product above | 97.1 | 95.6 | 69 | 56.1 |
+| A wait of a sixth of the TTL | 97.2 | 95.7 | 76 | 56.6 |
+| A deferral of up to 18 ms | 97.4 | 95.9 | 70 | 57.0 |
+| CONFIRM twice from a conflict share of 0.01 (4% more messages) | 97.6 | 96.2 | 73 | 55.4 |
+| Deferral and second CONFIRM from 0.004 (5% more messages) | 97.8 | 96.5 | 79 | 55.4 |
+| The venue sends a contended book's votes twice | 98.2 | 97.2 | 80 | 54.6 |
+| Overdue RESERVEs repeated, and [paced admission](admission-pacing.md): **the product now** | 98.0 | 96.8 | 74 | 52.1 |
+
+The second vote was left out. It adds work to the busiest threads, and gains only from the injector's
+independent delays. The further CONFIRMs would use the budget that absorbs a pause.

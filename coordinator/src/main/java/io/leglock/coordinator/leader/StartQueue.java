@@ -27,7 +27,7 @@ final class StartQueue<T> {
    * Only a saturated loop has longer ticks. They keep locks past their TTL, and the resulting
    * inquiries add to the load.
    */
-  private static final long MAX_MEAN_TICK_NS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long BUSY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final double DECREASE_FACTOR = 0.85;
   private static final double INCREASE_FACTOR = 1.1;
@@ -50,7 +50,6 @@ final class StartQueue<T> {
    */
   static final int FAST_DRAIN_GROUP_COUNT = 768;
 
-  private static final long BUSY_TICK_NS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int ARRIVALS_PER_DRAINED_GROUP = 4;
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final int GROWTH_INTERVALS_TO_OVERLOAD = 4;
@@ -152,7 +151,7 @@ final class StartQueue<T> {
     // Links that refuse a third of the new groups have no spare capacity for the waiting ones.
     overloaded |= intervalLinkRefusalCount > intervalStartCount / 2;
     double factor =
-        meanTickNs > MAX_MEAN_TICK_NS && getLoad() == FairShare.Load.FULL
+        meanTickNs > BUSY_TICK_NS && getLoad() == FairShare.Load.FULL
             ? DECREASE_FACTOR
             : INCREASE_FACTOR;
     startLimit = Math.max(MIN_STARTS_PER_TICK, Math.min(MAX_STARTS_PER_TICK, startLimit * factor));
