@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 final class CliProcess {
   /** Servers that a test starts are detached from the command, but end with the test's JVM. */
   private static final String SERVER_OPTIONS =
-      "-XX:TieredStopAtLevel=1 -D"
+      "-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch -D"
           + ServerMain.OWNER_PID_PROPERTY
           + "="
           + ProcessHandle.current().pid();
@@ -39,6 +39,7 @@ final class CliProcess {
     builder.environment().remove("LEGLOCK_DIR");
     builder.environment().put("LEGLOCK_COORDINATOR_OPTIONS", SERVER_OPTIONS);
     builder.environment().put("LEGLOCK_VENUE_OPTIONS", SERVER_OPTIONS);
+    builder.environment().put("LEGLOCK_GATEWAY_OPTIONS", SERVER_OPTIONS);
     return builder;
   }
 
