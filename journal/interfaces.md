@@ -3,7 +3,7 @@
 Targets: HTTP and FIX each carry 20,000 groups/s per gateway process and add under 2 ms at p99; one Java client carries
 100,000 groups/s; `submit` streams a million groups in bounded memory.
 
-[docs/interface-benchmark.md](../docs/interface-benchmark.md) has the method. All runs below were on an otherwise idle
+[docs/interface-benchmark.md](../docs/interface-benchmark.md) has the method. Unless stated, runs were on an otherwise idle
 32-vCPU AMD EPYC virtual machine with JDK 17, and none had a violation. A cell lists its three runs in order.
 
 ## FIX: the worst gap
@@ -33,12 +33,81 @@ With 21 s of warm-up and 6 s measured, at e08f56c, the tail did not improve. Bot
 | FIX | 10.1, 10.4, 9.5 | 8.7, 9.2, 8.3 | 211, 75, 101 | 24, 18, 18 |
 | HTTP | 8.8, 8.5, 8.2 | 8.2, 8.0, 7.7 | 42, 39, 59 | 15, 15, 16 |
 
-The throughput targets are met and the p99 targets are missed. The cause is not isolated. Candidates, none tested:
+That test had a defect: the ramp reached the full rate 2 s before the measured period, however long the warm-up was. It
+now ends after 5 s. With that, compiler logs show a few compilations a second while measuring, so the guess stays wrong.
 
-- The gateway shares a G1 heap with node C0. A pause there delays all of its groups, but a third of the control's.
-- The load side is included: four stock QuickFIX/J initiators parse and validate every report.
+## Isolating the tail
 
-The next step is to log collections in both JVMs, and to time `fix-gateway` as a separate process.
+"Small machine" is an 8-vCPU virtual machine on a noisy host, with 1 node, 1 shard and 2 venues, because the whole cluster
+saturates it. It served for CPU time and pauses. Its latencies vary by a factor of two.
+
+### The node's heap
+
+At 20,000 groups/s, in one run each, the node paused this often in 9 s:
+
+| Small machine | Gateway in the node | Gateway process |
+|---|---|---|
+| HTTP | 13 times | 3 times |
+| FIX | 44 times, and 72% committed | 3 times, and 99.7% committed |
+
+In one overloaded FIX run G1 grew the node's heap, and pre-touched it inside a pause of 1.6 s, which caused elections. So
+`fix-gateway` became `gateway`, which serves both. At 10,000 groups/s the gain for HTTP is within the noise: it added 1.3,
+3.1 and 4.8 ms at p99 in the node, and 2.9, 2.0 and 2.8 ms in its own process.
+
+### The senders
+
+At 20,000 groups/s, four stock initiators took 2.8 cores and the gateway's event loops 1.3. The step `fix` now uses a light
+sender (1.5 cores, over half of it in the kernel), as `http` does. The stock one is the step `quickfix`.
+
+### Formatting replies
+
+A list causes about five replies, and QuickFIX/J builds each as sorted maps of field objects. `OutgoingMessage` formats
+them directly, and a property test compares its bytes with QuickFIX/J's. Small machine, stock initiators, 10,000 groups/s:
+
+| | Event loop cores | Collections in 9 s | Added at p99, ms |
+|---|---|---|---|
+| QuickFIX/J messages | 1.09, 1.07, 1.08 | 8, 9, 8 | 5.2, 3.5, 3.9 |
+| `OutgoingMessage` | 0.88, 0.92, 0.91 | 5, 5, 6 | 5.1, 2.4, 2.6 |
+
+Parsing and validation are still 31% of the gateway's samples. They stay in QuickFIX/J, since they read untrusted input.
+
+HTTP responses were encoded on the client's single thread. Moving that to the event loops took the thread from 0.35 to 0.25
+cores (one run each). HTTP also went from 4 to 8 event loops on each side, which was not timed alone.
+
+### Wrong guess: what remains is the gateway's collector
+
+Alternating runs at 20,000 groups/s, with every process free to use every CPU:
+
+| Gateway | Mean pause under FIX, ms | HTTP added at p99, ms | FIX added at p99, ms |
+|---|---|---|---|
+| Serial, 768 MiB young | 7.9, 8.4, 6.1 | 4.1, 4.4, 13.4 | 14.8, 9.4, 19.5 |
+| ZGC, 2 GiB | 0.5, 0.5, 0.4 | 15.8, 7.6, 8.6 | 14.6, 21.2, 222.5 |
+
+ZGC removed the pauses and not the tail, although p50 was only 0.4 to 1.7 ms above the control's. In the senders' JVM, ZGC
+with a heap that could grow caused 160,000 page faults a second.
+
+Serial paused for 1% of the time, which is enough to set p99, so 6cc8f99 made ZGC the default. That was a mistake. Its heap
+gets no huge pages, and pre-touching it delayed a restart: 8.2, 8.0 and 7.6 s until ready, against 3.6, 2.5 and 2.5 s with
+the parallel collector and 1 GiB. It also exhausted an 8 GiB test machine. The parallel collector pauses for 4 to 5 ms.
+
+### Shared CPUs
+
+The histories showed one FIX session at a time stalling for 20 to 80 ms, while the control did not. A flight recording
+cleared the history writer, and found 59 non-blocking socket writes of 5 to 70 ms on the FIX event loops. The threads' run
+queue delays were at most 14 ms, and half of the CPUs were idle. Moving the gateway, the senders and the cluster to separate
+CPUs, within one run, took FIX from 23.0 to 1.5 ms added. The mechanism in the kernel or the hypervisor is not identified.
+A deployment has its clients on other machines, so the benchmark now separates them by default.
+
+The figures in docs/interface-benchmark.md followed from that. They were not alternated with shared CPUs, and the
+collector and the cluster had changed too. The host was busy in four of those six runs: their virtual CPUs waited for
+98 to 498 s in total, against 2 and 4 s in the last two. One earlier run with ZGC added 1.3 ms for HTTP and 0.5 ms for FIX.
+
+Not tried: a client on each event loop, which would save two thread hand-offs out of the 0.4 ms added at p50.
+
+### Other sizes
+
+One run each on 8 shared vCPUs. At 300 groups/s with another seed, where little code is compiled, HTTP added 2.3 ms at p50
+and 4.9 ms at p99, and FIX 2.0 and 1.0 ms. `submit` took 2.9 s for 1,000 groups, and 54 s for 3 million in a 96 MiB heap.
 
 ## Java client
 
@@ -48,7 +117,7 @@ The next step is to log collections in both JVMs, and to time `fix-gateway` as a
 | 100,000/s, after that | 77,037, 88,536, 86,372 | 67, 58, 58 | 58, 57, 57 |
 
 One client sent 100,000 groups/s and got an answer to each, within 1 ms of the control at p50. The cluster did not commit
-them all: most failures were LEASE_EXPIRED, then OVERLOADED.
+them all: most failures were LEASE_EXPIRED, then OVERLOADED. With the corrected ramp and a faster cluster it does.
 
 ## submit
 
@@ -57,3 +126,7 @@ It committed 99.50%, 99.99% and 100.00%.
 
 Submitting while reading would start sooner, but a later row can show that an earlier CSV group was split, and that
 group would already have traded in part. So `submit` validates everything into a temporary file first.
+
+For one group the command is all JVM start: 1.14, 1.20 and 1.17 s on the small machine. C1 alone gave 1.14, 0.89 and
+0.93 s, but would slow a large file. A class data archive gave 0.94, 0.86 and 0.67 s, but is an 18 MB file for each JDK and
+build, in a directory that may be read-only. Neither is used: a script that needs speed uses HTTP.
