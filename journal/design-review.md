@@ -51,3 +51,37 @@ were found by comparing method bodies and by reading comments.
   constant faults in the checker. Each is confined to its own modules.
 - The checker and the simulation's invariants repeat product types on purpose, so that they share no
   mistake with it.
+
+## Second review
+
+A model that wrote none of them reviewed the changes after `10cd22f`, which several authors made in
+parallel. It read most changed product code and few of the tests. Nothing was timed. The simulation's
+trace hash over 60 seeds is the same before and after the changes below. It does not cover `transport`.
+
+A group's path is still the eleven steps of the architecture page, and each safety rule kept its
+class. The first two items of the list above no longer hold.
+
+| Finding | Change |
+|---|---|
+| `Voting` mixed the lease rule with deferral, hedging and contention statistics | `ReserveSender` has all that affects only timing. |
+| `ShardLeader` served status reads, and set the kill switch that `Admission` checks | `StatusReader`; both halves of the switch are in `Admission`. |
+| `Outbox`, the venue's "durable, then send", also timed the disk | `SyncDelaySampler` |
+| Shards joined a ballot through `Acceptor.joinBallot`, and venues through two lambdas | Both use the method. |
+| `ActorHost` managed a second host's mailbox and pacing, and copied the Unix socket switch to it | `PeerOffload`; the switch is in `HostSettings`. |
+| `NetworkProperties` had one property left | `WritePacer` reads it. |
+| `GenerateRun` no longer compiled, and the prefetching patch no longer applied | Fixed; `experiments/README.md` names each patch's commit. |
+| The docs lacked the new threads, the start queue and peer heartbeats, and described the old index batch | Corrected |
+
+The duplicate detector reported 23 new pairs. Of those, 22 match only in shape, and one is a
+constructor's parameter list.
+
+Left as it is:
+
+- Admission is now the hardest part to follow. `StartQueue`, `AdaptiveRateLimit`, `DelayBaseline`,
+  `FairShare` and `LogDelayLimit` are five controllers that act on the same traffic, each with its own
+  tuned constants. Merging any two needs new measurements.
+- `ActorHost` still has four optional modes, each with one caller. Write pacing, which is off by
+  default, has two mechanisms and reaches into `Voting`, `VenueLinks` and `ShardLeader`.
+- `JvmOptions` is long, but has one job. It sees no config when the launcher script calls it, so
+  `leglock venue` gives a busy venue the heap of a quiet one.
+- No build compiles `experiments/`, so its sources can break again unnoticed.
