@@ -22,6 +22,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
+import io.netty.channel.unix.Errors;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.SocketAddress;
@@ -48,6 +49,13 @@ final class Sockets {
   private static final int READ_BUFFER_BYTES = 32 * 1024;
 
   private static final int MAX_NODE_READS_PER_ITERATION = 16;
+
+  static {
+    if (Epoll.isAvailable()) {
+      // Otherwise the first failed read or write initializes this class, and deoptimizes the loop.
+      int unused = Errors.ERRNO_EAGAIN_NEGATIVE;
+    }
+  }
 
   private Sockets() {}
 
