@@ -50,6 +50,9 @@ final class ScriptedShard implements ReplicaHost, Replica {
   final ShardReplica shard;
   int term;
   boolean isWriteDue = true;
+  List<Integer> caughtUpNodes = List.of();
+  int deferringNode = -1;
+  final List<Integer> transferTargets = new ArrayList<>();
   int windowLimit = 500;
 
   ScriptedShard(AccountLimits... limits) {
@@ -200,7 +203,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
 
   @Override
   public boolean canTransferLeadership(int node) {
-    return false;
+    return caughtUpNodes.contains(node);
   }
 
   @Override
@@ -208,12 +211,12 @@ final class ScriptedShard implements ReplicaHost, Replica {
 
   @Override
   public boolean isLeadershipDeferred(int node) {
-    return false;
+    return node == deferringNode;
   }
 
   @Override
   public void transferLeadership(int node) {
-    throw new UnsupportedOperationException();
+    transferTargets.add(node);
   }
 
   @Override

@@ -1,0 +1,75 @@
+package io.leglock.coordinator;
+
+import static io.leglock.coordinator.ScriptedShard.createGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.protocol.cluster.ShardPlacement;
+import io.leglock.protocol.cluster.Topology;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node 0 leads a shard that prefers node 1 and then node 2. */
+class HandoverTest {
+  private final ScriptedShard script = new ScriptedShard().electLeader();
+
+  @BeforeEach
+  void preferOtherNodes() {
+    Topology current = script.lane.topology;
+    List<Integer> nodes = List.of(1, 2, 0);
+    script.lane.topology =
+        new Topology(
+            current.version() + 1,
+            current.catalog(),
+            current.laneCount(),
+            current.coordinators(),
+            current.venues(),
+            List.of(new ShardPlacement(nodes, nodes)));
+    script.caughtUpNodes = List.of(1, 2);
+  }
+
+  @Test
+  void waitsUntilThePreferredNodeHasWarmedUp() {
+    script.deferringNode = 1;
+    runFor(70_000);
+    assertThat(script.transferTargets).isEmpty();
+
+    script.deferringNode = -1;
+    runFor(500);
+    assertThat(script.transferTargets).containsExactly(1);
+  }
+
+  @Test
+  void movesToTheSecondNodeOnlyIfTheFirstStaysDown() {
+    script.caughtUpNodes = List.of(2);
+    runFor(59_000);
+    assertThat(script.transferTargets).isEmpty();
+
+    runFor(2_000);
+    assertThat(script.transferTargets).containsExactly(2);
+  }
+
+  @Test
+  void stoppingLeaderDecidesItsGroupsAndIgnoresAWarmUp() {
+    script.deferringNode = 1;
+    script.submitGroup(createGroup(1, "a"));
+    script.commitLog();
+    script.lane.shuttingDown = true;
+    runFor(30);
+    assertThat(script.transferTargets).isEmpty();
+
+    script.receiveYesVote(0, 0);
+    script.receiveYesVote(1, 0);
+    runFor(10);
+    assertThat(script.transferTargets).containsExactly(1);
+  }
+
+  private void runFor(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+      script.shard.runMaintenance(/* isWarmingUp= */ false);
+      script.advanceTime(10);
+      script.commitLog();
+      script.discardMessages();
+    }
+  }
+}
