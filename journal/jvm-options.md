@@ -59,5 +59,6 @@ C2 still traps at a class that is not initialized, and at a `new` or a lambda th
 | Initialize all our classes at start-up | Removes only the first kind. A `new` traps until its own constant pool entry is resolved, even if the class is loaded. We removed the preloader for that reason, and restored it when traps of the first kind kept appearing. |
 | Run the rare paths in the warm-up, or move a rare `new` to a method of its own | Removes the second kind. The worst case needed no fault: the first full index batch invalidated about 17 methods, on all replicas at once. |
 | Both | In a 60 s `peak-faults` run at 20,000 groups/s, JFR recorded no trap in the surviving coordinators, the hot venue, a quiet venue or the load generator. At 150,000 groups/s about 30 methods in the 43 processes are still invalidated. |
+| Initialize Netty's `Errors` class at start-up | Removes a client's traps in `Socket.recvAddress` and `sendAddress` at its first failed read or write. |
 | Compiler threads at nice 10 | First commit after 176, 165, 338 and 189 ms, against 150, 319, 370 and 122 ms. Not adopted. |
 | At most four compiler threads in a coordinator | On 32 vCPUs a restarted node's compilers used up to 4.7 cores. With the limit, its handover came at the same time (one run each). Adopted, to bound that burst. |

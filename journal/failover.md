@@ -1,0 +1,107 @@
+# Failover
+
+`peak-faults` committed 85 to 90% of 150,000 groups/s. A shard committed again 756 to 836 ms after a
+kill, and every shard slowed for a second or more.
+
+"Small" runs below are on 8-vCPU machines with 10 venues, 3 shards and 20,000 groups/s. "Full" runs are
+the unchanged scenarios on 32 vCPUs. The checker passed all of them. Losses are in milliseconds of the
+whole cluster's traffic, so 1% of a 60 s run is 600 ms.
+
+## The budget
+
+A node leads a third of the shards. This is an estimate of the least that each fault can cost.
+
+| Fault | Aborted | Later than 62 ms |
+|---|---|---|
+| 12 pauses of 30 ms | 25 ms | 90 ms |
+| A kill, with 115 ms until the first BEGIN | 8 ms | 45 ms |
+| A 2 s pause, with 170 ms until the first BEGIN | 8 ms | 60 ms |
+| 4 handovers of one of six shards, 75 ms each | 0 | 50 ms |
+| Share of the run | 0.07% | 0.4% |
+
+So the elections were never the problem. One second in which all shards are slow costs more than all
+of them together, and [deoptimization](jvm-options.md#a-failure-deoptimizes-every-process) caused
+several. A p99 of 62 ms also needs a steady state with under 0.6% of groups above it.
+
+## Where the time goes
+
+Milliseconds after the signal, from temporary log lines in two full runs with all but the last lever below.
+
+| | Kill | Pause |
+|---|---|---|
+| A follower detects it | 37 to 47 | 127 to 147 |
+| Elected | 51 to 64 | 143 to 153 |
+| First entry applied, open groups inherited, clients told | 80 to 95 | 148 to 159 |
+| Logged on, first BEGIN applied | 109 to 116 | 163 to 189 |
+| First commit of the slowest shard reaches its client | 143, 161 | 219, 296 |
+
+We expected a kill to be detected at once. It takes 26 ms or more, presumably because Linux frees a
+process's memory before it closes its sockets. No timeout can beat that, since a 30 ms pause must cause
+no election.
+
+## Levers
+
+| Change | Before | After |
+|---|---|---|
+| Venues start early ballots only when a majority of replicas is unreachable. Before, they started 30 ms after the leader's disconnect, just ahead of the new leader's logon. Small, three pairs. | First commit after 206, 322, 281 ms | 150, 219, 165 ms, and no ballot reached the shard |
+| A pre-vote that arrives early is kept, and the longer log campaigns at once. Small, a 2 s pause, three runs each. | Elected 31, 5 and 5 ms after the first follower's timeout | 24, 10 and 12 ms: no measurable gain. Kept, since it removes a retry of 15 to 30 ms from the worst case. |
+| No handover to the second node while the first restarts | A second drain of the same shard in 3 of 6 small runs | None |
+| Archive pages are copied without decoding | Not measured alone | |
+| Attempt timers in a list instead of a tree | `RequestTable.removeRequest` led a storm client's profile | Not measured alone |
+| A backlog drains at twice the normal rate only for 768 groups, and clients resend it at once. Before, all shards dipped 200 ms after each failover, probably because the drain overloaded the hot venue. Full, a 2 s pause. | 78 ms of lease aborts, 90 ms refused (one run, on a slower host) | 11 to 90 ms and 40 to 173 ms in five failovers. Inconclusive. |
+| In a leader's first second, a group that finds the budget full waits. Small with the hot venue's sessions scaled to the rate, three pairs, each with three 2 s pauses. It trades refusals for latency. | Refused: 18 to 24 ms per handover, 32 to 62 per failover. Late: 7 to 20 and 53 to 137 ms. | Refused: at most 1 ms per handover, 0 to 15 per failover and once 90. Late: up to 95 and 94 to 214 ms. |
+
+## A node's return
+
+A restarted node follows without harm, since a majority does not wait for it. But it took its shard
+back after 3 s with the leader's code still interpreted.
+
+| Small at 30,000 groups/s, three runs each | The handover to the restarted node |
+|---|---|
+| 20 warm-up groups before listening | 59, 87 and 175 ms of lease aborts, over 0.4 to 2.6 s |
+| `FollowerWarmUp` (at 20,000 groups/s) | No 100 ms step with 4% more losses than the median |
+
+A longer warm-up before listening would leave the shard without a spare replica for that time. So the
+node joins first, warms up on another thread, and asks the leader to wait. It does so only under load,
+which spares idle clusters and tests. The first version ran flat out until the compilers were idle
+(270,000 to 540,000 groups), and ran again on a node that had merely been paused. Now it runs 60,000
+groups and then one round each 500 ms.
+
+A handover stops admission for the slowest open vote (up to 49 ms), an election (5 to 15 ms) and a logon.
+Overlapping those would need the new leader to decide groups that it did not reserve, which the protocol forbids.
+
+On a shared machine, the restart itself still shows. The new JVM's compilers take two to three cores for
+several seconds, which raises every shard's latency when few cores are idle.
+
+## Short stalls
+
+In a small run, 20 disk stalls of 150 ms or more caused no election. Ten were on one node and lost
+nothing measurable. Ten were on all three, and refused 222 to 278 ms of traffic each. No 30 ms pause
+caused an election in any run.
+
+In a full `deadline-race` run, the pauses of 150 and 200 ms did cause one. A timeout long enough to
+avoid that would put a real failover above 300 ms. After a 200 ms pause of the hot venue, goodput was back at
+95% within 200 ms. The refusals in between are the throttle's: all that was sent during the pause arrives in one window.
+
+## Retry storm
+
+A kill first finds its target and reads its counters, which took up to 400 ms. So the storm, scheduled
+100 ms after it, often came first. The harness now keeps the offset.
+
+About a third of a storming lane's time is `pread` in the archive. With 64 KiB of client input per loop
+iteration, open groups waited behind 1,000 such reads at each step.
+
+| Small, 75,000 groups three times, three pairs | Lease aborts and refusals |
+|---|---|
+| 64 KiB per iteration | 444, 251, 709 ms |
+| And at most 1 ms | 316, 278, 410 ms |
+
+## The leader change with no fault
+
+It happened once, in a 300 s run, and we did not reproduce it. In a 300 s small run of one shard at
+25,000 groups/s, which includes checkpoints and index merges, a watchdog saw no lane stall of 45 ms
+after start-up. Two causes remain plausible:
+
+- G1 grew the heap and pre-touched the new regions inside a pause. That stopped a coordinator for 1.6 s
+  in another run, and resident memory had grown by 0.5 GiB in this one. `GCTimeRatio=1` stops that growth.
+- The host descheduled the leader's vCPU. That run was on a busy host.
