@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class FileArchive implements OutcomeArchive {
   private static final int LOOKUP_BUFFER_BYTES = 512;
   private static final int SCAN_BUFFER_BYTES = 64 << 10;
+  private static final int FIRST_BATCH_KEY_COUNT = 20_000;
 
   private final int shard;
   private final ArchiveStore store;
@@ -46,7 +47,7 @@ final class FileArchive implements OutcomeArchive {
     long offset = appender.getEndOffset();
     appender.appendGroup(group);
     index.addGroup(store.computeHash(id), getSize() - 1, offset);
-    if (isBatchFull()) {
+    if (isBatchFull(getSize())) {
       storeIndexBatch();
     }
   }
@@ -147,7 +148,7 @@ final class FileArchive implements OutcomeArchive {
       index.addGroup(
           store.computeHash(FinalGroup.decode(payload).group().id()), groupCount++, offset);
       offset = cursor.getOffset();
-      if (isBatchFull() && offset <= syncedBytes) {
+      if (isBatchFull(groupCount) && offset <= syncedBytes) {
         store.indexer.submitTask(finishBatch(new ArchivePrefix(groupCount, offset)));
         store.indexer.awaitTasks();
         store.throwIfFailed();
@@ -169,8 +170,14 @@ final class FileArchive implements OutcomeArchive {
     };
   }
 
-  private boolean isBatchFull() {
-    return index.getBatchKeyCount() >= store.getBatchKeyLimit();
+  /**
+   * A new archive starts with small batches. Its first run and first merge recompile hot code,
+   * which should happen before the load is high.
+   */
+  private boolean isBatchFull(long groupCount) {
+    long keyLimit =
+        Math.min(store.getBatchKeyLimit(), Math.max(FIRST_BATCH_KEY_COUNT, groupCount / 2));
+    return index.getBatchKeyCount() >= keyLimit;
   }
 
   private Decoder requirePayload(RecordCursor cursor) {
