@@ -75,10 +75,30 @@ The hot venue's thread and the lanes are both near 90% busy while a third of the
 | 6, 6 | 89%, 45 / 80 | 89%, 64 / 99 (host busy) |
 | 3, 9 | 93%, 45 / 76 | 91%, 60 / 99 (host busy) |
 
+## Where the time goes
+
+With [more threads](threads.md), no thread is saturated at 150,000 groups/s. Mean milliseconds per
+phase, sampled at the leaders, warm-up included:
+
+| | 10,000 groups/s | 150,000 | Injected latency alone |
+|---|---|---|---|
+| BEGIN, DECISION and OUTCOME entries | 2.3, 2.2, 2.5 | 2.6, 2.4, 2.8 | |
+| Vote of the hot venue | 15.4 | 14.8 | 10.5 |
+| Vote of another venue | 16.8 | 17.9 | about 12.3 |
+
+So load hardly matters, and the disk does. It completes 45,000 to 60,000 requests a second for about
+20,000 syncs, and is flushing over 90% of the time. A request waits 0.35 to 0.45 ms. A sync is a data
+write, usually an inode write, and a flush, because this ext4 has no journal and writes a changed
+modification time even for `O_DSYNC`. A group waits about seven sync times, or 8 ms. Some 35 hand-offs
+between threads take the other 8. On a quiet 8-vCPU machine with 16 logs, p50 is 29.5 to 30.7 ms at
+30,000 groups/s.
+
+Flushing through a second, unmodified file would skip the inode write. It was not built, because no
+file system documents that as durable.
+
 ## What would move it
 
-None of these is built.
-
-1. Split the hot venue: sockets, codecs and delay lines on one thread, books and ledger on another.
-2. Keep a leader's open groups in flat arrays. An attempt is still about ten objects.
-3. Give the coordinator logs their own disk, or let one process sync several ledgers together.
+1. A disk for each process, as a real deployment has.
+2. Several engines in the hot venue, each with its own shards and ledger. One engine saturates near
+   255,000 groups/s.
+3. A leader that needs half the CPU, so that three shards are enough.
