@@ -133,15 +133,16 @@ The first four changes were not timed one by one.
 | The first four changes | 664, 474, 335, 588 | 406, 0, 0, 0 | 0 |
 | With the heartbeat, and unrelated speed-ups | 590, 276, 417 | 0 | 0 |
 
-At full size, on a 32-core machine that was overloaded before the kill, the target of 550 ms was met once in three runs.
+At full size, on a 32-core machine that was overloaded before the kill, the target of 550 ms was met once in four runs.
 The longest lock covers the whole run, so in the third row it came from the overload or the restart.
 
 | | Committed/s before the kill | From the kill until no lot is locked | Longest lock | Throttle rejects | Retransmitted |
 |---|---|---|---|---|---|
 | Before | 128,000 | At most 860 ms | 860 ms | 0 | 8,315 |
-| All changes | 76,000 | At most 460 ms | 519 ms | 0 | 0 |
+| All changes | 76,000 | At most 470 ms | 519 ms | 0 | 0 |
 | All changes | 62,000 | At most 370 ms | 803 ms | 0 | 0 |
 | All changes | 71,000 | At most 550 ms | 868 ms | 0 | 57 |
+| All changes | 60,000 | At most 350 ms | 676 ms | 0 | 0 |
 
 ## A backoff that outlived its cause
 
