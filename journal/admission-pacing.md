@@ -85,3 +85,27 @@ against 162,600 (that run also had a longer deferral).
 | 2 ms | 66,300 / 23,400 / 52,800 | 116 / 240 / 118 |
 | 3 ms | 70,200 / 20,000 / 47,900 | 151 / 278 / 227 |
 | 6 ms, two of the machines | 55,700 / 48,900 | 169 / 221 |
+
+## Full size
+
+Commit `9df3d32` on a 32-vCPU virtual machine with 6 shards: one audited run each, with no violation.
+The command is `./leglock run scenarios/NAME.yaml --output D --duration 10 --set warmUpSeconds=20`, with
+15 s for `dead-venue`. Other speed-ups are in this build too, so these are not admission's gains alone.
+
+| Scenario | Committed | p99, ms | |
+|---|---|---|---|
+| `peak` | 99.74% | 66.8 | 0.03% refused |
+| `wide` | 99.42% | 75.3 | None refused |
+| `overload` | 170,900/s | 116 | The host was busy |
+| `overload-bursts` | About 155,000 and 200,000/s in the two bursts | 98 | The first had a 200 ms dip |
+| `flooding-account`, the others | 99.71% | 69.0 | The flood commits 6,500/s |
+| `doomed-groups`, the others | 99.72% | 66.2 | |
+| `slow-venue`, groups that avoid it | 99.79% | 69.2 | 91% of its own failures are refusals |
+| `throttled-venue`, the same | 99.59% | 65.8 | 113 throttle rejects |
+| `dead-venue`, the same | 99.87% | 65.3 | |
+| `hot-venue` | 90.8% | 75.5 | 6 legs 86%; the largest legs 56% |
+
+**Three targets are missed.** Steady overload keeps 85% of the best burst's goodput, where 90% is the aim.
+The generator and the refusals take four more cores of the same machine, and a log entry takes 9 ms in
+place of 3. Thin books lose 6.8% to conflicts, probably because each sync on the shared disk lengthens a
+lock. And a venue that cuts its limit without notice rejects what is already in flight.
