@@ -18,15 +18,34 @@ machine, or with TLS on six 2-core virtual machines whose power loss drops unsyn
 | 10 | As run 6, with that correction | 107,228 | 75,513 | 554,110 | None | 450 ms |
 | 11 | As run 7 | 20,624 | 15,721 | 110,752 | None | 334 ms |
 
-Runs 6 to 9 are of commit `c2a5f9e`, and runs 10 and 11 of `1d0db15`. Runs 6 and 10 took 4.1 and 4.9 minutes. No run
-with the default JVM options has passed.
+Runs 6 to 9 are of commit `c2a5f9e`, and runs 10 and 11 of `1d0db15`. Runs 6 and 10 took 4.1 and 4.9 minutes. None of
+these runs passed with the default JVM options.
 
 Run 5 first failed on three planted P3 violations: the check ended a venue's lock with its first leg, not its last.
 With that corrected, runs 3 to 5 were checked again. Runs 3 to 11 each catch all 34 planted violations.
 
-No run broke P1, P2, P4 or a feed rule. `contract` passes its 127 assertions, also at `1d0db15`.
+None of these runs broke P1, P2, P4 or a feed rule. `contract` passes its 127 assertions, also at `1d0db15`.
 In run 4, 44 locks outlasted 2.05 s, each while its venue was down or had no quorum, and 21,236 executed
 legs were restored to replaced ledgers. In run 2, no executed leg lost its reservation.
+
+## Runs with the default JVM options at 800/s
+
+These have a gateway process, the second threads of the lanes and the hot venue (seen in `/proc`), and the corrected
+rules described below. `local` has 21 faults and seed 1. Power loss hits C0 with the gateway, the hot venue, C1 with
+C2, and then all; the coordinators and the hot venue have 4 cores each.
+
+| Run | Faults | Commit | Groups | Committed | Replies | Flagged groups | Longest lock with a quorum |
+|---|---|---|---|---|---|---|---|
+| 12 | `local` | `0969e97` | 307,586 | 216,860 | 1,577,645 | 63 start timeout; 2,298 P5 reservations and 1,108 P5 outcomes | 332 ms |
+| 13 | Power loss | `0969e97` | 111,744 | 84,279 | 585,579 | None | 932 ms |
+| 14 | `local`, probing the binary port | `0f5247a` | 316,781 | 218,556 | 1,613,171 | 3 start timeout | 618 ms |
+| 15 | `local` | `c5e09dd` with the fix of `de6f165` | 296,681 | 214,690 | 1,555,869 | None | 408 ms |
+
+Each caught all 40 planted violations. Run 13 still reported a failure, because that commit had no counter to show
+queued starts. One run between 14 and 15 was stopped at its first fault, unchecked, because its build lacked the fix.
+Run 15 passed, in 9.7 minutes, with at least 3,488 queued starts, 39,710 repeated RESERVEs and 138 ballots. Its 219
+locks that outlasted 2.05 s each had their venue down or no quorum. `contract` passed its 191 assertions on all three
+builds.
 
 ## A conflict with a group that never began
 
@@ -52,7 +71,7 @@ sent 0.8 ms into its pause, and a health probe sent 10.2 ms into it, after the l
 still running, and was a quorum with C2. No group from the rest of the 4 s pause was flagged. A pause is now certain only
 once every thread of the process is in state T. In run 9 that wait took 1.6 to 19.6 ms.
 
-## Open: a restarted node is slow under load
+## A restarted node is slow under load
 
 With the default JVM options, a restarted coordinator answered `/health` over 400 ms late for 10 s or more, while the
 machine had no idle CPU. On 2 cores, the last node answered promptly 33 s after the power loss. Many groups were
@@ -60,12 +79,12 @@ refused as `OVERLOADED` meanwhile. The two P3 cases of run 1 fall in such a peri
 the locks ended 8 s after the last node first answered. That fits the documented limit of 300 ms for a recovery step,
 but the steps were not timed.
 
-`local` now runs with the C1 compiler only and at 500/s, and takes 2.3 minutes in place of 7.1. Both changed at once,
-and run 1 shared its machine with `contract`, so the share of each is unknown. This avoids the case and does not fix
-it. To repeat it, pass `--rate 800` and set `LEGLOCK_COORDINATOR_OPTIONS` and `LEGLOCK_VENUE_OPTIONS` to empty strings.
+`local` was then changed to the C1 compiler and 500/s, and took 2.3 minutes in place of 7.1. Both changed at once,
+and run 1 shared its machine with `contract`, so the share of each is unknown. That avoided the case and did not fix
+it, so from run 12 on both changes are reverted.
 
-Runs 8 and 9 did so, each alone on its machine, and had no P3 violation. A restarted coordinator still answered late
-for up to 5.2 s. Two runs do not show that the case is fixed, and power loss was not repeated with the default options.
+Runs 8 and 9, each alone on its machine, had no P3 violation, nor has any later run. Restarts are still slow: a
+coordinator answered late for up to 5.2 s in those two, and 4.8 s in run 12. The P3 rule counts it as down meanwhile.
 
 ## Late starts through a restarted gateway
 
@@ -75,10 +94,46 @@ timeout and a margin of 1 s. All were sent over HTTP to C0, within 1.2 s of its 
 
 The timeout starts when the gateway reads a request, so the likely cause is that the requests waited unread. The audit
 extends its limit if a health probe fails within 1 s of the request, and C0's probes began to fail just after that. The
-time of the read is not recorded, so the run proves neither a violation nor its absence. The margin is unchanged.
+time of the read is not recorded, so the run proves neither a violation nor its absence.
 
 A repeat of run 9 flagged 40 groups. The first guess was a stalled event loop, so the gateway now subtracts its loops'
 lateness from the timeout (`InputDelay`). That left 15. With both ends instrumented, requests were read up to 2.7 s
 after they were written, while the loops were at most half a second late. They waited in the accept queue, from which
 Netty takes 16 connections per iteration. The gateway now empties that queue in each iteration, and in four more
 restarts every request that had waited 1.5 s got a timeout of 0. Run 9's settings then passed, with 175,817 groups.
+
+## The start timeout rule was wrong in both directions
+
+It counted from before the recorder opened its connection. Applied to run 12, it flags 1,382 groups, all over HTTP.
+Their requests were written 1.7 to 7.0 s after that time, and each was reserved within 0.63 s of the write. No server
+can time a request that has not been written. The rule now counts from the write, or from the Java call.
+
+It also excused any delay at a gateway that was paused or slow, although the HTTP gateway promises to subtract its
+stalls, and it let a refused submission explain a start. Now an outage excuses only FIX, and only until the list is 5 s
+old, and a refusal explains nothing. The margin for Java fell from 1 s to 150 ms, and a tenth of the Java and HTTP
+submissions have a 100 ms timeout, so that a wait in the start queue can exceed it.
+
+The new rule found a product defect, of which the old one flags no group. In run 12, C0 was paused for 4 s, and then
+started 63 groups 1.2 to 3.5 s after their requests were written. Run 14 had 3 more at the paused gateway process.
+`InputDelay` forgot a stall after three timer runs of 5 ms, before the new connections were read.
+It now keeps a stall until every loop has caught up. Run 15 had no late start, but that is one run of a race.
+
+## Two more defects of the audit
+
+- Each of the two recorder processes ended its feed 3 s after its own last request, while the other could still
+  resubmit and start a group. That group then counted as `feed.missing`. Both now wait at a barrier first. The rule is
+  unchanged.
+- P5 assumed that a starting node serves its shards at most 1 s before its HTTP port listens. In run 12 it did so 3 s
+  before, and the gateway process reached it. The eight examples of that run's P5 flags all fall in this window. A
+  restart is now certain only while the binary port refuses connections, and the 1 s margin is gone.
+
+## Seeded defects
+
+Planted violations test only the checks. To test the recorder too, `local --part 1/7` ran against a build of `4e6ba98`
+with three defects (43,643 groups).
+
+| Defect | Flagged groups |
+|---|---|
+| The feed withholds each shard's last outcome | 6 `feed.missing`, with 6 shards |
+| A queued group gets 10 s more to start | 11 start timeouts through Java; runs 12 to 15 have none |
+| The HTTP gateway subtracts no stall | 96 start timeouts over HTTP. That commit's own defect can explain some. |
