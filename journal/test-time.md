@@ -17,3 +17,5 @@ binding the UDP port of the same number.
 
 Adding a gateway process with a 2 GiB heap to the benchmark's test made the kernel kill Maven on the 8 GiB machine. Test
 servers no longer pre-touch their heaps.
+
+With more tests, the checks take 419 s on 8 vCPUs at 72932f1, and took 879 s on 2 shortly before it.
