@@ -48,3 +48,31 @@ and [a note on abstract sockets](https://utcc.utoronto.ca/~cks/space/blog/linux/
   have none, but a gateway to real venues must check them.
 - `RaftCore` uses MicroRaft's internal classes, so an upgrade needs this review again. Membership
   changes, snapshot installation and the restart probe were not traced.
+
+## Second review: threads, repeated RESERVEs and the start queue
+
+Another model read the changes after `10cd22f`. It found no fault in the commit protocol.
+
+| Assumption | Finding | Fix |
+|---|---|---|
+| Older data and peers are refused | `c0660ff` changed the hash of a UUID, which selects its shard and index key, and the hash test pinned only a text ID. On older data a resubmitted ID would run again. | Data directory and wire version 2, and a pinned UUID hash |
+| `HttpRequest.timeout` bounds a request | It ends with the headers. In a test on JDK 17, a stalled body blocked a 3 s request until the test's 20 s limit. A power loss at that moment would end a gateway's config pulls, and with them token revocation. | `ClusterHttpClient` times the whole exchange |
+| The last JVM option wins | With `-Xmx512m`, coordinators, gateways, `run` and `simulate` did not start on JDK 17 or 25, because the default `-Xms` was larger | A smaller heap drops the default sizes |
+| The simulation drives actors as `ActorHost` does | It never called `onInputEnd`, where a leader proposes | It does now |
+
+Confirmed:
+
+- In Netty's source, `ManualIoEventLoop` checks its time limit after each task, and its task queue
+  is unbounded. `Mailbox` supplies the bound, in messages. Disconnect events are not counted.
+- A repeated RESERVE is in the models, whose sent messages stay deliverable. A new mutant that locks
+  twice fails at seed 0.
+- The simulation has no paced network and no input delay. A temporary patch held writes in 70% of
+  the checks and made 3% of a venue's batches too late. All of 2,000 seeds passed.
+- Those seeds gave the same trace hash with the trap limits at 0, on JDK 17 and 25. The setting is
+  unusual, though: OpenJDK's regression test for the C2 assertion failure JDK-8383815 uses it.
+
+No checker rule, mutant, fault duration, load or seed was relaxed. Four edits change what a run
+means: a retry storm waits for the fault before it, the throttle does not count peer heartbeats,
+`peak.yaml` and the scenarios that inherit its
+cluster have 6 shards instead of 9, and `load --dead-nodes` skips the final reads on the named nodes.
+The four rare mutants were compiled but not run.

@@ -7,15 +7,27 @@ import io.leglock.server.config.ClusterDirectory;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClusterHttpClientTest {
+  @TempDir Path path;
+
+  @Test
+  void reportsARefusedConnection() throws IOException {
+    try (Socket nonListeningSocket = new Socket()) {
+      nonListeningSocket.bind(new InetSocketAddress(NetUtil.LOCALHOST4, 0));
+      assertThatThrownBy(() -> fetchMetrics(nonListeningSocket.getLocalPort()))
+          .hasMessageStartingWith("cannot connect");
+    }
+  }
+
   @Test
   @Timeout(20)
-  void timesOutWhenAPeerStopsWithinTheResponseBody(@TempDir Path path) throws IOException {
+  void timesOutWhenAPeerStopsWithinTheResponseBody() throws IOException {
     HttpServer server = HttpServer.create(new InetSocketAddress(NetUtil.LOCALHOST4, 0), 0);
     server.createContext(
         "/metrics",
@@ -26,15 +38,16 @@ class ClusterHttpClientTest {
         });
     server.start();
     try {
-      ClusterHttpClient http =
-          new ClusterHttpClient(
-              ClusterDirectory.ofConfigFile(path.resolve("cluster.yaml")), false, () -> "");
-      assertThatThrownBy(
-              () -> http.fetchMetrics("http://127.0.0.1:" + server.getAddress().getPort()))
+      assertThatThrownBy(() -> fetchMetrics(server.getAddress().getPort()))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("within 3 s");
     } finally {
       server.stop(0);
     }
+  }
+
+  private void fetchMetrics(int port) throws IOException {
+    ClusterDirectory directory = ClusterDirectory.ofConfigFile(path.resolve("cluster.yaml"));
+    new ClusterHttpClient(directory, false, () -> "").fetchMetrics("http://127.0.0.1:" + port);
   }
 }
