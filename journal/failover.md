@@ -96,6 +96,22 @@ iteration, open groups waited behind 1,000 such reads at each step.
 | 64 KiB per iteration | 444, 251, 709 ms |
 | And at most 1 ms | 316, 278, 410 ms |
 
+## Result
+
+Every full `peak-faults` run with admission queueing and all the JIT changes. "Host wait" is how long the
+vCPUs waited for the host in all. The median step shows the steady state.
+
+| Build | Host wait | Committed | p99 | p99 of the median 100 ms step | First commit after the kill, the pause |
+|---|---|---|---|---|---|
+| Without the last lever | 8 s | 98.9% | 73 ms | 64 ms | 161, 219 ms |
+| Without the last lever | 134 s | 95.8% | 102 ms | 84 ms | 143, 296 ms |
+| `53aed47` | 182 s | 96.2% | 106 ms | 86 ms | 141, 285 ms |
+| `53aed47` | 154 s | 95.6% | 108 ms | 86 ms | 155, 223 ms |
+| Three intermediate builds, on a machine that was overloaded with no fault | | 65 to 82% | 189 to 381 ms | 127 to 184 ms | 211 to 544, 245 to 318 ms |
+
+In the quiet run, the kill cost about 300 ms of traffic, half of all losses. Part of the backlog after a
+failover waits until its start timeout, which raises p99.9 to 550 ms on a busy host.
+
 ## The leader change with no fault
 
 It happened once, in a 300 s run, and we did not reproduce it. In a 300 s small run of one shard at
