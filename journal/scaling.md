@@ -103,6 +103,17 @@ Relays between shards and venues would bound the packets, but a hop costs 3 ms o
 plus its own batching, to save a mean wait of 5 ms. They were not built. Nor was one connection per
 pair of machines for all lanes of a node, which would divide a venue's fan-in by the lane count.
 
+### The result
+
+With 6-core leaders and venues, plain disks, large young generations and the
+faster order books of commit `37e3894`, 100 machines aborted 11% in place of 22%, and 300 committed
+1,519,000 groups/s. Those changes were not measured one at a time. A second run offered 5% less, in
+the expectation of a higher commit ratio. The ratio stayed at 77 to 78%, so the aborts there depend on
+the fan-in more than on the load. No higher load was tried.
+
+One of the two hot venue runs has no audit. The next run deleted the hot venue's ledger while its
+sender was still reading it.
+
 ## 3,000 clients
 
 The first audited run committed 94.4% of 15,000 groups/s, and the log delay limit refused 2.6%. With
@@ -124,6 +135,22 @@ that case, never used, and removed. The one-core machines ran with the C1 compil
 38 machines came up after the start command, so the load had to be repeated. The machine budget then
 ran out just before the audit. Six machines were destroyed only after the load had ended, because
 each fault took up to 28 s to apply at this size. Wait for `cluster status --wait` before any load.
+
+### The audited run
+
+The second attempt used 280 shards and 130 venues, which halves the links, and was rehearsed on 30
+machines with its audit. Starting the machines took 10 minutes, longer than everything else. The
+servers needed no change, but the procedure failed three times:
+
+- `--start-at` was 6 s ahead, and 6 of 30 generators missed it. A second load, which one generator
+  missed, then overlapped the first for 50 s. That is the period with 44,000 groups/s, in which 45% of
+  the groups aborted or were refused. Both loads are in the audit, whose count equals the generators' sum.
+- Applying the partition took 31 s, so only its start fell within the load.
+- The first audit failed. The overlap had left two senders on one host, a checker refused the duplicate,
+  and its cut streams stopped every checker. The data was unchanged, and the repeat took under a minute.
+
+The rehearsal's preparation found that `load` would wait two minutes for final reads from a destroyed
+node, and then fail. It now has `--dead-nodes`.
 
 ## The acceptance run
 
