@@ -105,8 +105,8 @@ pair of machines for all lanes of a node, which would divide a venue's fan-in by
 
 ### The result
 
-With 6-core leaders and venues, plain disks, large young generations and the
-faster order books of commit `37e3894`, 100 machines aborted 11% in place of 22%, and 300 committed
+With 6-core leaders and venues, plain disks, large young generations, `WriteQueue`, hedged RESERVEs
+and the rest of commit `37e3894`, 100 machines aborted 11% in place of 22%, and 300 committed
 1,519,000 groups/s. Those changes were not measured one at a time. A second run offered 5% less, in
 the expectation of a higher commit ratio. The ratio stayed at 77 to 78%, so the aborts there depend on
 the fan-in more than on the load. No higher load was tried.
@@ -146,8 +146,8 @@ servers needed no change, but the procedure failed three times:
   missed, then overlapped the first for 50 s. That is the period with 44,000 groups/s, in which 45% of
   the groups aborted or were refused. Both loads are in the audit, whose count equals the generators' sum.
 - Applying the partition took 31 s, so only its start fell within the load.
-- The first audit failed. The overlap had left two senders on one host, a checker refused the duplicate,
-  and its cut streams stopped every checker. The data was unchanged, and the repeat took under a minute.
+- The first audit failed. A checker refused a duplicate sender, probably left by the overlap,
+  and cut streams then stopped every checker. The data was unchanged, and the repeat took under a minute.
 
 The rehearsal's preparation found that `load` would wait two minutes for final reads from a destroyed
 node, and then fail. It now has `--dead-nodes`.

@@ -63,7 +63,8 @@ def main() -> None:
         sample: defaultdict[str, float] = defaultdict(float)
         for (name, source), value in current.items():
             rate = (value - previous.get((name, source), 0)) / (seconds - previous_seconds)
-            sample[name] = max(sample[name], rate) if name == BUSIEST_THREAD else sample[name] + rate
+            combine_rates = max if name == BUSIEST_THREAD else sum
+            sample[name] = combine_rates((sample[name], rate))
         sample["unixSeconds"] = seconds
         sample["connections"] = read_tcp_statistics()["CurrEstab"]
         page_count = sum(int(fields[21]) for fields in jvms.values())
