@@ -28,3 +28,16 @@ much busier host the same 10,000 groups/s run committed only 96.6%, with p99 113
 The host was busier during the baseline's peak runs, so that comparison flatters the new build. The
 peak-faults runs are a fair one: 15% more commits and less than half the p99, at the median. They cost
 a fifth more coordinator CPU per group, with three lanes per node in place of two.
+
+## Against `643f5e7`, alternately, at 150,000 offered
+
+| Scenario | Build | Wait | Committed/s | p50 ms | p99 ms | Coordinator µs | Failover ms |
+|---|---|---|---|---|---|---|---|
+| peak, 15 s | baseline | 1, 0, 1 | 136,288, 136,247, 128,651 | 57, 53, 53 | 90, 106, 103 | 47, 49, 52 | |
+| | `643f5e7` | 2, 1, 1 | 148,610, 148,825, 149,706 | 40, 39, 39 | 66, 64, 62 | 66, 66, 65 | |
+| peak-faults, 60 s | baseline | 33, 3, 1 | 110,131, 119,353, 119,697 | 71, 59, 59 | 188, 164, 164 | 59, 54, 54 | 1,015, 1,004, 1,491 |
+| | `643f5e7` | 5, 2, 3 | 148,530, 147,662, 148,095 | 41, 39, 38 | 78, 76, 73 | 69, 70, 71 | 259, 226, 197 |
+
+While nodes fail, it commits 24% more at under half the p99. Its [threads](threads.md) cost a third
+more coordinator CPU per group. In two of the three runs, a third or more of the aborts were RESERVEs that
+the hot venue [shed](engine-overload.md). That threshold has not been tuned.
