@@ -40,12 +40,22 @@ C2, and then all; the coordinators and the hot venue have 4 cores each.
 | 13 | Power loss | `0969e97` | 111,744 | 84,279 | 585,579 | None | 932 ms |
 | 14 | `local`, probing the binary port | `0f5247a` | 316,781 | 218,556 | 1,613,171 | 3 start timeout | 618 ms |
 | 15 | `local` | `c5e09dd` with the fix of `de6f165` | 296,681 | 214,690 | 1,555,869 | None | 408 ms |
+| 16 | `local --part 1/3` | `643f5e7` | 70,074 | 58,564 | 388,111 | None | 353 ms |
+| 17 | `local --part 2/3` | `643f5e7` | 97,751 | 68,187 | 515,983 | None | 583 ms |
+| 18 | `local --part 3/3` | `643f5e7` | 90,517 | 63,211 | 463,064 | None | 327 ms |
+| 19 | Power loss | `643f5e7` | 111,755 | 89,247 | 591,502 | None | 324 ms |
 
 Each caught all 40 planted violations. Run 13 still reported a failure, because that commit had no counter to show
 queued starts. One run between 14 and 15 was stopped at its first fault, unchecked, because its build lacked the fix.
 Run 15 passed, in 9.7 minutes, with at least 3,488 queued starts, 39,710 repeated RESERVEs and 138 ballots. Its 219
 locks that outlasted 2.05 s each had their venue down or no quorum. `contract` passed its 191 assertions on all three
 builds.
+
+Runs 16 to 19 and `contract` (191 assertions) are the only runs of `643f5e7`, and all passed. Each part of `local` had
+its own 8-core machine and a new cluster. Together the parts counted at least 3,353 queued starts, 34,546 repeated
+RESERVEs and 138 ballots, and restored 42,695 executed legs to replaced ledgers. Run 19 counted only 11 ballots, so it
+says little about ballots after a power loss. Locks outlasted 2.05 s 126 times in `local` and 65 times in run 19, each
+with its venue down or no quorum.
 
 ## A conflict with a group that never began
 
