@@ -19,7 +19,8 @@ The scenario has 8 venues and not 40, so that a fault at a random venue hits abo
 
 ## Runs
 
-Each ran alone on an 8-core virtual machine, which was short of CPU. None had a violation or a stall.
+Up to 1d0db15, each ran alone on an 8-core virtual machine, which was short of CPU. Those of 643f5e7
+ran two at a time on 32 cores, with JDK 17. None had a violation or a stall.
 
 | Build | Seeds | Variant | Minutes | Faults | Groups audited | Longest wait for commits after a round |
 |---|---|---|---|---|---|---|
@@ -29,7 +30,8 @@ Each ran alone on an 8-core virtual machine, which was short of CPU. None had a 
 | Before 24140e5 | 22 | 4 venues, 30,000/s | 4 | 82 | 7,353,348 | |
 | 24140e5 | 30 to 33 | | 30 | 593 | 9,102,883 | 663 ms |
 | c2a5f9e | 30 to 33 | | 30 | 572 | 9,102,883 | 469 ms |
-| **1d0db15** | 30 to 33 | | 30 | 587 | 9,102,883 | 668 ms |
+| 1d0db15 | 30 to 33 | | 30 | 587 | 9,102,883 | 668 ms |
+| **643f5e7** | 30 to 33 | | 30 | 688 | 9,102,883 | 262 ms |
 
 A seed fixes the groups. The number of faults also depends on how long each round takes.
 
@@ -37,12 +39,14 @@ A seed fixes the groups. The number of faults also depends on how long each roun
 |---|---|---|---|---|
 | 24140e5 | 64 to 77% | 5,663 | 8.3 s | 11.5 s |
 | c2a5f9e | 70 to 76% | 5,056 | 8.9 s | 11.2 s |
-| **1d0db15** | 67 to 80% | 5,001 | 9.5 s | 10.6 s |
+| 1d0db15 | 67 to 80% | 5,001 | 9.5 s | 10.6 s |
+| **643f5e7** | 75 to 79% | 5,313 | 7.1 s | 8.3 s |
 
 Most of the other groups were refused, for lack of a quorum, of a venue or of CPU.
 
 The rare paths ran: at 1d0db15 the four seeds counted 1,280 elections, 508 snapshot installations,
-22,772 ballots (158 chose COMMIT) and 2,366 fenced CONFIRMs.
+22,772 ballots (158 chose COMMIT) and 2,366 fenced CONFIRMs. At 643f5e7 they counted 950, 347,
+20,551 (50) and 349.
 
 ## Disk scenarios
 
@@ -58,6 +62,30 @@ A cell gives c2a5f9e, then 1d0db15.
 
 In `old-disk-lagging-replica.yaml` nothing committed while the one complete replica was down, and
 the audit found no outcome lost.
+
+## Fault scenarios at 643f5e7
+
+One run of each, on a 32-core virtual machine with JDK 17. The first four have the options above and
+ran two at a time. The others have 40 venues and ran alone.
+
+| Scenario | Groups audited | Committed | Longest lock | Excused locks | Longest outage of a shard | Violations |
+|---|---|---|---|---|---|---|
+| `old-disk.yaml` | 142,734 | 91% | 5.0 s | 85 | 0.1 s | 0 |
+| `empty-disk.yaml` | 142,734 | 91% | 0.3 s | 0 | 0.1 s | 0 |
+| `old-disk-lagging-replica.yaml` | 142,734 | 71% | 0.3 s | 0 | 12.4 s | 0 |
+| `slow-ledgers.yaml` | 29,783 | 34% | 2.2 s | 0 | 9.4 s | 0 |
+| `crashes.yaml` | 750,060 | 77% | 6.0 s | 315 | 8.8 s | 0 |
+| `restart-all.yaml` | 237,929 | 81% | 7.4 s | 281 | 7.5 s | 0 |
+| `restart-all.yaml --rate 150000` | 7,119,697 | 26% | 17.4 s | 13,023 | 23.7 s | 0 |
+
+The last run shows safety at the full rate, but not recovery to it. Its 43 processes were ready 21 s
+after the kill, and the checker counts a process as down until it is ready. The last reported 5 s,
+which ended 27 s after the kill, had 34,701 commits/s. The first 5 s, after this scenario's warm-up of
+15 s, had 110,214. The load generator fell up to 10 s behind its schedule.
+
+`simulate --count 120000` failed no seed: 153 simulated hours, 3.56 billion events and 7.4 million
+executed groups (trace hash `2323aa76db78f081`). With JDK 25 and `-XX:+UseParallelGC -Xmn4g` it took
+47 ms of CPU per seed, but 10.9 minutes, since it used 8.7 of the 32 cores. That was not profiled.
 
 ## Slow ledgers missed P3 under load
 
