@@ -9,7 +9,7 @@ frames of both profiles were first loads of a group's state: 9% for an attempt, 
 
 On these machines a dependent random load costs 190 ns, and an independent one 10 ns. Java has no
 prefetch instruction, but a loop that only loads has the same effect. So
-`experiments/prefetching/prefetch.patch`, for commit `73f6863`, passes over 64 messages or commands
+`experiments/prefetching/prefetch.patch`, for commit `a14b3df`, passes over 64 messages or commands
 and touches their attempts, locks, book sides and index filters before it handles them.
 
 ## Result

@@ -99,6 +99,6 @@ file system documents that as durable.
 ## What would move it
 
 1. A disk for each process, as a real deployment has.
-2. Several engines in the hot venue, each with its own shards and ledger. One engine saturates near
-   255,000 groups/s.
+2. Several engines in the hot venue, each with its own shards and ledger. One engine saturates at
+   255,000 to 286,000 groups/s.
 3. A leader that needs half the CPU, so that three shards are enough.
