@@ -56,6 +56,12 @@ class WritePacerTest {
     assertThat(pacer.getNextRoundNs()).isEqualTo(NOW_NS + WritePacer.MAX_DELAY_NS);
   }
 
+  @Test
+  void addsNoDelayByDefault() {
+    assertThat(hosts.createSettings(C0).maxWritesPerSecond()).isZero();
+    assertThat(hosts.startNode(C0).host.isWriteDue()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void hostWritesInSpacedRounds(boolean isOffloaded) throws Exception {
