@@ -73,6 +73,7 @@ final class LoadedRun {
     reportSections.put(
         "resources",
         resources.computeUsage(scenario.durationSeconds(), directory.getHistoryDirectory()));
+    reportSections.put("memory", resources.listMemorySteps());
     reportSections.put("counters", counters.getSumsByRole());
     return new Measurements(
         counters.getCounterSum("leglock_throttle_rejects"),
@@ -89,7 +90,7 @@ final class LoadedRun {
         () -> {
           checkProcesses();
           faults.checkFaults();
-          resources.sampleMemory();
+          resources.sampleMemory(clock.getOffsetNs());
         };
     try {
       load.waitUntil(-BASELINE_LEAD_NS, healthCheck);

@@ -6,12 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Measures CPU, memory and disk by process role, from outside the processes. */
 final class ResourceMonitor {
+  private static final String COORDINATOR_ROLE = "coordinator";
   private static final String LOAD_ROLE = "loadGenerator";
   private static final String HOT_VENUE_ROLE = "hotVenue";
 
@@ -28,6 +30,7 @@ final class ResourceMonitor {
   private final Map<String, String> rolesByName = new HashMap<>();
   private final Map<String, Long> cpuMicrosByRole = new TreeMap<>();
   private final Map<String, Long> maxResidentBytesByRole = new HashMap<>();
+  private final MemoryTimeline memoryTimeline = new MemoryTimeline();
 
   ResourceMonitor(LocalCluster cluster, String hotVenue) {
     this.cluster = cluster;
@@ -46,14 +49,20 @@ final class ResourceMonitor {
     addCpuTimes(1);
   }
 
-  void sampleMemory() {
-    sampleProcessMemory(LOAD_ROLE, ProcessHandle.current().pid());
+  void sampleMemory(long offsetNs) {
+    sampleProcessMemory(LOAD_ROLE, LOAD_ROLE, ProcessHandle.current().pid(), offsetNs);
     rolesByName.forEach(
-        (name, role) -> cluster.findPid(name).ifPresent(pid -> sampleProcessMemory(role, pid)));
+        (name, role) ->
+            cluster.findPid(name).ifPresent(pid -> sampleProcessMemory(name, role, pid, offsetNs)));
+  }
+
+  /** Returns the memory of each coordinator node, and of the largest process of each other role. */
+  List<MemoryTimeline.Step> listMemorySteps() {
+    return memoryTimeline.listSteps();
   }
 
   long getCoordinatorCpuMicros() {
-    return cpuMicrosByRole.getOrDefault("coordinator", 0L);
+    return cpuMicrosByRole.getOrDefault(COORDINATOR_ROLE, 0L);
   }
 
   /** Reads the disk usage, so the processes must have stopped. */
@@ -86,17 +95,11 @@ final class ResourceMonitor {
     cpuMicrosByRole.merge(role, sign * cpuTime.toNanos() / 1_000, Long::sum);
   }
 
-  private void sampleProcessMemory(String role, long pid) {
-    try {
-      for (String line : Files.readAllLines(Path.of("/proc", Long.toString(pid), "status"))) {
-        if (line.startsWith("VmHWM:")) {
-          maxResidentBytesByRole.merge(
-              role, 1_024 * Long.parseLong(line.replaceAll("\\D", "")), Math::max);
-        }
-      }
-    } catch (IOException e) {
-      // The process has just been killed, or the system has no /proc.
-    }
+  private void sampleProcessMemory(String name, String role, long pid, long offsetNs) {
+    ResidentMemory memory = ResidentMemory.readProcess(pid);
+    maxResidentBytesByRole.merge(role, memory.peakBytes(), Math::max);
+    String series = role.equals(COORDINATOR_ROLE) ? name : role;
+    memoryTimeline.addSample(offsetNs, series, memory.currentBytes());
   }
 
   private static long measureBytes(Path directory) throws IOException {
