@@ -115,11 +115,6 @@ public final class JvmOptions {
 
   private JvmOptions() {}
 
-  /** Prints the options for the command {@code arguments[0]}, for the launcher script. */
-  public static void main(String[] arguments) {
-    System.out.println(String.join("\n", listOptions(arguments[0])));
-  }
-
   /** Returns the options for a {@code leglock} command, such as {@code venue} or {@code run}. */
   public static List<String> listOptions(String command) {
     return listOptions(command, QUIET_VENUE);
@@ -146,10 +141,15 @@ public final class JvmOptions {
     };
   }
 
-  static List<String> listServerOptions(ProcessConfig process) {
+  static List<String> listProcessOptions(ProcessConfig process) {
     boolean isBusyVenue =
         !process.isCoordinator() && process.getVenueSettings().books().expectsHeavyLoad();
-    List<String> options = listOptions(process.getRole(), isBusyVenue ? BUSY_VENUE : QUIET_VENUE);
+    return listOptions(process.getRole(), isBusyVenue ? BUSY_VENUE : QUIET_VENUE);
+  }
+
+  /** Returns the options for a process that {@link LocalCluster} starts beside the others. */
+  static List<String> listLocalClusterOptions(ProcessConfig process) {
+    List<String> options = listProcessOptions(process);
     // With a whole cluster on two cores, the C2 compilers would delay groups past their TTL.
     boolean lacksCores = ProcessConfig.isLoopback(process.host()) && CORE_COUNT <= 2;
     if (lacksCores) {

@@ -52,7 +52,7 @@ public final class ServerProcess {
       command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "setsid" : "nohup");
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JvmOptions.listServerOptions(config));
+    command.addAll(JvmOptions.listLocalClusterOptions(config));
     if (owner != null) {
       // Covers a parent that dies before the watchdog has this PID.
       command.add("-D" + ServerMain.OWNER_PID_PROPERTY + "=" + ProcessHandle.current().pid());
