@@ -1,5 +1,6 @@
 package io.leglock.cli;
 
+import io.leglock.harness.cluster.CpuAffinity;
 import io.leglock.harness.cluster.Host;
 import io.leglock.harness.cluster.HostBundles;
 import io.leglock.harness.cluster.HostList;
@@ -150,6 +151,7 @@ final class ClusterCommand {
           "--host is missing: the cluster has hosts other than loopback");
     }
     System.err.println("Starting " + describeSize(config) + ".");
+    CpuAffinity.avoidDiskInterrupts(cluster.getDirectory().root());
     cluster.startAll();
     ProcessConfig node =
         config.coordinators().stream()

@@ -9,6 +9,7 @@ import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.harness.audit.ClusterAudit;
 import io.leglock.harness.audit.HistoryRecorder;
+import io.leglock.harness.cluster.CpuAffinity;
 import io.leglock.harness.cluster.LocalCluster;
 import io.leglock.harness.cluster.Polling;
 import io.leglock.harness.load.RunClock;
@@ -94,7 +95,7 @@ public final class InterfaceBenchmark implements AutoCloseable {
   /** Separates the CPUs in later HTTP and FIX steps. Returns false if this machine cannot. */
   public boolean enableCpuPartition() throws IOException {
     if (System.getProperty("os.name").equals("Linux")
-        && Runtime.getRuntime().availableProcessors() >= CpuPartition.MIN_CPU_COUNT) {
+        && Runtime.getRuntime().availableProcessors() >= CpuAffinity.MIN_CPU_COUNT) {
       cpuPartition =
           new CpuPartition(
               cluster.listNames().stream()

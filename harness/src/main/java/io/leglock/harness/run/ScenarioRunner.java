@@ -4,6 +4,7 @@ import io.leglock.checker.format.FaultFile;
 import io.leglock.checker.model.AuditSettings;
 import io.leglock.harness.audit.ClusterAudit;
 import io.leglock.harness.cluster.ClusterSpec;
+import io.leglock.harness.cluster.CpuAffinity;
 import io.leglock.harness.cluster.LocalCluster;
 import io.leglock.harness.load.LoadPlan;
 import io.leglock.harness.load.RunClock;
@@ -58,6 +59,7 @@ public final class ScenarioRunner {
       progress.printf(
           "Starting %d coordinator nodes and %d venues%n",
           scenario.cluster().nodeCount(), scenario.cluster().venueCount());
+      CpuAffinity.avoidDiskInterrupts(outputDirectory);
       cluster.startAll();
       LoadedRun run =
           new LoadedRun(new LoadPlan(scenario, trace, 0, 1), cluster, directory, progress);
