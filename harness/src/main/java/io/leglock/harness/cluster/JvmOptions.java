@@ -56,13 +56,20 @@ public final class JvmOptions {
       joinLists(
           PARALLEL_GC, "-Xms1g", "-Xmx2g", "-Xmn768m", "-XX:SurvivorRatio=22", SERVER_LOGGING);
 
+  /** One C2 thread, with a third of the default work; see journal/jvm-options.md. */
+  private static final List<String> CHEAP_COMPILATION =
+      List.of(
+          "-XX:CICompilerCount=2",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=600",
+          "-XX:MaxInlineLevel=6");
+
   /**
-   * Dozens share a machine, so each keeps few JVM threads. Less inlining, started earlier, makes
-   * slower code, but with the defaults they all compile at once for a minute; see
-   * journal/jvm-options.md.
+   * Dozens share a machine, so each keeps few JVM threads, and compiles before the load is high.
    */
   private static final List<String> QUIET_VENUE =
-      List.of(
+      joinLists(
+          CHEAP_COMPILATION,
           "-XX:+UseSerialGC",
           "-Xms128m",
           "-Xmx2g",
@@ -70,24 +77,22 @@ public final class JvmOptions {
           "-XX:MaxTenuringThreshold=1",
           PRE_TOUCH,
           SERVER_LOGGING,
-          "-XX:CICompilerCount=2",
-          "-XX:CompileThresholdScaling=0.2",
-          "-XX:FreqInlineSize=100",
-          "-XX:InlineSmallCode=600",
-          "-XX:MaxInlineLevel=6");
+          "-XX:CompileThresholdScaling=0.2");
 
+  /** A restarted node must take few cores from its neighbors; see journal/node-return.md. */
   private static final List<String> COORDINATOR =
-      List.of(
+      joinLists(
+          CHEAP_COMPILATION,
           "-XX:+UseG1GC",
           "-Xms1g",
           "-Xmx3g",
           // G1 would grow the heap under overload, and pre-touch the new regions inside a pause.
           "-XX:GCTimeRatio=1",
           PRE_TOUCH,
+          // One chunk, so one thread touches the whole initial heap.
+          "-XX:PreTouchParallelChunkSize=1g",
           "-Xmn512m",
           "-XX:MaxTenuringThreshold=2",
-          // With more, a restarted node compiles on five cores at once, and delays its neighbors.
-          "-XX:CICompilerCount=" + Math.min(4, 1 + Runtime.getRuntime().availableProcessors()),
           GC_THREADS,
           SERVER_LOGGING);
 
