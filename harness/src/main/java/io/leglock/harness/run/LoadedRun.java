@@ -38,6 +38,7 @@ final class LoadedRun {
   private final PrintStream progress;
   private final CounterCollector counters;
   private final ResourceMonitor resources;
+  private final StealTimeline steal = new StealTimeline();
   private final RunClock clock;
   private final Map<String, Object> reportSections = new LinkedHashMap<>();
 
@@ -74,6 +75,7 @@ final class LoadedRun {
         "resources",
         resources.computeUsage(scenario.durationSeconds(), directory.getHistoryDirectory()));
     reportSections.put("memory", resources.listMemorySteps());
+    reportSections.put("cpuSteal", steal.listSteps());
     reportSections.put("counters", counters.getSumsByRole());
     return new Measurements(
         counters.getCounterSum("leglock_throttle_rejects"),
@@ -91,6 +93,7 @@ final class LoadedRun {
           checkProcesses();
           faults.checkFaults();
           resources.sampleMemory(clock.getOffsetNs());
+          steal.sampleSteal(clock.getOffsetNs());
         };
     try {
       load.waitUntil(-BASELINE_LEAD_NS, healthCheck);
