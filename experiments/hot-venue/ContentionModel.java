@@ -8,6 +8,7 @@ import io.leglock.harness.load.ModelArrivals;
 import io.leglock.harness.scenario.Scenario;
 import io.leglock.harness.scenario.ScenarioReader;
 import io.leglock.harness.scenario.Workload;
+import io.leglock.participant.ParticipantSettings;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
@@ -19,8 +20,8 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.storage.archive.MemoryArchive;
 import io.leglock.venue.SimulatedVenue;
+import io.leglock.venue.VenueEngine;
 import io.leglock.venue.VenueSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -42,14 +44,19 @@ public final class ContentionModel {
   private static final long WARM_UP_NS = 2 * SECOND_NS;
   private static final long MEASURED_NS = Long.getLong("seconds", 2) * SECOND_NS;
   private static final long TIMELINE_STEP_NS = SECOND_NS / 10;
+  private static final long SLOWDOWN_NS = Long.getLong("hotSlowdownMs", 500) * 1_000_000;
+  private static final int SLOW_VENUE_INDEX = 7;
 
-  /** The default makes the log_entry_micros counter about 1.7 ms for each entry. */
-  private static final long LOG_SYNC_NS = Long.getLong("logSyncMicros", 400) * 1_000;
+  // The defaults of these five reproduce a 32-core run; see README.md.
+  private static final long LOG_SYNC_NS = Long.getLong("logSyncMicros", 1_100) * 1_000;
+  private static final long LEDGER_SYNC_NS = Long.getLong("ledgerSyncMicros", 1_200) * 1_000;
+  private static final long HOT_HOP_NS = Long.getLong("hotHopMicros", 900) * 1_000;
+  private static final long COLD_HOP_NS = Long.getLong("coldHopMicros", 1_900) * 1_000;
+  private static final long CLIENT_HOP_NS = Long.getLong("clientHopMicros", 500) * 1_000;
 
-  private static final long LEDGER_SYNC_NS = 1_000_000;
   private static final int COORDINATOR_COUNT = 3;
-  private static final int LANE_COUNT = 3;
-  private static final int SHARD_COUNT = Integer.getInteger("shards", 3);
+  private static final int LANE_COUNT = 6;
+  private static final int SHARD_COUNT = Integer.getInteger("shards", 6);
   private static final String TOKEN = "model";
 
   private final TimedCluster cluster = new TimedCluster();
@@ -59,6 +66,11 @@ public final class ContentionModel {
   private final Map<String, Integer> committedByClass = new TreeMap<>();
   private final Map<String, Integer> failuresByCause = new TreeMap<>();
   private final int[] commitTimeline = new int[(int) (MEASURED_NS / TIMELINE_STEP_NS)];
+  private int hotVenueIndex;
+  private TwoThreadVenue hotVenue;
+  private int pendingCount;
+  private long offeredLots;
+  private long committedLots;
 
   public static void main(String[] arguments) {
     Map<String, String> overrides = new TreeMap<>();
@@ -112,36 +124,63 @@ public final class ContentionModel {
                   new ShardSettings(scenario.cluster().lockTtlMs()),
                   network,
                   log,
-                  shard -> new MemoryArchive(),
+                  shard -> new CountingArchive(),
                   random,
                   metrics,
                   cluster.getNowNs()));
     }
     List<VenueSettings> settings =
         scenario.venues().createSettings(scenario.cluster(), scenario.workload(), scenario.seed());
-    for (int index = 0; index < settings.size(); index++) {
-      int venue = index;
+    hotVenueIndex = scenario.workload().getHotVenueIndex();
+    for (int venue = 0; venue < settings.size(); venue++) {
+      startVenue(venue, topology, settings.get(venue), random);
+    }
+    ClientActor client =
+        cluster.addActor(
+            Address.ofClient(0),
+            0,
+            (network, log) ->
+                new ClientActor(
+                    lanes, ClientSettings.of(TOKEN), network, unused -> {}, random, metrics));
+    cluster.getNode(Address.ofClient(0)).hopDelayNs = CLIENT_HOP_NS;
+    return client;
+  }
+
+  private void startVenue(int venue, Topology topology, VenueSettings settings, Random random) {
+    Address address = Address.ofVenue(venue);
+    LongSupplier clock = () -> cluster.getNowNs() / 1_000;
+    long nowNs = cluster.getNowNs();
+    if (venue == hotVenueIndex) {
+      hotVenue =
+          cluster.addActor(
+              address,
+              LEDGER_SYNC_NS,
+              (network, log) ->
+                  new TwoThreadVenue(
+                      settings.latency(),
+                      network,
+                      random.nextLong(),
+                      (output, engineMetrics) ->
+                          new VenueEngine(
+                              venue,
+                              topology,
+                              settings,
+                              ParticipantSettings.DEFAULT,
+                              output,
+                              log,
+                              random,
+                              engineMetrics,
+                              clock,
+                              nowNs)));
+    } else {
       cluster.addActor(
-          Address.ofVenue(venue),
+          address,
           LEDGER_SYNC_NS,
           (network, log) ->
               new SimulatedVenue(
-                  venue,
-                  topology,
-                  settings.get(venue),
-                  network,
-                  log,
-                  random,
-                  metrics,
-                  () -> cluster.getNowNs() / 1_000,
-                  cluster.getNowNs()));
+                  venue, topology, settings, network, log, random, metrics, clock, nowNs));
     }
-    return cluster.addActor(
-        Address.ofClient(0),
-        0,
-        (network, log) ->
-            new ClientActor(
-                lanes, ClientSettings.of(TOKEN), network, unused -> {}, random, metrics));
+    cluster.getNode(address).hopDelayNs = venue == hotVenueIndex ? HOT_HOP_NS : COLD_HOP_NS;
   }
 
   private void runLoad(Scenario scenario, ClientActor client) {
@@ -154,34 +193,42 @@ public final class ContentionModel {
         (group, offsetNs) -> {
           long scheduledNs = originNs + offsetNs;
           while (cluster.getNowNs() < scheduledNs) {
-            injectFaults(cluster.getNowNs() - originNs, workload.getHotVenueIndex());
+            injectFaults(cluster.getNowNs() - originNs);
             cluster.runStep();
           }
           List<String> classes = offsetNs < 0 ? List.of() : classifyGroup(group, workload);
           classes.forEach(name -> offeredByClass.merge(name, 1, Integer::sum));
+          long lots =
+              classes.contains("all") ? group.legs().stream().mapToLong(Leg::quantity).sum() : 0;
+          offeredLots += lots;
+          pendingCount++;
           client.submit(
               group,
               SECOND_NS,
-              (result, nowNs) -> recordResult(classes, result, offsetNs, nowNs - scheduledNs),
+              (result, nowNs) -> recordResult(classes, lots, result, offsetNs, nowNs - scheduledNs),
               cluster.getNowNs());
         });
-    while (cluster.getNowNs() < originNs + MEASURED_NS + 2 * SECOND_NS) {
+    while (cluster.getNowNs() < originNs + MEASURED_NS + 2 * SECOND_NS && pendingCount > 0) {
       cluster.runStep();
     }
   }
 
-  /** Starts the faults 0.5 s into the measured period, and ends a slowdown 0.5 s later. */
-  private void injectFaults(long offsetNs, int hotVenueIndex) {
-    TimedCluster.Node hotVenue = cluster.getNode(Address.ofVenue(hotVenueIndex));
+  /** Starts the faults 0.5 s into the measured period. */
+  private void injectFaults(long offsetNs) {
+    long nowNs = cluster.getNowNs();
     if (offsetNs == SECOND_NS / 2) {
       for (int lane = 0; lane < LANE_COUNT; lane++) {
         cluster.getNode(Address.ofCoordinator(2, lane)).pausedUntilNs =
-            cluster.getNowNs() + getMillisPropertyNs("pauseMs");
+            nowNs + getMillisPropertyNs("pauseMs");
       }
-      hotVenue.pausedUntilNs = cluster.getNowNs() + getMillisPropertyNs("hotPauseMs");
-      hotVenue.extraOutputDelayNs = getMillisPropertyNs("hotDelayMs");
-      hotVenue.cpuFactor = Integer.getInteger("hotSlowdown", 1);
-    } else if (offsetNs == SECOND_NS) {
+      cluster.stallDisk(getMillisPropertyNs("diskStallMs"));
+      TimedCluster.Node hotNode = cluster.getNode(Address.ofVenue(hotVenueIndex));
+      hotNode.pausedUntilNs = nowNs + getMillisPropertyNs("hotPauseMs");
+      hotNode.extraOutputDelayNs = getMillisPropertyNs("hotDelayMs");
+      hotVenue.cpuFactor = Double.parseDouble(System.getProperty("hotSlowdown", "1"));
+      cluster.getNode(Address.ofVenue(SLOW_VENUE_INDEX)).hopDelayNs +=
+          getMillisPropertyNs("slowVenueMs");
+    } else if (offsetNs == SECOND_NS / 2 + SLOWDOWN_NS) {
       hotVenue.cpuFactor = 1;
     }
   }
@@ -202,10 +249,13 @@ public final class ContentionModel {
       classes.add("sixLegs");
     }
     long maxLots = 0;
+    long maxColdLots = 0;
     long maxTopBookLots = 0;
     for (Leg leg : group.legs()) {
       maxLots = Math.max(maxLots, leg.quantity());
-      if (leg.venue() == hotVenue && leg.symbol() == 0) {
+      if (leg.venue() != hotVenue) {
+        maxColdLots = Math.max(maxColdLots, leg.quantity());
+      } else if (leg.symbol() == 0) {
         maxTopBookLots = Math.max(maxTopBookLots, leg.quantity());
       }
     }
@@ -217,16 +267,21 @@ public final class ContentionModel {
         classes.add("topBook" + minLots);
       }
     }
+    if (maxColdLots >= 500) {
+      classes.add("cold500");
+    }
     return classes;
   }
 
   private void recordResult(
-      List<String> classes, GroupResult result, long offsetNs, long latencyNs) {
+      List<String> classes, long lots, GroupResult result, long offsetNs, long latencyNs) {
+    pendingCount--;
     if (classes.isEmpty()) {
       return;
     }
     if (result.status() == GroupStatus.COMMITTED) {
       latenciesNs.recordValue(latencyNs);
+      committedLots += lots;
       commitTimeline[(int) (offsetNs / TIMELINE_STEP_NS)]++;
       classes.forEach(name -> committedByClass.merge(name, 1, Integer::sum));
     } else if (classes.contains("all")) {
@@ -245,26 +300,35 @@ public final class ContentionModel {
     offeredByClass.forEach(
         (name, count) ->
             line.append(formatShare(name, committedByClass.getOrDefault(name, 0), count)));
+    line.append(formatShare("volume", committedLots, offeredLots));
     for (double percentile : new double[] {50, 99, 99.9}) {
       line.append(
           "p%s=%.1f ".formatted(percentile, latenciesNs.getValueAtPercentile(percentile) / 1e6));
     }
     long slowCount = latenciesNs.getCountBetweenValues(62_000_000, latenciesNs.getMaxValue());
-    line.append(formatShare("over62ms", (int) slowCount, (int) latenciesNs.getTotalCount()));
+    line.append(formatShare("over62ms", slowCount, latenciesNs.getTotalCount()));
     failuresByCause.forEach(
         (cause, count) -> line.append(formatShare(cause, count, offeredByClass.get("all"))));
     double entryMicros = metrics.getCounter("log_entry_micros").get();
     System.out.printf(
-        "%sbatchMs=%.1f messages=%d%n",
+        "%sbatchMs=%.1f hotVoteMs=%.1f coldVoteMs=%.1f hotMessages=%d coldMessages=%d rejects=%d%n",
         line,
         entryMicros / 1_000 / metrics.getCounter("log_entries").get(),
-        metrics.getCounter("session_messages").get());
+        cluster.roundTrips.getMeanMs(venue -> venue == hotVenueIndex),
+        cluster.roundTrips.getMeanMs(venue -> venue != hotVenueIndex),
+        hotVenue.metrics.getCounter("session_messages").get(),
+        metrics.getCounter("session_messages").get(),
+        countThrottleRejects(metrics) + countThrottleRejects(hotVenue.metrics));
     if (Boolean.getBoolean("timeline")) {
       System.out.println(Arrays.stream(commitTimeline).mapToObj(count -> count / 100).toList());
     }
   }
 
-  private static String formatShare(String name, int count, int totalCount) {
+  private static long countThrottleRejects(Metrics venueMetrics) {
+    return venueMetrics.getCounter("throttle_rejects", "sender", "coordinator").get();
+  }
+
+  private static String formatShare(String name, long count, long totalCount) {
     return "%s=%.2f%% ".formatted(name, 100.0 * count / totalCount);
   }
 }

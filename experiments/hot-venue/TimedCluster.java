@@ -24,7 +24,8 @@ final class TimedCluster {
   private static final long JITTER_INTERVAL_NS = 5_000_000;
   private static final long SUBMIT_CPU_NS = Long.getLong("submitCpuNs", 0);
   private static final long LANE_CPU_NS = Long.getLong("laneCpuNs", 0);
-  private static final long VENUE_CPU_NS = Long.getLong("venueCpuNs", 0);
+  private static final long MEAN_STALL_NS = Long.getLong("stallMicros", 3_000) * 1_000;
+  private static final long MEAN_STALL_GAP_NS = Long.getLong("stallGapMs", 60) * 1_000_000;
   private static final int MAX_SUBMITS_PER_ITERATION = 1_000;
 
   private record Delivery(Address sender, Address receiver, Message message) {}
@@ -49,13 +50,20 @@ final class TimedCluster {
     private long pendingCpuNs;
     long pausedUntilNs;
     long extraOutputDelayNs;
-    int cpuFactor = 1;
+
+    /** Thread hand-offs and wake-ups, on each message to or from this node. */
+    long hopDelayNs;
   }
+
+  final RoundTrips roundTrips = new RoundTrips();
 
   private final Map<Address, Node> nodes = new LinkedHashMap<>();
   private final Map<Long, List<Delivery>> deliveriesByStep = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom stallRandom = new SplittableRandom(2);
   private long nowNs = 3_600_000_000_000L;
+  private long diskStalledUntilNs;
+  private long nextStallNs;
 
   long getNowNs() {
     return nowNs;
@@ -77,7 +85,16 @@ final class TimedCluster {
     return actor;
   }
 
+  /** Delays every sync, because all processes share one disk. */
+  void stallDisk(long durationNs) {
+    diskStalledUntilNs = Math.max(diskStalledUntilNs, nowNs + durationNs);
+  }
+
   void runStep() {
+    if (nowNs >= nextStallNs) {
+      stallDisk(Math.round(stallRandom.nextExponential() * MEAN_STALL_NS));
+      nextStallNs = nowNs + Math.round(stallRandom.nextExponential() * MEAN_STALL_GAP_NS);
+    }
     for (Delivery delivery : deliveriesByStep.getOrDefault(nowNs / STEP_NS, List.of())) {
       Node node = nodes.get(delivery.receiver());
       (delivery.message() instanceof Submit ? node.submits : node.input).add(delivery);
@@ -110,7 +127,7 @@ final class TimedCluster {
     for (int count = 0; count < maxCount && !queue.isEmpty(); count++) {
       Delivery delivery = queue.remove();
       node.actor.onMessage(delivery.sender(), delivery.message(), nowNs);
-      node.pendingCpuNs += node.cpuFactor * getCpuNs(delivery);
+      node.pendingCpuNs += getCpuNs(delivery);
       node.pollDeadlineNs = nowNs;
     }
   }
@@ -119,14 +136,14 @@ final class TimedCluster {
     if (delivery.message() instanceof Submit) {
       return SUBMIT_CPU_NS;
     }
-    if (delivery.receiver().role() == Address.Role.VENUE) {
-      return VENUE_CPU_NS;
-    }
-    return delivery.sender().role() == Address.Role.VENUE ? LANE_CPU_NS : 0;
+    boolean isVenueAnswer =
+        delivery.sender().role() == Address.Role.VENUE
+            && delivery.receiver().role() == Address.Role.COORDINATOR;
+    return isVenueAnswer ? LANE_CPU_NS : 0;
   }
 
   private void pollNode(Address address, Node node) {
-    if (node.pendingSync != null && node.syncEndNs <= nowNs) {
+    if (node.pendingSync != null && Math.max(node.syncEndNs, diskStalledUntilNs) <= nowNs) {
       node.pendingSync.run();
       node.pendingSync = null;
       node.pollDeadlineNs = nowNs;
@@ -146,7 +163,10 @@ final class TimedCluster {
       link.nextJitterDrawNs = nowNs + JITTER_INTERVAL_NS;
       link.jitterNs = Math.round(random.nextExponential() * MEAN_JITTER_NS);
     }
-    long arrivalNs = nowNs + NETWORK_DELAY_NS + link.jitterNs + sender.extraOutputDelayNs;
+    long hopNs = NETWORK_DELAY_NS + sender.hopDelayNs + nodes.get(delivery.receiver()).hopDelayNs;
+    long arrivalNs = nowNs + hopNs + link.jitterNs + sender.extraOutputDelayNs;
+    roundTrips.recordMessage(
+        delivery.sender(), delivery.receiver(), delivery.message(), nowNs, arrivalNs);
     link.lastArrivalStep = Math.max(link.lastArrivalStep, arrivalNs / STEP_NS);
     deliveriesByStep
         .computeIfAbsent(link.lastArrivalStep, unused -> new ArrayList<>())

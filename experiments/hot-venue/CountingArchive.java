@@ -1,0 +1,53 @@
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.storage.archive.OutcomeArchive;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Stores no group, which suffices because the model repeats no ID and restarts no process. */
+final class CountingArchive implements OutcomeArchive {
+  private long size;
+
+  @Override
+  public void append(GroupId id, Encodable group) {
+    size++;
+  }
+
+  @Override
+  public FinalGroup find(GroupId id) {
+    return null;
+  }
+
+  @Override
+  public List<FinalGroup> read(long position, int maxCount) {
+    return List.of();
+  }
+
+  @Override
+  public int scanGroups(long position, int maxCount, Consumer<Decoder> visitor) {
+    return 0;
+  }
+
+  @Override
+  public long getSize() {
+    return size;
+  }
+
+  @Override
+  public void flush() {}
+
+  @Override
+  public long getDurableSize() {
+    return size;
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return false;
+  }
+
+  @Override
+  public void close() {}
+}
