@@ -47,12 +47,11 @@ public final class ContentionModel {
   private static final long SLOWDOWN_NS = Long.getLong("hotSlowdownMs", 500) * 1_000_000;
   private static final int SLOW_VENUE_INDEX = 7;
 
-  // The defaults of these five reproduce a 32-core run; see README.md.
+  // The defaults of these four reproduce a 32-core run; see README.md.
   private static final long LOG_SYNC_NS = Long.getLong("logSyncMicros", 1_100) * 1_000;
   private static final long LEDGER_SYNC_NS = Long.getLong("ledgerSyncMicros", 1_200) * 1_000;
   private static final long HOT_HOP_NS = Long.getLong("hotHopMicros", 900) * 1_000;
   private static final long COLD_HOP_NS = Long.getLong("coldHopMicros", 1_900) * 1_000;
-  private static final long CLIENT_HOP_NS = Long.getLong("clientHopMicros", 500) * 1_000;
 
   private static final int COORDINATOR_COUNT = 3;
   private static final int LANE_COUNT = 6;
@@ -135,15 +134,12 @@ public final class ContentionModel {
     for (int venue = 0; venue < settings.size(); venue++) {
       startVenue(venue, topology, settings.get(venue), random);
     }
-    ClientActor client =
-        cluster.addActor(
-            Address.ofClient(0),
-            0,
-            (network, log) ->
-                new ClientActor(
-                    lanes, ClientSettings.of(TOKEN), network, unused -> {}, random, metrics));
-    cluster.getNode(Address.ofClient(0)).hopDelayNs = CLIENT_HOP_NS;
-    return client;
+    return cluster.addActor(
+        Address.ofClient(0),
+        0,
+        (network, log) ->
+            new ClientActor(
+                lanes, ClientSettings.of(TOKEN), network, unused -> {}, random, metrics));
   }
 
   private void startVenue(int venue, Topology topology, VenueSettings settings, Random random) {

@@ -24,8 +24,8 @@ final class TimedCluster {
   private static final long JITTER_INTERVAL_NS = 5_000_000;
   private static final long SUBMIT_CPU_NS = Long.getLong("submitCpuNs", 0);
   private static final long LANE_CPU_NS = Long.getLong("laneCpuNs", 0);
-  private static final long MEAN_STALL_NS = Long.getLong("stallMicros", 3_000) * 1_000;
-  private static final long MEAN_STALL_GAP_NS = Long.getLong("stallGapMs", 60) * 1_000_000;
+  private static final long MEAN_STALL_NS = Long.getLong("stallMicros", 5_000) * 1_000;
+  private static final long MEAN_STALL_GAP_NS = Long.getLong("stallGapMs", 50) * 1_000_000;
   private static final int MAX_SUBMITS_PER_ITERATION = 1_000;
 
   private record Delivery(Address sender, Address receiver, Message message) {}
