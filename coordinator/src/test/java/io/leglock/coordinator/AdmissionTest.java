@@ -15,9 +15,12 @@ import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Throttled;
+import io.leglock.protocol.message.commit.Vote;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
   @Test
@@ -66,6 +69,25 @@ class AdmissionTest {
     List<Message> messages = script.takeVenueMessages(0);
     assertThat(messages).hasSizeBetween(2, 10);
     assertThat(messages).filteredOn(Release.class::isInstance).hasSize(messages.size() / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void freesSessionBudgetAfterAVoteButNotAfterItsCopy(boolean isCopy) {
+    ScriptedShard script = new ScriptedShard();
+    script.windowLimit = 4;
+    script.electLeader();
+    script.submitGroup(createGroup(1, "a"));
+    script.commitLog();
+    for (int venue = 0; venue < 2; venue++) {
+      script.receiveFrom(
+          venue, new Vote(0, 0, null, List.of(ScriptedShard.createFill(venue)), isCopy));
+    }
+    script.commitLog();
+    script.advanceTime(110);
+
+    script.submitGroup(createGroup(1, "b"));
+    assertThat(script.takeErrorCodes()).hasSize(isCopy ? 1 : 0);
   }
 
   @Test

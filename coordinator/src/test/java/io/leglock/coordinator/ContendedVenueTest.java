@@ -30,7 +30,8 @@ class ContendedVenueTest {
       receiveNoVote(CONTENDED_VENUE, sequence);
     }
     beginGroup(SEQUENCE);
-    assertReserveSent(OTHER_VENUE);
+    assertThat(script.takeVenueMessages(OTHER_VENUE))
+        .hasExactlyElementsOfTypes(Reserve.class, Reserve.class);
     assertThat(script.takeVenueMessages(CONTENDED_VENUE)).isEmpty();
   }
 
@@ -55,11 +56,25 @@ class ContendedVenueTest {
     script.advanceTime(12);
     assertThat(script.takeVenueMessages(CONTENDED_VENUE)).isEmpty();
     script.advanceTime(1);
-    assertReserveSent(CONTENDED_VENUE);
+    assertThat(script.takeVenueMessages(CONTENDED_VENUE))
+        .extracting(message -> ((Reserve) message).leaseLeftMs())
+        .containsExactly(36);
     script.receiveYesVote(OTHER_VENUE, SEQUENCE);
     script.lane.nowNs += 36 * ScriptedShard.MILLISECOND_NS;
     script.receiveYesVote(CONTENDED_VENUE, SEQUENCE);
     assertThat(script.takeVenueMessages(CONTENDED_VENUE)).containsExactly(RELEASE);
+  }
+
+  @Test
+  void sendsNoThirdReserveAndIgnoresTheRefusalOfTheSecond() {
+    script.advanceTime(25);
+    assertThat(script.takeVenueMessages(OTHER_VENUE)).isEmpty();
+
+    AbortReason reason = new AbortReason(AbortCode.LOCK_EXPIRED, OTHER_VENUE, OTHER_VENUE);
+    script.receiveFrom(OTHER_VENUE, new Vote(0, SEQUENCE, reason, List.of()));
+    assertThat(script.takeVenueMessages(OTHER_VENUE)).isEmpty();
+    receiveNoVote(OTHER_VENUE, SEQUENCE);
+    assertThat(script.takeVenueMessages(OTHER_VENUE)).containsExactly(RELEASE);
   }
 
   @Test

@@ -1,30 +1,58 @@
 package io.leglock.participant;
 
+import io.leglock.protocol.message.commit.Reserve;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when a RESERVE has waited too long inside the venue to be worth a lock. Locking for
- * groups that then miss their lease takes more work than committing them, so without this an
- * overloaded venue would fall further behind; see journal/engine-overload.md.
+ * Decides when a RESERVE has waited too long inside the venue to be worth a lock.
+ *
+ * <p>The backlog after a pause drains by itself, so only a RESERVE whose lease has ended is
+ * refused. An overload would hold the delay at that limit, where every group misses its lease. So
+ * an overloaded venue refuses from a high delay on, which is a third of the TTL. See
+ * journal/engine-overload.md.
+ *
+ * <pre>
+ * draining   -> overloaded  when a high delay still grows after one TTL, or lasts for three
+ * overloaded -> draining    when the delay is normal
+ * </pre>
  */
 final class InputBacklog {
   private static final long MAX_NORMAL_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final int TTL_TO_STANDING_DELAY_RATIO = 3;
+  private static final int TTL_TO_HIGH_DELAY_RATIO = 3;
+  private static final int MAX_DRAIN_TTL_COUNT = 3;
 
   private long delayNs;
-  private long ageNs;
-  private long startNs;
+  private long sampleTimeNs;
+  private long highSinceNs;
+
+  /** The longest delay since {@code highSinceNs}, or 0 while the delay is not high. */
+  private long peakDelayNs;
+
+  private boolean overloaded;
 
   void recordDelay(long newDelayNs, long nowNs) {
-    if (delayNs <= MAX_NORMAL_DELAY_NS) {
-      startNs = nowNs;
-    }
     delayNs = newDelayNs;
-    ageNs = nowNs - startNs;
+    sampleTimeNs = nowNs;
+    if (delayNs <= MAX_NORMAL_DELAY_NS) {
+      overloaded = false;
+      peakDelayNs = 0;
+    }
   }
 
-  /** The backlog after a pause drains by itself, so for one TTL only expired leases are refused. */
-  boolean isTooLate(long ttlNs) {
-    return delayNs > (ageNs > ttlNs ? ttlNs / TTL_TO_STANDING_DELAY_RATIO : ttlNs);
+  /** Updates the state with the TTL of {@code reserve}, and returns whether it may lock. */
+  boolean admitReserve(Reserve reserve) {
+    long ttlNs = TimeUnit.MILLISECONDS.toNanos(reserve.ttlMs());
+    boolean hasLeaseLeft = delayNs < TimeUnit.MILLISECONDS.toNanos(reserve.leaseLeftMs());
+    if (delayNs <= ttlNs / TTL_TO_HIGH_DELAY_RATIO) {
+      peakDelayNs = 0;
+      return hasLeaseLeft;
+    }
+    if (peakDelayNs == 0) {
+      highSinceNs = sampleTimeNs;
+    }
+    boolean isGrowing = delayNs > peakDelayNs;
+    overloaded |= sampleTimeNs - highSinceNs > (isGrowing ? 1 : MAX_DRAIN_TTL_COUNT) * ttlNs;
+    peakDelayNs = Math.max(peakDelayNs, delayNs);
+    return hasLeaseLeft && !overloaded;
   }
 }

@@ -85,7 +85,7 @@ public final class Participant implements Actor {
         new VenueContext(
             venue, incarnation, lockTable, outbox, syncDelay, peerPacer, random, metrics);
     timers = new LockTimers(context);
-    reserves = new ReserveQueue(context, new Voter(context, liquidity, timers, backlog));
+    reserves = new ReserveQueue(context, new Voter(context, timers, backlog), liquidity);
     acceptor = new VenueAcceptor(lockTable, metrics);
     learner = new Learner(lockTable, metrics);
     restoreShards(
@@ -161,7 +161,7 @@ public final class Participant implements Actor {
   private @Nullable GroupMessage handleShardMessage(
       Shard shard, Address sender, Message message, long nowNs) {
     if (message instanceof Reserve reserve) {
-      reserves.onReserve(shard, sender, reserve, nowNs);
+      reserves.onReserve(new PendingReserve(shard, sender, reserve, nowNs), nowNs);
       return null;
     } else if (message instanceof Confirm confirm) {
       return acceptor.answerConfirm(shard, confirm.sequence(), nowNs);

@@ -15,29 +15,27 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers RESERVE. A RESERVE has no effect until it is passed here, and each call checks the
- * group's state afresh. {@link ReserveQueue} may therefore defer one until locked liquidity is
- * free: a RELEASE or PREPARE that arrives meanwhile leaves a tombstone, which refuses it.
+ * Answers RESERVE. A RESERVE has no effect until its first vote, and {@link #findAnswer} checks the
+ * group's state afresh before each try to lock. A RESERVE may therefore wait: a RELEASE or PREPARE
+ * that arrives meanwhile leaves a tombstone, which refuses it.
  */
 final class Voter {
   private final VenueContext context;
-  private final Liquidity liquidity;
   private final LockTimers timers;
   private final InputBacklog backlog;
   private final AtomicLong lateReserves;
   private final AtomicLong repeatedReserves;
 
-  Voter(VenueContext context, Liquidity liquidity, LockTimers timers, InputBacklog backlog) {
+  Voter(VenueContext context, LockTimers timers, InputBacklog backlog) {
     this.context = context;
-    this.liquidity = liquidity;
     this.timers = timers;
     this.backlog = backlog;
     this.lateReserves = context.metrics().getCounter("late_reserves");
     this.repeatedReserves = context.metrics().getCounter("repeated_reserves");
   }
 
-  /** Returns null, with no effect, if {@code mayWait} and other groups hold the liquidity. */
-  @Nullable GroupMessage answerReserve(Shard shard, Reserve reserve, boolean mayWait, long nowNs) {
+  /** Returns the answer that needs no new lock, or null if {@code reserve} may lock now. */
+  @Nullable GroupMessage findAnswer(Shard shard, Reserve reserve) {
     long sequence = reserve.sequence();
     if (shard.finishedGroups.isForgotten(sequence)) {
       context.metrics().countEvent("reserve_below_watermark");
@@ -62,32 +60,28 @@ final class Voter {
       repeatedReserves.incrementAndGet();
       return createYesVote(lock, lock.hold.fills());
     }
-    return castFirstVote(shard, reserve, mayWait, nowNs);
-  }
-
-  private @Nullable Vote castFirstVote(Shard shard, Reserve reserve, boolean mayWait, long nowNs) {
-    LockTable lockTable = context.lockTable();
-    if (!lockTable.hasCapacity()) {
+    if (!context.lockTable().hasCapacity()) {
       // Nothing is recorded, which leaves the remaining disk space to the open locks.
       context.metrics().countEvent("reserve_over_capacity");
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);
     }
-    long ttlNs = TimeUnit.MILLISECONDS.toNanos(reserve.ttlMs());
-    if (backlog.isTooLate(ttlNs)) {
+    if (!backlog.admitReserve(reserve)) {
       lateReserves.incrementAndGet();
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);
     }
-    Liquidity.LockResult result = liquidity.lock(reserve.order(), nowNs);
+    return null;
+  }
+
+  /** Records the books' {@code result}. {@link #findAnswer} must just have returned null. */
+  Vote castFirstVote(Shard shard, Reserve reserve, Liquidity.LockResult result, long nowNs) {
+    LockTable lockTable = context.lockTable();
     if (result instanceof Liquidity.Refusal refusal) {
-      if (mayWait && refusal.reason().code() == AbortCode.LIQUIDITY_LOCKED) {
-        return null;
-      }
       lockTable.addRejection(shard, reserve, nowNs);
       return new Vote(shard.index, reserve.sequence(), refusal.reason(), List.of());
     }
     Liquidity.Hold hold = (Liquidity.Hold) result;
     LockTerms terms = new LockTerms(reserve.order(), hold.fills(), reserve.venues());
-    long expiryNs = nowNs + ttlNs;
+    long expiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(reserve.ttlMs());
     Lock lock = new Lock(shard, reserve.sequence(), lockTable.encodeTerms(terms), hold, expiryNs);
     lockTable.addReservedLock(lock, nowNs);
     timers.startTtl(lock);

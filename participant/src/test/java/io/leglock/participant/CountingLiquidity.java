@@ -14,6 +14,7 @@ final class CountingLiquidity implements Liquidity {
 
   boolean empty;
   int maxHeldCount = Integer.MAX_VALUE;
+  long maxLegLots = Long.MAX_VALUE;
   int heldCount;
   int executedCount;
 
@@ -29,6 +30,12 @@ final class CountingLiquidity implements Liquidity {
   public LockResult lock(VenueOrder order, long nowNs) {
     if (heldCount >= maxHeldCount) {
       return new Refusal(AbortReason.of(AbortCode.LIQUIDITY_LOCKED));
+    }
+    for (IndexedLeg leg : order.legs()) {
+      if (leg.leg().quantity() > maxLegLots) {
+        return new Refusal(
+            new AbortReason(AbortCode.LIQUIDITY_LOCKED, leg.index(), leg.leg().venue()));
+      }
     }
     return empty
         ? new Refusal(AbortReason.of(AbortCode.NO_LIQUIDITY))

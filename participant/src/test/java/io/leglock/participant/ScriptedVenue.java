@@ -31,6 +31,7 @@ import java.util.UUID;
 /** One participant whose messages, time and disk a test controls. Its cluster has one shard. */
 final class ScriptedVenue {
   static final int TTL_MS = 50;
+  static final int LEASE_MS = 49;
   static final long NS_PER_MS = 1_000_000;
   static final long CLOCK_OFFSET_MICROS = -5_000_000;
   static final Address LEADER = Address.ofCoordinator(0, 0);
@@ -71,7 +72,7 @@ final class ScriptedVenue {
   }
 
   Reserve createReserve(long sequence, Integer... venues) {
-    return new Reserve(0, sequence, createOrder(sequence), TTL_MS, List.of(venues));
+    return new Reserve(0, sequence, createOrder(sequence), TTL_MS, LEASE_MS, List.of(venues));
   }
 
   Execution createExecution(long sequence) {

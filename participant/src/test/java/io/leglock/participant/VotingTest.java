@@ -44,22 +44,6 @@ class VotingTest extends GroupScript {
   }
 
   @Test
-  void refusesReservesOnlyInAStandingOrExpiredBacklog() {
-    long millisecondNs = 1_000_000;
-    venue.participant.onInputDelay(51 * millisecondNs, venue.nowNs);
-    assertThat(venue.requestVote(GROUP, 0, 1)).isEqualTo(AbortCode.VENUE_REFUSED);
-    venue.participant.onInputDelay(30 * millisecondNs, venue.nowNs + 40 * millisecondNs);
-    assertThat(venue.requestVote(GROUP + 1, 0, 1)).isNull();
-
-    venue.participant.onInputDelay(30 * millisecondNs, venue.nowNs + 60 * millisecondNs);
-    assertThat(venue.requestVote(GROUP + 2, 0, 1)).isEqualTo(AbortCode.VENUE_REFUSED);
-    assertThat(venue.requestVote(GROUP + 1, 0, 1)).isNull();
-    venue.participant.onInputDelay(10 * millisecondNs, venue.nowNs + 70 * millisecondNs);
-    assertThat(venue.requestVote(GROUP + 3, 0, 1)).isNull();
-    assertThat(venue.liquidity.heldCount).isEqualTo(2);
-  }
-
-  @Test
   void refusesReserveThatFollowsItsRelease() {
     assertThat(venue.deliver(LEADER, RELEASE)).containsExactly(ABORTED);
     assertThat(venue.requestVote(GROUP, 0, 1)).isEqualTo(AbortCode.LOCK_EXPIRED);

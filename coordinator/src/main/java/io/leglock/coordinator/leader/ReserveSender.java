@@ -7,19 +7,21 @@ import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.message.commit.Reserve;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Sends a group's RESERVEs after its lease has started. Their timing affects only the commit ratio
  * and the latency.
  *
  * <p>A venue with a contended book gets its RESERVE last: after the other votes, or after a quarter
- * of the lease. Its lock then does not wait for slower venues. See journal/hot-venue.md.
+ * of the lease. Its lock then does not wait for slower venues, which get their RESERVE twice for
+ * the same reason. See journal/hot-venue.md.
  *
  * <p>A RESERVE whose vote is overdue is sent once more; see {@link HedgeTimers}.
  */
 final class ReserveSender {
   /** Below this conflict share, a deferral costs latency and prevents almost no abort. */
-  private static final double MIN_DEFERRAL_CONFLICT_SHARE = 0.01;
+  private static final double MIN_DEFERRAL_CONFLICT_SHARE = 0.003;
 
   private static final int LEASE_TO_DEFERRAL_RATIO = 4;
 
@@ -50,8 +52,11 @@ final class ReserveSender {
       deferrals.startTimer(attempt.getSequence(), lane.getNowNs());
     }
     for (int participant = 0; participant < attempt.links.length; participant++) {
-      if (!isDeferred || participant != attempt.contendedParticipant) {
+      if (!isDeferred) {
         sendReserve(attempt, participant);
+      } else if (participant != attempt.contendedParticipant) {
+        sendReserve(attempt, participant);
+        repeatReserve(attempt, participant);
       }
     }
   }
@@ -97,24 +102,39 @@ final class ReserveSender {
     attempt.links[participant].sendBudgeted(createReserve(attempt, participant));
   }
 
-  /** Repeats each unanswered RESERVE. A venue locks once, however many copies it receives. */
+  /** Repeats each unanswered RESERVE that has no second copy yet. */
   private void hedgeReserves(long sequence) {
     Attempt attempt = attempts.findBySequence(sequence);
     if (attempt == null || attempt.proposal != Proposal.BEGIN) {
       return;
     }
-    attempt.hedgedMask = attempt.reservedMask & ~attempt.yesVoteMask;
+    int overdueMask = attempt.reservedMask & ~attempt.yesVoteMask & ~attempt.hedgedMask;
     for (int participant = 0; participant < attempt.links.length; participant++) {
-      if (Attempt.hasParticipant(attempt.hedgedMask, participant)) {
+      if (Attempt.hasParticipant(overdueMask, participant)) {
         hedges.recordOverdueReserve();
-        attempt.links[participant].sendIfBudgetIsSpare(createReserve(attempt, participant));
+        repeatReserve(attempt, participant);
       }
+    }
+  }
+
+  /** A venue locks once, however many copies it receives. */
+  private void repeatReserve(Attempt attempt, int participant) {
+    if (attempt.links[participant].hasSpareBudget()) {
+      attempt.hedgedMask |= 1 << participant;
+      attempt.links[participant].sendOptional(createReserve(attempt, participant));
     }
   }
 
   private Reserve createReserve(Attempt attempt, int participant) {
     VenueOrder order = attempt.group.toVenueOrder(attempt.links[participant].getVenue());
+    long leaseLeftNs = Math.max(0, attempt.leaseDeadlineNs - lane.getNowNs());
+    int leaseLeftMs = (int) TimeUnit.NANOSECONDS.toMillis(leaseLeftNs) + 1;
     return new Reserve(
-        shard, attempt.getSequence(), order, lane.getSettings().lockTtlMs(), attempt.venues);
+        shard,
+        attempt.getSequence(),
+        order,
+        lane.getSettings().lockTtlMs(),
+        leaseLeftMs,
+        attempt.venues);
   }
 }

@@ -28,7 +28,7 @@ final class Settlement {
   private static final long MIN_UNSETTLED_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** Spare session budget is limited, so it goes to the locks that cause most conflicts. */
-  private static final double MIN_HEDGE_CONFLICT_SHARE = 0.03;
+  private static final double MIN_HEDGE_CONFLICT_SHARE = 0.01;
 
   private final int shard;
   private final LaneContext lane;
@@ -50,9 +50,10 @@ final class Settlement {
     for (VenueLink link : attempt.links) {
       link.sendBudgeted(confirm);
     }
-    if (attempt.conflictShare >= MIN_HEDGE_CONFLICT_SHARE) {
+    VenueLink contendedLink = attempt.links[attempt.contendedParticipant];
+    if (attempt.conflictShare >= MIN_HEDGE_CONFLICT_SHARE && contendedLink.hasSpareBudget()) {
       // A hedged request: the contended lock ends when the earlier of two copies arrives.
-      attempt.links[attempt.contendedParticipant].sendIfBudgetIsSpare(confirm);
+      contendedLink.sendOptional(confirm);
     }
     resends.startTimer(attempt.getSequence(), lane.getNowNs());
   }

@@ -62,7 +62,7 @@ final class VenueAdmission {
   }
 
   boolean isAnyLinkLoggingOn(Group group) {
-    return matchesAnyLink(group, VenueLink::isLoggingOn);
+    return venueLinks.hasPendingLogon() && matchesAnyLink(group, VenueLink::isLoggingOn);
   }
 
   boolean isAnyBudgetFull(Group group) {

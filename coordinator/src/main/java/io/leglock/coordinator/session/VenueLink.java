@@ -174,11 +174,14 @@ public final class VenueLink {
         && budget.getForecastUsage(lane.getNowNs()) + MESSAGES_PER_GROUP < capacity * share;
   }
 
-  /** Sends an optional message, or drops it if new groups may need the budget. */
-  public void sendIfBudgetIsSpare(GroupMessage message) {
-    if (!admission.isRateLimited() && isLoadBelow(OPTIONAL_SHARE)) {
-      transmit(getRoute(), message);
-    }
+  /** Returns whether an optional message would leave the budget that new groups may need. */
+  public boolean hasSpareBudget() {
+    return !admission.isRateLimited() && isLoadBelow(OPTIONAL_SHARE);
+  }
+
+  /** Sends a second copy of a message. {@link #hasSpareBudget} must just have returned true. */
+  public void sendOptional(GroupMessage message) {
+    transmit(getRoute(), message);
   }
 
   /** Returns the venue, or the replica that reaches it while this node does not. */
@@ -198,7 +201,7 @@ public final class VenueLink {
       overdueSinceNs = NOT_AWAITING;
       silent = false;
     }
-    if (message instanceof Vote vote) {
+    if (message instanceof Vote vote && !vote.isCopy()) {
       admission.onVote(vote.sequence(), nowNs);
       budget.onAnswered(vote.sequence(), nowNs);
     } else if (message instanceof Resolved

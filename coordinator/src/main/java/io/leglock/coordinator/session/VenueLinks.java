@@ -22,6 +22,7 @@ public final class VenueLinks {
   private final long heartbeatIntervalNs;
   private long nextHeartbeatNs;
   private long heartbeatCount;
+  private boolean hasPendingLogon = true;
 
   public VenueLinks(ShardContext context, int term) {
     this.context = context;
@@ -45,6 +46,11 @@ public final class VenueLinks {
     return links.get(venue);
   }
 
+  /** Returns whether any link awaited the answer to its first logon at the last poll. */
+  public boolean hasPendingLogon() {
+    return hasPendingLogon;
+  }
+
   /** Returns the link to each of {@code venues}, in the same order. */
   public VenueLink[] getLinks(List<Integer> venues) {
     VenueLink[] selected = new VenueLink[venues.size()];
@@ -61,7 +67,11 @@ public final class VenueLinks {
    */
   public long poll(Consumer<Watermarks> openGroupSource) {
     long nowNs = context.lane().getNowNs();
-    links.forEach(VenueLink::poll);
+    hasPendingLogon = false;
+    for (VenueLink link : links) {
+      link.poll();
+      hasPendingLogon |= link.isLoggingOn();
+    }
     // A heartbeat that waited for a paced write would make its venue look slow.
     if (nowNs >= nextHeartbeatNs && context.lane().getNetwork().isWriteDue()) {
       // Aligned, so that the logons of a lane's shards share their writes.

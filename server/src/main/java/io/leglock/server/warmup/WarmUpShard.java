@@ -57,7 +57,13 @@ final class WarmUpShard implements Actor {
   void sendReserves(Group group, long sequence) {
     for (int venue : group.listVenues()) {
       Reserve reserve =
-          new Reserve(SHARD, sequence, group.toVenueOrder(venue), LOCK_TTL_MS, group.listVenues());
+          new Reserve(
+              SHARD,
+              sequence,
+              group.toVenueOrder(venue),
+              LOCK_TTL_MS,
+              LOCK_TTL_MS,
+              group.listVenues());
       network.send(Address.ofVenue(venue), new SessionMessage(term, 0, reserve));
     }
   }

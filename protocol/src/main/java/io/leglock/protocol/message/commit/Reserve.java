@@ -9,8 +9,12 @@ import java.util.List;
 /**
  * Shard to venue: lock {@code order} and answer with a {@link Vote}. {@code venues} lists every
  * participant.
+ *
+ * @param leaseLeftMs how long after its sending a yes vote can still lead to COMMIT, rounded up. It
+ *     affects only whether the venue waits or refuses.
  */
-public record Reserve(int shard, long sequence, VenueOrder order, int ttlMs, List<Integer> venues)
+public record Reserve(
+    int shard, long sequence, VenueOrder order, int ttlMs, int leaseLeftMs, List<Integer> venues)
     implements GroupMessage {
 
   @Override
@@ -20,11 +24,21 @@ public record Reserve(int shard, long sequence, VenueOrder order, int ttlMs, Lis
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeLong(sequence).write(order).writeInt(ttlMs).writeIntList(venues);
+    out.writeInt(shard)
+        .writeLong(sequence)
+        .write(order)
+        .writeInt(ttlMs)
+        .writeInt(leaseLeftMs)
+        .writeIntList(venues);
   }
 
   public static Reserve decode(Decoder in) {
     return new Reserve(
-        in.readInt(), in.readLong(), VenueOrder.decode(in), in.readInt(), in.readIntList());
+        in.readInt(),
+        in.readLong(),
+        VenueOrder.decode(in),
+        in.readInt(),
+        in.readInt(),
+        in.readIntList());
   }
 }
