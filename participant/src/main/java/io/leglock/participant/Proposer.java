@@ -32,6 +32,7 @@ final class Proposer {
   private final Lock lock;
   private final List<Integer> venues;
   private final BallotSchedule schedule;
+  private final int inquiryTerm;
   private Ballot highestBallot = Ballot.ZERO;
   private Ballot observedAcceptedBallot = Ballot.ZERO;
   private @Nullable Proposal activeProposal;
@@ -39,10 +40,12 @@ final class Proposer {
   private int attemptCount;
   private int answeredProbeCount;
   private boolean awaitingReplay;
+  private boolean inquiryRepeated;
 
   Proposer(VenueContext context, Lock lock, long nowNs) {
     this.context = context;
     this.lock = lock;
+    this.inquiryTerm = lock.shard.link.getTerm();
     this.awaitingReplay = !lock.shard.replay.hasFirstPage();
     this.venues = context.lockTable().decodeTerms(lock).venues();
     this.schedule =
@@ -60,6 +63,7 @@ final class Proposer {
       pollAwaitingReplay(nowNs);
       return;
     }
+    repeatInquiryToNewLeader(nowNs);
     schedule.onShardOutage(lock.shard.link.getOutageNs(nowNs), nowNs);
     if (wasPaused) {
       schedule.onPause(nowNs);
@@ -155,6 +159,18 @@ final class Proposer {
       } else {
         startBallot(nowNs);
       }
+    }
+  }
+
+  /**
+   * A new leader never saw the inquiry, and its answer costs far less than a ballot. This applies
+   * once, so a series of elections cannot delay the ballot further; see journal/failover.md.
+   */
+  private void repeatInquiryToNewLeader(long nowNs) {
+    if (attemptCount == 0 && !inquiryRepeated && lock.shard.link.getTerm() > inquiryTerm) {
+      inquiryRepeated = true;
+      schedule.postponeForInquiry(nowNs);
+      sendToShard(new Inquiry(lock.shard.index, lock.sequence));
     }
   }
 

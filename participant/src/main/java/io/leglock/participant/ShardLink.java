@@ -74,6 +74,10 @@ final class ShardLink {
     epoch = Math.max(epoch, observedEpoch);
   }
 
+  int getTerm() {
+    return term;
+  }
+
   long getEpoch() {
     return epoch;
   }

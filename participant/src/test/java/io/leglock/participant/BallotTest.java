@@ -203,6 +203,29 @@ class BallotTest extends GroupScript {
   }
 
   @Test
+  void repeatsTheInquiryToANewLeaderBeforeItStartsABallot() {
+    venue.requestVote(GROUP, 0, 1);
+    assertThat(advanceMs(180)).containsExactly(INQUIRY);
+
+    venue.deliver(LEADER, new Logon(0, 2, 0, 0, List.of(), ScriptedVenue.NODES, 0));
+
+    assertThat(advanceMs(150)).containsExactly(INQUIRY);
+    assertThat(venue.deliver(LEADER, CONFIRM)).containsExactly(COMMITTED);
+  }
+
+  @Test
+  void postponesABallotForOnlyOneNewLeader() {
+    venue.requestVote(GROUP, 0, 1);
+    advanceMs(180);
+    venue.deliver(LEADER, new Logon(0, 2, 0, 0, List.of(), ScriptedVenue.NODES, 0));
+    advanceMs(150);
+
+    venue.deliver(LEADER, new Logon(0, 3, 0, 0, List.of(), ScriptedVenue.NODES, 0));
+
+    assertThat(advanceMs(10)).singleElement().isInstanceOf(Prepare.class);
+  }
+
+  @Test
   void expiresASingleVenueGroupWithoutAnyAnswer() {
     venue.requestVote(GROUP, 0);
     assertThat(advanceMs(200)).containsExactly(INQUIRY, ABORTED);
