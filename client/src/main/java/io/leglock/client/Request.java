@@ -37,7 +37,10 @@ abstract class Request {
   private final long resultDeadlineNs;
   private int attemptCount;
   private @Nullable NodeLink sentLink;
+
+  /** Null if empty. A call to this list would deoptimize the send path at the first failover. */
   private @Nullable LongArrayList unansweredAttemptIds;
+
   private boolean isReportedUnknown;
 
   Request(long resultDeadlineNs) {
@@ -76,9 +79,7 @@ abstract class Request {
   /** Returns false only if every attempt was answered as having started nothing. */
   final boolean mayHaveStarted() {
     return hasSideEffects()
-        && (sentLink != null
-            || isReportedUnknown
-            || (unansweredAttemptIds != null && !unansweredAttemptIds.isEmpty()));
+        && (sentLink != null || isReportedUnknown || unansweredAttemptIds != null);
   }
 
   /**
@@ -114,6 +115,9 @@ abstract class Request {
     isReportedUnknown |= !startedNothing;
     // Abandoned attempts come first, which stays safe when the attempt number wraps around.
     if (unansweredAttemptIds != null && unansweredAttemptIds.removeLong(attemptId)) {
+      if (unansweredAttemptIds.isEmpty()) {
+        unansweredAttemptIds = null;
+      }
       return false;
     }
     if (sentLink == null || attemptId != getAttemptId()) {
