@@ -47,14 +47,30 @@ public final class JvmOptions {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final String GC_THREADS = "-XX:ParallelGCThreads=" + Math.min(4, CORE_COUNT);
 
-  /** The metaspace size avoids a full collection when late classes load. */
+  /**
+   * The metaspace size avoids a full collection when late classes load. With the default tenuring
+   * threshold, each of the first seven collections would copy all start-up data.
+   */
   private static final List<String> PARALLEL_GC =
-      List.of("-XX:+UseParallelGC", GC_THREADS, "-XX:MetaspaceSize=128m", PRE_TOUCH);
+      List.of(
+          "-XX:+UseParallelGC",
+          GC_THREADS,
+          "-XX:MetaspaceSize=128m",
+          "-XX:MaxTenuringThreshold=1",
+          PRE_TOUCH);
 
   /** Nearly every group waits for this venue's pauses, so they must be rare and short. */
   private static final List<String> BUSY_VENUE =
       joinLists(
-          PARALLEL_GC, "-Xms1g", "-Xmx2g", "-Xmn768m", "-XX:SurvivorRatio=22", SERVER_LOGGING);
+          PARALLEL_GC,
+          "-Xms1g",
+          "-Xmx2g",
+          "-Xmn768m",
+          "-XX:SurvivorRatio=22",
+          // Otherwise the survivor spaces shrink, and each backlog overflows into the old
+          // generation.
+          "-XX:-UseAdaptiveSizePolicy",
+          SERVER_LOGGING);
 
   /** One C2 thread, with a third of the default work; see journal/jvm-options.md. */
   private static final List<String> CHEAP_COMPILATION =
