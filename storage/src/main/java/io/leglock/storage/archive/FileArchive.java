@@ -145,8 +145,7 @@ final class FileArchive implements OutcomeArchive {
     long groupCount = indexed.groupCount();
     long offset = cursor.getOffset();
     for (Decoder payload = cursor.readPayload(); payload != null; payload = cursor.readPayload()) {
-      index.addGroup(
-          store.computeHash(FinalGroup.decode(payload).group().id()), groupCount++, offset);
+      index.addGroup(store.computeHash(FinalGroup.decodeId(payload)), groupCount++, offset);
       offset = cursor.getOffset();
       if (isBatchFull(groupCount) && offset <= syncedBytes) {
         store.indexer.submitTask(finishBatch(new ArchivePrefix(groupCount, offset)));
