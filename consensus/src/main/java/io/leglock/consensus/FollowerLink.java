@@ -5,17 +5,25 @@ import io.leglock.consensus.PeerMessage.AppendReply;
 import io.leglock.consensus.PeerMessage.Heartbeat;
 import io.leglock.consensus.PeerMessage.HeartbeatReply;
 import io.leglock.consensus.PeerMessage.SnapshotTransfer;
+import io.leglock.protocol.actor.Actor;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The leader's traffic with one follower. One request is outstanding at a time, so entries batch
  * while the follower syncs. Heartbeats fill every silence, and their replies detect a lost request,
  * so nothing is retransmitted to a follower that is dead or still syncing.
+ *
+ * <p>A follower that acknowledges only committed entries was not needed for their quorum, so its
+ * next request waits for {@link #SPARE_DELAY_NS}. It then syncs several entries at once. If a
+ * member of the quorum stalls, this follower's acknowledgement is the first, and it waits no more.
+ * See journal/fewer-syncs.md.
  */
 final class FollowerLink {
   private static final int MAX_APPEND_BYTES = 512 << 10;
   private static final int RESPONSIVE_TICKS = 4;
   private static final int DEFERRAL_TICKS = 40;
+  static final long SPARE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final int node;
   private final ConsensusContext context;
@@ -23,6 +31,12 @@ final class FollowerLink {
   private final EntryBuffer entries;
   private final PeerSender sender;
   private long sequence;
+
+  /** The sequence of the request that waits for {@code nextAppendNs}, or 0. */
+  private long unsentSequence;
+
+  private long nextAppendNs = Long.MIN_VALUE;
+  private long readRound;
   private long contactTick;
   private long deferralEndTick;
   private boolean isConnected;
@@ -63,14 +77,38 @@ final class FollowerLink {
     isConnected = false;
   }
 
-  void sendEntries(long previousIndex, boolean isMatched, long readRound, long requestSequence) {
-    sequence = requestSequence;
+  /** Sends the next request, or leaves it to {@link #poll} if this follower is spare. */
+  void requestAppend(long newReadRound, long newSequence) {
+    readRound = newReadRound;
+    unsentSequence = newSequence;
+    long unused = poll();
+  }
+
+  /** Sends the waiting request if it is due, and otherwise returns its deadline. */
+  long poll() {
+    if (unsentSequence != 0) {
+      if (isMatched() && context.clock().getNowNs() < nextAppendNs) {
+        return nextAppendNs;
+      }
+      sequence = unsentSequence;
+      unsentSequence = 0;
+      sendAppend();
+    }
+    return Actor.NO_DEADLINE;
+  }
+
+  private boolean isMatched() {
+    return core.getMatchIndex(node) > 0;
+  }
+
+  private void sendAppend() {
+    long previousIndex = core.getNextIndex(node) - 1;
     needsSnapshot = previousIndex < entries.getBaseIndex();
     if (needsSnapshot) {
       return;
     }
     List<Entry> batch =
-        isMatched
+        isMatched()
             ? entries.listEntriesAfter(previousIndex, RaftCore.MAX_APPEND_COUNT, MAX_APPEND_BYTES)
             : List.of();
     sender.send(
@@ -120,6 +158,11 @@ final class FollowerLink {
   }
 
   void onAppendReply(AppendReply reply) {
+    if (reply.isSuccess()
+        && reply.index() > core.getMatchIndex(node)
+        && reply.index() <= core.getCommitIndex()) {
+      nextAppendNs = context.clock().getNowNs() + SPARE_DELAY_NS;
+    }
     if (reply.isSuccess() || reply.sequence() == sequence) {
       core.handleAppendReply(node, reply);
     }

@@ -2,6 +2,7 @@ package io.leglock.consensus;
 
 import io.leglock.consensus.PeerMessage.AppendReply;
 import io.leglock.consensus.PeerMessage.TimeoutNow;
+import io.leglock.protocol.actor.Actor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -124,8 +125,11 @@ final class Leadership {
     }
   }
 
-  void poll() {
+  /** Returns the next deadline. */
+  long poll() {
+    long deadlineNs = Actor.NO_DEADLINE;
     for (FollowerLink link : links) {
+      deadlineNs = Math.min(deadlineNs, link.poll());
       link.sendSnapshotIfNeeded(applier);
     }
     reads.poll(applier.getAppliedIndex());
@@ -137,6 +141,7 @@ final class Leadership {
       isTimeoutNowSent = true;
       sender.send(transferNode, new TimeoutNow(term, entries.getLastPosition()));
     }
+    return deadlineNs;
   }
 
   void onTick(List<Integer> desiredNodes) {

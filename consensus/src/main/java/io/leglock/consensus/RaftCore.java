@@ -63,9 +63,8 @@ final class RaftCore {
 
     void sendMessage(int node, PeerMessage message);
 
-    /** Requests an append after {@code previousIndex}, with entries only if {@code isMatched}. */
-    void sendEntries(
-        int node, long previousIndex, boolean isMatched, long readRound, long sequence);
+    /** Requests an append that starts at the next index of {@code node}. */
+    void requestAppend(int node, long readRound, long sequence);
   }
 
   /** A replica's state, with the {@code membership} at the {@code committed} position. */
@@ -368,8 +367,7 @@ final class RaftCore {
   /** Drops a request with {@code sequence} 0, which carries only the commit index. */
   private void forwardRequest(int node, long readRound, long sequence) {
     if (sequence != 0) {
-      listener.sendEntries(
-          node, getNextIndex(node) - 1, getMatchIndex(node) > 0, readRound, sequence);
+      listener.requestAppend(node, readRound, sequence);
     }
   }
 

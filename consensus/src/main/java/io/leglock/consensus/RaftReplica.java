@@ -139,6 +139,15 @@ final class RaftReplica implements Replica {
         findWaitReason());
   }
 
+  boolean isLeader() {
+    return core.isLeader();
+  }
+
+  /** Sends the replies whose records are now durable. */
+  void runDurableActions() {
+    log.runDurableActions();
+  }
+
   int getShard() {
     return shard;
   }
@@ -220,10 +229,8 @@ final class RaftReplica implements Replica {
       probe.onLogAdvanced(entries.getLastPosition());
     }
     Leadership current = getLeadership();
-    if (current != null) {
-      current.poll();
-    }
-    return election.poll();
+    long deadlineNs = current == null ? Actor.NO_DEADLINE : current.poll();
+    return Math.min(deadlineNs, election.poll());
   }
 
   void beginCheckpoint() {
@@ -419,10 +426,8 @@ final class RaftReplica implements Replica {
     }
 
     @Override
-    public void sendEntries(
-        int node, long previousIndex, boolean isMatched, long readRound, long sequence) {
-      Objects.requireNonNull(findLink(node))
-          .sendEntries(previousIndex, isMatched, readRound, sequence);
+    public void requestAppend(int node, long readRound, long sequence) {
+      Objects.requireNonNull(findLink(node)).requestAppend(readRound, sequence);
     }
   }
 }

@@ -125,6 +125,21 @@ public final class RaftReplicaHost implements ReplicaHost {
     }
   }
 
+  /**
+   * On a lane with only followers, syncs and acknowledges the received entries before the poll
+   * applies earlier ones. A leader never waits for its disk, since it also serves venues.
+   */
+  @Override
+  public void onInputEnd(long nowNs) {
+    for (RaftReplica replica : replicas) {
+      if (replica.isLeader()) {
+        return;
+      }
+    }
+    log.flushBlocking();
+    replicas.forEach(RaftReplica::runDurableActions);
+  }
+
   @Override
   public long poll(long nowNs) {
     clock.setNowNs(nowNs);

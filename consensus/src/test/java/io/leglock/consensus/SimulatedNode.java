@@ -177,6 +177,7 @@ final class SimulatedNode {
 
   private void poll() {
     pollNs = Actor.NO_DEADLINE;
+    host.onInputEnd(cluster.getNowNs());
     schedulePoll(host.poll(cluster.getNowNs()));
     if (members.values().removeIf(member -> member.replica().isRemoved())) {
       updateReplicas();

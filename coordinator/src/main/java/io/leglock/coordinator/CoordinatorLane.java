@@ -123,6 +123,7 @@ public final class CoordinatorLane implements Actor {
     for (ShardReplica shard : shards.values()) {
       shard.proposeCommands();
     }
+    replicaHost.onInputEnd(nowNs);
   }
 
   @Override

@@ -46,20 +46,22 @@ final class VenueServer implements Server {
     this.context = context;
     configuredSettings = context.self.getVenueSettings();
     ActorHost host = context.createHost(Address.ofVenue(context.self.getIndex()));
-    int venueCount = context.configStore.getConfig().toTopology().catalog().venueCount();
+    Topology topology = context.configStore.getConfig().toTopology();
+    int venueCount = topology.catalog().venueCount();
     if (venueCount <= MAX_MESH_VENUE_COUNT) {
       host.setStandbyPeers(IntStream.range(0, venueCount).mapToObj(Address::ofVenue).toList());
     }
     Stages stages =
         configuredSettings.books().expectsHeavyLoad() && ServerContext.hasSpareCores()
-            ? startOnTwoThreads(context, host)
-            : startOnOneThread(context, host);
+            ? startOnTwoThreads(context, host, topology)
+            : startOnOneThread(context, host, topology);
     injector = stages.injector();
     engine = stages.engine();
   }
 
   /** Wakes once per tick to read, process, sync and write, so that dozens can share a machine. */
-  private static Stages startOnOneThread(ServerContext context, ActorHost host) throws IOException {
+  private static Stages startOnOneThread(ServerContext context, ActorHost host, Topology topology)
+      throws IOException {
     FileLog ledger = context.openLog("ledger", host);
     host.setMaxInputDelay(SimulatedVenue.TICK_NS);
     host.setBatchEndTask(ledger.enableCallerSync(SimulatedVenue.TICK_NS));
@@ -68,7 +70,7 @@ final class VenueServer implements Server {
             nowNs ->
                 new SimulatedVenue(
                     context.self.getIndex(),
-                    context.configStore.getConfig().toTopology(),
+                    topology,
                     context.self.getVenueSettings(),
                     host,
                     ledger,
@@ -83,7 +85,7 @@ final class VenueServer implements Server {
   /**
    * Leaves sockets, codecs and delays on {@code host}, and gives the engine a thread of its own.
    */
-  private static Stages startOnTwoThreads(ServerContext context, ActorHost host)
+  private static Stages startOnTwoThreads(ServerContext context, ActorHost host, Topology topology)
       throws IOException {
     context.addResource(host);
     VenueSettings settings = context.self.getVenueSettings();
@@ -110,7 +112,7 @@ final class VenueServer implements Server {
             nowNs ->
                 new VenueEngine(
                     context.self.getIndex(),
-                    context.configStore.getConfig().toTopology(),
+                    topology,
                     settings,
                     ParticipantSettings.DEFAULT,
                     output,

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 /**
  * An append-only, checksummed log of records in numbered segments, owned by one actor.
  *
- * <p>No method that writes waits for the disk. Records become durable in the order of {@link
+ * <p>Only {@link #flushBlocking} waits for a write. Records become durable in the order of {@link
  * #append}, across segments too, so a crash leaves a prefix that includes every durable record. The
  * log wakes its actor whenever {@link #getDurablePosition} advances. Positions count the records
  * appended since the log was opened.
@@ -19,6 +19,14 @@ public interface DurableLog extends AutoCloseable {
 
   /** Starts writing and syncing the buffered records. Call it at the end of each poll. */
   void flush();
+
+  /**
+   * Like {@link #flush}, but may sync a small write before it returns, which saves two thread
+   * wake-ups. It suits an actor that has nothing urgent to do until these records are durable.
+   */
+  default void flushBlocking() {
+    flush();
+  }
 
   long getAppendedPosition();
 

@@ -17,6 +17,7 @@ public final class FileLog extends SegmentedLog {
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int MAX_CALLER_SYNC_BYTES = 4096;
+  private static final int MAX_BLOCKING_FLUSH_BYTES = 64 << 10;
 
   /**
    * After a slower sync the writer thread takes over, so that the actor keeps reading its input.
@@ -34,6 +35,7 @@ public final class FileLog extends SegmentedLog {
   private int maxCallerSyncBytes = -1;
   private volatile long lastSyncDurationNs;
   private boolean isCallerSyncDue;
+  private boolean isFlushBlocking;
 
   private FileLog(LockedDirectory directory, FileSegmentSink sink, Runnable wakeUp) {
     super(new SegmentDirectory(directory.getPath()), sink);
@@ -86,6 +88,17 @@ public final class FileLog extends SegmentedLog {
   }
 
   @Override
+  public void flushBlocking() {
+    boolean isWriterIdle = getQueuedBytes() == 0 && !hasPendingSync();
+    isFlushBlocking = isWriterIdle && getBufferedBytes() > 0;
+    flush();
+    if (isFlushBlocking && isCallerSyncDue) {
+      syncPendingWrites();
+    }
+    isFlushBlocking = false;
+  }
+
+  @Override
   public boolean hasSpaceForNewWork() {
     return directory.hasSpaceFor(0) && super.hasSpaceForNewWork();
   }
@@ -107,8 +120,8 @@ public final class FileLog extends SegmentedLog {
 
   @Override
   void onWriteQueued() {
-    isCallerSyncDue =
-        getQueuedBytes() <= maxCallerSyncBytes && lastSyncDurationNs <= MAX_CALLER_SYNC_NS;
+    int maxBytes = isFlushBlocking ? MAX_BLOCKING_FLUSH_BYTES : maxCallerSyncBytes;
+    isCallerSyncDue = getQueuedBytes() <= maxBytes && lastSyncDurationNs <= MAX_CALLER_SYNC_NS;
     if (!isCallerSyncDue) {
       LockSupport.unpark(writerThread);
     }

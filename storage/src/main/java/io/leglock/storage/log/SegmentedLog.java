@@ -131,6 +131,11 @@ abstract class SegmentedLog implements DurableLog {
     return queuedBytes.get() < BACKLOG_BYTES;
   }
 
+  /** Returns the size of the records that the next flush queues. */
+  final int getBufferedBytes() {
+    return writeBuffer.getLength();
+  }
+
   /** Returns the size of the flushed records that are not yet durable. */
   final long getQueuedBytes() {
     return queuedBytes.get();

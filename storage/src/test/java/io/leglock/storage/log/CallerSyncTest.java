@@ -1,6 +1,7 @@
 package io.leglock.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.storage.disk.DiskFaults;
 import java.nio.file.Path;
@@ -12,6 +13,49 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CallerSyncTest {
+  @Test
+  void blockingFlushSyncsASmallWriteBeforeItReturns(@TempDir Path directory) throws Exception {
+    DiskFaults faults = new DiskFaults();
+    try (FileLog log = FileLog.open(directory, () -> {}, faults)) {
+      faults.setSyncDelay(Duration.ofMillis(30));
+      // The monitor excludes the writer thread, so only this thread can sync.
+      synchronized (log) {
+        log.append(out -> out.writeInt(1));
+        log.flushBlocking();
+        assertThat(log.getDurablePosition()).isEqualTo(1);
+
+        log.append(out -> out.writeInt(2));
+        log.flushBlocking();
+        assertThat(log.getDurablePosition()).as("after a slow sync").isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  void blockingFlushLeavesALargeWriteToTheWriterThread(@TempDir Path directory) throws Exception {
+    Semaphore wakeUps = new Semaphore(0);
+    try (FileLog log = FileLog.open(directory, wakeUps::release)) {
+      synchronized (log) {
+        log.append(out -> out.writeRaw(new byte[100_000], 0, 100_000));
+        log.flushBlocking();
+        assertThat(log.getDurablePosition()).isZero();
+      }
+      assertThat(wakeUps.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(log.getDurablePosition()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void blockingFlushReportsAFailedWrite(@TempDir Path directory) throws Exception {
+    DiskFaults faults = new DiskFaults();
+    try (FileLog log = FileLog.open(directory, () -> {}, faults)) {
+      faults.setWriteFailing(true);
+      log.append(out -> out.writeInt(1));
+      log.flushBlocking();
+      assertThatThrownBy(log::getDurablePosition).hasMessageContaining("No space left");
+    }
+  }
+
   @Test
   void leavesSyncsToTheWriterThreadAfterASlowOne(@TempDir Path directory) throws Exception {
     DiskFaults faults = new DiskFaults();

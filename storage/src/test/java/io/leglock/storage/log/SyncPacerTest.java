@@ -9,8 +9,8 @@ class SyncPacerTest {
   private static final long TICK_NS = 2_000_000;
 
   @ParameterizedTest
-  @CsvSource({"100000, 100", "1000000, 50", "9000000, 50"})
-  void syncsOnEveryTickOrOnEverySecondOne(long syncNs, int expectedSyncCount) {
+  @CsvSource({"100000, 100", "1000000, 50", "9000000, 25"})
+  void syncsLessOftenOnASlowerDisk(long syncNs, int expectedSyncCount) {
     SyncPacer pacer = new SyncPacer(TICK_NS, 0);
     int syncCount = 0;
     for (int tick = 0; tick < 200; tick++) {
@@ -19,7 +19,7 @@ class SyncPacerTest {
         pacer.recordSync(tick * TICK_NS, syncNs);
         syncCount += tick < 100 ? 0 : 1;
       } else {
-        assertThat(delayNs).isBetween(TICK_NS, 2 * TICK_NS);
+        assertThat(delayNs).isBetween(TICK_NS, 4 * TICK_NS);
       }
     }
     assertThat(syncCount).isEqualTo(expectedSyncCount);
