@@ -47,7 +47,7 @@ class CommitProtocolTest {
     assertThat(script.takeVenueMessages(1)).isEmpty();
     script.commitLog();
     assertThat(script.takeVenueMessages(1))
-        .containsExactly(new Reserve(0, 0, GROUP.toVenueOrder(1), 50, 49, List.of(0, 1)));
+        .containsExactly(new Reserve(0, 0, GROUP.toVenueOrder(1), 50, 1_001, 49, List.of(0, 1)));
 
     script.receiveYesVote(1, 0);
     script.receiveYesVote(0, 0);
@@ -83,7 +83,7 @@ class CommitProtocolTest {
     script.advanceTime(25);
     assertThat(script.takeVenueMessages(0)).isEmpty();
     assertThat(script.takeVenueMessages(1))
-        .containsExactly(new Reserve(0, 0, GROUP.toVenueOrder(1), 50, 29, List.of(0, 1)));
+        .containsExactly(new Reserve(0, 0, GROUP.toVenueOrder(1), 50, 1_020, 29, List.of(0, 1)));
 
     script.receiveYesVote(1, 0);
     script.receiveYesVote(1, 0);

@@ -39,10 +39,17 @@ final class InputBacklog {
     }
   }
 
+  /** Returns a lower bound on the time since {@code reserve} was sent. Call it once for each. */
+  long measureAgeNs(Reserve reserve, TransitTimer transitTimer, long nowNs) {
+    long transitNs = transitTimer.measureExtraDelayNs(reserve.sentMs(), nowNs - delayNs);
+    // With no backlog a useless lock delays nothing, so a clock fault must not cause refusals.
+    return delayNs > MAX_NORMAL_DELAY_NS ? transitNs + delayNs : 0;
+  }
+
   /** Updates the state with the TTL of {@code reserve}, and returns whether it may lock. */
-  boolean admitReserve(Reserve reserve) {
+  boolean admitReserve(Reserve reserve, long ageNs) {
     long ttlNs = TimeUnit.MILLISECONDS.toNanos(reserve.ttlMs());
-    boolean hasLeaseLeft = delayNs < TimeUnit.MILLISECONDS.toNanos(reserve.leaseLeftMs());
+    boolean hasLeaseLeft = ageNs < TimeUnit.MILLISECONDS.toNanos(reserve.leaseLeftMs());
     if (delayNs <= ttlNs / TTL_TO_HIGH_DELAY_RATIO) {
       peakDelayNs = 0;
       return hasLeaseLeft;

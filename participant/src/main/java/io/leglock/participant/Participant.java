@@ -161,7 +161,8 @@ public final class Participant implements Actor {
   private @Nullable GroupMessage handleShardMessage(
       Shard shard, Address sender, Message message, long nowNs) {
     if (message instanceof Reserve reserve) {
-      reserves.onReserve(new PendingReserve(shard, sender, reserve, nowNs), nowNs);
+      long ageNs = backlog.measureAgeNs(reserve, shard.link.getTransitTimer(), nowNs);
+      reserves.onReserve(new PendingReserve(shard, sender, reserve, nowNs, ageNs), nowNs);
       return null;
     } else if (message instanceof Confirm confirm) {
       return acceptor.answerConfirm(shard, confirm.sequence(), nowNs);

@@ -4,8 +4,12 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.commit.Reserve;
 import java.util.concurrent.TimeUnit;
 
-/** A RESERVE with no answer yet. It is not in the ledger: a crash loses it as the network could. */
-record PendingReserve(Shard shard, Address sender, Reserve reserve, long arrivalNs) {
+/**
+ * A RESERVE with no answer yet. It is not in the ledger: a crash loses it as the network could.
+ *
+ * @param ageNs a lower bound on the time from its sending to {@code arrivalNs}
+ */
+record PendingReserve(Shard shard, Address sender, Reserve reserve, long arrivalNs, long ageNs) {
   /** The part of the TTL that a wait leaves for the round trip of the RESERVE and its vote. */
   private static final int ROUND_TRIP_PERCENT = 40;
 

@@ -108,7 +108,7 @@ final class ReserveQueue {
   }
 
   private boolean tryAnswerWithoutLocking(PendingReserve pending) {
-    GroupMessage answer = voter.findAnswer(pending.shard(), pending.reserve());
+    GroupMessage answer = voter.findAnswer(pending.shard(), pending.reserve(), pending.ageNs());
     if (answer != null) {
       outbox.send(pending.sender(), answer);
     }

@@ -21,6 +21,7 @@ final class ShardLink {
   private final IntHashSet unreachableNodes = new IntHashSet();
 
   private Address leader;
+  private TransitTimer transitTimer = new TransitTimer();
   private int term;
   private long epoch;
   private boolean connected = true;
@@ -43,6 +44,9 @@ final class ShardLink {
       return false;
     }
     boolean isNewRoute = logon.term() > term || !connected;
+    if (logon.term() > term) {
+      transitTimer = new TransitTimer();
+    }
     term = logon.term();
     leader = sender;
     connected = true;
@@ -76,6 +80,10 @@ final class ShardLink {
 
   int getTerm() {
     return term;
+  }
+
+  TransitTimer getTransitTimer() {
+    return transitTimer;
   }
 
   long getEpoch() {

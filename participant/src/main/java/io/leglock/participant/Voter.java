@@ -35,7 +35,7 @@ final class Voter {
   }
 
   /** Returns the answer that needs no new lock, or null if {@code reserve} may lock now. */
-  @Nullable GroupMessage findAnswer(Shard shard, Reserve reserve) {
+  @Nullable GroupMessage findAnswer(Shard shard, Reserve reserve, long ageNs) {
     long sequence = reserve.sequence();
     if (shard.finishedGroups.isForgotten(sequence)) {
       context.metrics().countEvent("reserve_below_watermark");
@@ -65,7 +65,7 @@ final class Voter {
       context.metrics().countEvent("reserve_over_capacity");
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);
     }
-    if (!backlog.admitReserve(reserve)) {
+    if (!backlog.admitReserve(reserve, ageNs)) {
       lateReserves.incrementAndGet();
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);
     }

@@ -3,6 +3,9 @@ package io.leglock.participant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.Vote;
+import io.leglock.protocol.message.session.Logon;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,6 +14,7 @@ class InputBacklogTest extends GroupScript {
   private static final int SAMPLE_INTERVAL_MS = 30;
 
   private long nextSequence = GROUP;
+  private long leaderClockOffsetMs = 86_400_000;
 
   @Test
   void refusesOnlyEndedLeasesWhileABacklogDrains() {
@@ -39,14 +43,55 @@ class InputBacklogTest extends GroupScript {
     assertThat(venue.liquidity.heldCount).isEqualTo(2);
   }
 
+  @Test
+  void countsTheTimeBeforeArrivalOnlyDuringABacklog() {
+    assertThat(isReserveRefused(8, 0)).isFalse();
+    venue.nowNs += 60 * ScriptedVenue.NS_PER_MS;
+
+    assertThat(isReserveRefused(8 + 60, 5)).isFalse();
+    assertThat(isReserveRefused(8 + 39, 10)).isTrue();
+    assertThat(isReserveRefused(8 + 38, 10)).isFalse();
+  }
+
+  @Test
+  void adaptsToAClockStep() {
+    assertThat(isReserveRefused(0, 0)).isFalse();
+    leaderClockOffsetMs -= 20;
+    assertThat(listRefusedDelays(10, 40, 10, 10, 10, 10, 10, 10, 10, 41)).containsExactly(40);
+  }
+
+  @Test
+  void comparesNoClocksOfDifferentLeaders() {
+    assertThat(isReserveRefused(0, 0)).isFalse();
+    leaderClockOffsetMs -= 5_000;
+    venue.deliver(LEADER, new Logon(0, 2, 0, 0, List.of(), ScriptedVenue.NODES, 0));
+    assertThat(isReserveRefused(0, 10)).isFalse();
+  }
+
+  private boolean isReserveRefused(int transitMs, int inputDelayMs) {
+    long sentMs =
+        venue.nowNs / ScriptedVenue.NS_PER_MS + leaderClockOffsetMs - transitMs - inputDelayMs;
+    long sequence = nextSequence++;
+    Reserve reserve =
+        new Reserve(
+            0,
+            sequence,
+            venue.createOrder(sequence),
+            ScriptedVenue.TTL_MS,
+            sentMs,
+            ScriptedVenue.LEASE_MS,
+            List.of(0, 1));
+    venue.participant.onInputDelay(inputDelayMs * ScriptedVenue.NS_PER_MS, venue.nowNs);
+    Vote vote = (Vote) venue.deliver(LEADER, reserve).get(0);
+    return vote.refusal() != null && vote.refusal().code() == AbortCode.VENUE_REFUSED;
+  }
+
   /** Reports each input delay with one RESERVE, and returns those whose RESERVE was refused. */
   private List<Integer> listRefusedDelays(int... delaysMs) {
     List<Integer> refusedDelaysMs = new ArrayList<>();
-    long sampleTimeNs = venue.nowNs;
     for (int delayMs : delaysMs) {
-      sampleTimeNs += SAMPLE_INTERVAL_MS * ScriptedVenue.NS_PER_MS;
-      venue.participant.onInputDelay(delayMs * ScriptedVenue.NS_PER_MS, sampleTimeNs);
-      if (venue.requestVote(nextSequence++, 0, 1) == AbortCode.VENUE_REFUSED) {
+      venue.nowNs += SAMPLE_INTERVAL_MS * ScriptedVenue.NS_PER_MS;
+      if (isReserveRefused(0, delayMs)) {
         refusedDelaysMs.add(delayMs);
       }
     }

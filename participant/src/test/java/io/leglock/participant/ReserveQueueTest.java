@@ -171,7 +171,8 @@ class ReserveQueueTest extends GroupScript {
                 .mapToObj(index -> new IndexedLeg(index, legs[index]))
                 .toList());
     return venue.deliver(
-        LEADER, new Reserve(0, sequence, order, ScriptedVenue.TTL_MS, leaseLeftMs, List.of(0, 1)));
+        LEADER,
+        new Reserve(0, sequence, order, ScriptedVenue.TTL_MS, 0, leaseLeftMs, List.of(0, 1)));
   }
 
   /** Returns the sequence number of each yes vote that is not a copy. */

@@ -72,7 +72,8 @@ final class ScriptedVenue {
   }
 
   Reserve createReserve(long sequence, Integer... venues) {
-    return new Reserve(0, sequence, createOrder(sequence), TTL_MS, LEASE_MS, List.of(venues));
+    return new Reserve(
+        0, sequence, createOrder(sequence), TTL_MS, nowNs / NS_PER_MS, LEASE_MS, List.of(venues));
   }
 
   Execution createExecution(long sequence) {

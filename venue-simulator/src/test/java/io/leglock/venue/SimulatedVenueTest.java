@@ -110,7 +110,9 @@ class SimulatedVenueTest {
     IndexedLeg leg = new IndexedLeg(0, new Leg(0, 3, Side.SELL, 10, 9_975));
     VenueOrder order = new VenueOrder(new GroupId(0, "id"), List.of(leg));
     venue.onMessage(
-        LEADER, new SessionMessage(1, 0, new Reserve(0, 0, order, 50, 49, List.of(0, 1))), nowNs);
+        LEADER,
+        new SessionMessage(1, 0, new Reserve(0, 0, order, 50, 0, 49, List.of(0, 1))),
+        nowNs);
     assertThat(runUntilSent(Vote.class).refusal()).isNull();
   }
 

@@ -134,6 +134,7 @@ final class ReserveSender {
         attempt.getSequence(),
         order,
         lane.getSettings().lockTtlMs(),
+        TimeUnit.NANOSECONDS.toMillis(lane.getNowNs()),
         leaseLeftMs,
         attempt.venues);
   }

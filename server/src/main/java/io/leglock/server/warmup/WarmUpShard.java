@@ -62,6 +62,7 @@ final class WarmUpShard implements Actor {
               sequence,
               group.toVenueOrder(venue),
               LOCK_TTL_MS,
+              /* sentMs= */ sequence,
               LOCK_TTL_MS,
               group.listVenues());
       network.send(Address.ofVenue(venue), new SessionMessage(term, 0, reserve));

@@ -10,11 +10,18 @@ import java.util.List;
  * Shard to venue: lock {@code order} and answer with a {@link Vote}. {@code venues} lists every
  * participant.
  *
- * @param leaseLeftMs how long after its sending a yes vote can still lead to COMMIT, rounded up. It
- *     affects only whether the venue waits or refuses.
+ * @param sentMs the leader's monotonic clock, whose origin is arbitrary
+ * @param leaseLeftMs how long after {@code sentMs} a yes vote can still lead to COMMIT, rounded up.
+ *     It affects only whether the venue waits or refuses.
  */
 public record Reserve(
-    int shard, long sequence, VenueOrder order, int ttlMs, int leaseLeftMs, List<Integer> venues)
+    int shard,
+    long sequence,
+    VenueOrder order,
+    int ttlMs,
+    long sentMs,
+    int leaseLeftMs,
+    List<Integer> venues)
     implements GroupMessage {
 
   @Override
@@ -28,6 +35,7 @@ public record Reserve(
         .writeLong(sequence)
         .write(order)
         .writeInt(ttlMs)
+        .writeLong(sentMs)
         .writeInt(leaseLeftMs)
         .writeIntList(venues);
   }
@@ -38,6 +46,7 @@ public record Reserve(
         in.readLong(),
         VenueOrder.decode(in),
         in.readInt(),
+        in.readLong(),
         in.readInt(),
         in.readIntList());
   }
