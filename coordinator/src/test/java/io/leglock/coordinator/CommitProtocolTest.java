@@ -76,14 +76,14 @@ class CommitProtocolTest {
   void repeatsOnlyAnUnansweredReserveAndOnlyOnce() {
     beginGroup();
     script.receiveYesVote(0, 0);
-    script.advanceTime(19);
+    script.advanceTime(14);
     assertThat(script.takeVenueMessages(1)).isEmpty();
 
     script.advanceTime(1);
     script.advanceTime(25);
     assertThat(script.takeVenueMessages(0)).isEmpty();
     assertThat(script.takeVenueMessages(1))
-        .containsExactly(new Reserve(0, 0, GROUP.toVenueOrder(1), 50, 1_020, 29, List.of(0, 1)));
+        .containsExactly(new Reserve(0, 0, GROUP.toVenueOrder(1), 50, 1_015, 34, List.of(0, 1)));
 
     script.receiveYesVote(1, 0);
     script.receiveYesVote(1, 0);

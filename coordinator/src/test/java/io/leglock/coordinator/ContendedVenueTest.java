@@ -66,6 +66,16 @@ class ContendedVenueTest {
   }
 
   @Test
+  void timesTheRepeatOfADeferredReserveFromItsOwnSending() {
+    script.advanceTime(13);
+    assertReserveSent(CONTENDED_VENUE);
+    script.advanceTime(14);
+    assertThat(script.takeVenueMessages(CONTENDED_VENUE)).isEmpty();
+    script.advanceTime(1);
+    assertReserveSent(CONTENDED_VENUE);
+  }
+
+  @Test
   void sendsNoThirdReserveAndIgnoresTheRefusalOfTheSecond() {
     script.advanceTime(25);
     assertThat(script.takeVenueMessages(OTHER_VENUE)).isEmpty();

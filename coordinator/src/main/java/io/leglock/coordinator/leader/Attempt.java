@@ -42,6 +42,9 @@ final class Attempt {
   int yesVoteMask;
   int acknowledgedMask;
 
+  /** The participants whose RESERVE the group's next hedge timer covers. */
+  int hedgeTimerMask;
+
   /** The most lock conflicts that {@link BookContention} attributes to any one leg. */
   double conflictShare;
 

@@ -10,8 +10,8 @@ import java.util.function.LongConsumer;
  * RESERVE in {@link #RESERVES_PER_HEDGE} is overdue, so slow venues get no more load than that.
  */
 final class HedgeTimers {
-  static final int RESERVES_PER_HEDGE = 5;
-  private static final double MIN_LEASE_SHARE = 0.4;
+  static final int RESERVES_PER_HEDGE = 3;
+  private static final double MIN_LEASE_SHARE = 0.3;
   private static final long STEP_NS = 2_000;
 
   private final TimeoutQueue timers;

@@ -44,7 +44,6 @@ final class ReserveSender {
 
   /** Sends each RESERVE that is not deferred. */
   void sendFirstReserves(Attempt attempt) {
-    hedges.startTimer(attempt.getSequence(), attempt.links.length, lane.getNowNs());
     contention.recordAttempt(attempt);
     boolean isDeferred =
         attempt.conflictShare >= MIN_DEFERRAL_CONFLICT_SHARE && attempt.links.length > 1;
@@ -59,11 +58,15 @@ final class ReserveSender {
         repeatReserve(attempt, participant);
       }
     }
+    attempt.hedgeTimerMask = attempt.reservedMask;
+    hedges.startTimer(
+        attempt.getSequence(), Integer.bitCount(attempt.reservedMask), lane.getNowNs());
   }
 
   void sendDeferredReserve(Attempt attempt) {
     if (attempt.reservedMask != attempt.getFullMask()) {
       sendReserve(attempt, attempt.contendedParticipant);
+      hedges.startTimer(attempt.getSequence(), 1, lane.getNowNs());
     }
   }
 
@@ -108,7 +111,9 @@ final class ReserveSender {
     if (attempt == null || attempt.proposal != Proposal.BEGIN) {
       return;
     }
-    int overdueMask = attempt.reservedMask & ~attempt.yesVoteMask & ~attempt.hedgedMask;
+    int overdueMask = attempt.hedgeTimerMask & ~attempt.yesVoteMask & ~attempt.hedgedMask;
+    // Only a deferred RESERVE starts a second timer.
+    attempt.hedgeTimerMask = 1 << attempt.contendedParticipant;
     for (int participant = 0; participant < attempt.links.length; participant++) {
       if (Attempt.hasParticipant(overdueMask, participant)) {
         hedges.recordOverdueReserve();

@@ -11,6 +11,7 @@ class HedgeTimersTest {
   private static final long MS = 1_000_000;
   private static final long GROUP_INTERVAL_NS = 50_000;
   private static final int GROUP_COUNT = 400_000;
+  private static final int WARM_UP_GROUP_COUNT = 100_000;
 
   private final HedgeTimers timers = new HedgeTimers(50 * MS, this::hedgeIfOverdue);
   private final long[] voteTimesNs = new long[GROUP_COUNT];
@@ -18,8 +19,8 @@ class HedgeTimersTest {
   private int hedgeCount;
 
   @ParameterizedTest
-  @CsvSource({"19, 0", "22, 0.09", "30, 0.2", "55, 0.2"})
-  void hedgesOnlyTheSlowestFifth(int maxVoteMs, double expectedShare) {
+  @CsvSource({"14, 0", "20, 0.25", "30, 0.33", "55, 0.33"})
+  void hedgesOnlyTheSlowestThird(int maxVoteMs, double expectedShare) {
     Random random = new Random(1);
     for (int sequence = 0; sequence < GROUP_COUNT; sequence++) {
       nowNs += GROUP_INTERVAL_NS;
@@ -27,12 +28,13 @@ class HedgeTimersTest {
       timers.startTimer(sequence, 1, nowNs);
       timers.expireTimers(nowNs);
     }
-    assertThat((double) hedgeCount / GROUP_COUNT).isCloseTo(expectedShare, within(0.01));
+    assertThat((double) hedgeCount / (GROUP_COUNT - WARM_UP_GROUP_COUNT))
+        .isCloseTo(expectedShare, within(0.01));
   }
 
   private void hedgeIfOverdue(long sequence) {
     if (voteTimesNs[(int) sequence] > nowNs) {
-      hedgeCount++;
+      hedgeCount += sequence < WARM_UP_GROUP_COUNT ? 0 : 1;
       timers.recordOverdueReserve();
     }
   }
