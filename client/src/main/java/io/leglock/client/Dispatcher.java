@@ -36,6 +36,12 @@ final class Dispatcher {
   /** Later redirects back off, since two nodes can name each other during an election. */
   private static final int MAX_IMMEDIATE_REDIRECTS = 2;
 
+  /**
+   * Added to the backoff while a shard has no leader. The next one announces itself, so earlier
+   * retries would only load the replicas that must elect it; see journal/full-restart.md.
+   */
+  private static final int LEADERLESS_BACKOFF_DOUBLINGS = 4;
+
   private final RequestTable requests = new RequestTable();
   private final List<ShardRoute> routes = new ArrayList<>();
   private final NodeLinks links;
@@ -201,7 +207,7 @@ final class Dispatcher {
     if (route.hasReadyLeader() && request.getAttemptCount() <= MAX_IMMEDIATE_REDIRECTS) {
       sendRequest(request, nowNs);
     } else {
-      scheduleRetry(request, nowNs);
+      scheduleRetry(request, route.hasReadyLeader() ? 0 : LEADERLESS_BACKOFF_DOUBLINGS, nowNs);
     }
   }
 
@@ -245,8 +251,13 @@ final class Dispatcher {
   }
 
   private void scheduleRetry(Request request, long nowNs) {
+    scheduleRetry(request, /* extraDoublings= */ 0, nowNs);
+  }
+
+  private void scheduleRetry(Request request, int extraDoublings, long nowNs) {
     request.abandonAttempt();
-    requests.setTimer(request, nowNs + backoff.computeDelayNs(request.getAttemptCount()));
+    requests.setTimer(
+        request, nowNs + backoff.computeDelayNs(request.getAttemptCount() + extraDoublings));
   }
 
   private void enqueueRequest(Request request) {

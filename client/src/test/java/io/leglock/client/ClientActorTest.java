@@ -53,7 +53,19 @@ class ClientActorTest {
 
     assertOnlyResult(GroupStatus.REFUSED, ErrorCode.NO_QUORUM);
     assertThat(fixture.nowNs - startNs).isEqualTo(1_000 * MILLISECOND_NS);
-    assertThat(attemptCount).isBetween(5, 8);
+    assertThat(attemptCount).isBetween(2, 3);
+  }
+
+  @Test
+  void aLeaderNoticeEndsTheLongBackoffOfALeaderlessShard() {
+    fixture.redirectAttempt(submitAndWait(), -1);
+    fixture.advanceTime(150);
+    assertThat(fixture.attempts).isEmpty();
+
+    fixture.deliverMessage(2, new LeaderNotice(0, 2));
+    fixture.advanceTime(0);
+
+    assertThat(fixture.attempts).extracting(Attempt::node).containsExactly(2);
   }
 
   @Test
