@@ -1,6 +1,7 @@
 package io.leglock.participant;
 
 import io.leglock.participant.ledger.LockEvent;
+import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.paxos.Acceptor;
 import org.jspecify.annotations.Nullable;
 
@@ -42,5 +43,9 @@ final class Lock {
 
   boolean precedesRestart() {
     return shard.replay.precedesRestart(sequence);
+  }
+
+  Inquiry createInquiry() {
+    return new Inquiry(shard.index, sequence);
   }
 }

@@ -2,7 +2,6 @@ package io.leglock.participant;
 
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.protocol.actor.Actor;
-import io.leglock.protocol.message.commit.Inquiry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +39,7 @@ final class LockTimers {
     if (lock.state == LockEvent.RESERVED) {
       context.lockTable().markInDoubt(lock, nowNs);
     }
-    lock.shard.link.send(new Inquiry(lock.shard.index, lock.sequence), /* isRetry= */ false);
+    lock.shard.link.send(lock.createInquiry(), /* isRetry= */ false);
     lock.proposer = new Proposer(context, lock, nowNs);
     locksInDoubt.add(lock);
     nextScanNs = Math.min(nextScanNs, nowNs + SCAN_INTERVAL_NS);

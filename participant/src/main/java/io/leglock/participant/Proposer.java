@@ -4,7 +4,6 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.GroupMessage;
-import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.paxos.Ballot;
 import io.leglock.protocol.paxos.WheelQuorum;
@@ -81,7 +80,7 @@ final class Proposer {
     if (venues.size() == 1 && lock.precedesRestart()) {
       // An earlier process was a quorum by itself, and no other acceptor would remember its ABORT,
       // which may still be on its way to the shard. So only the shard may choose the outcome now.
-      sendToShard(new Inquiry(lock.shard.index, lock.sequence));
+      sendToShard(lock.createInquiry());
     } else if (highestBallot.equals(Ballot.ZERO)) {
       startBallot(nowNs);
     } else if (activeProposal == null) {
@@ -127,7 +126,7 @@ final class Proposer {
     schedule.postponeForInquiry(nowNs);
     if (lock.shard.replay.hasFirstPage()) {
       awaitingReplay = false;
-      sendToShard(new Inquiry(lock.shard.index, lock.sequence));
+      sendToShard(lock.createInquiry());
     } else if (schedule.takePeerQuery(nowNs)) {
       sendToPeers(createProbe(), /* isRetransmission= */ true);
     }
@@ -170,7 +169,7 @@ final class Proposer {
     if (attemptCount == 0 && !inquiryRepeated && lock.shard.link.getTerm() > inquiryTerm) {
       inquiryRepeated = true;
       schedule.postponeForInquiry(nowNs);
-      sendToShard(new Inquiry(lock.shard.index, lock.sequence));
+      sendToShard(lock.createInquiry());
     }
   }
 
