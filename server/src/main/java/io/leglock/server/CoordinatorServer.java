@@ -54,6 +54,7 @@ final class CoordinatorServer implements Server {
       if (ServerContext.hasSpareCores()) {
         host.offloadPeers(Address.Role.VENUE);
       }
+      host.setStandbyPeers(context.listStandbyVenues());
       FileLog log = context.openLog("log-" + lane, host);
       lanes.add(
           ServerContext.HostedActor.start(

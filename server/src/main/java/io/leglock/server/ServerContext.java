@@ -41,6 +41,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +49,9 @@ import org.slf4j.LoggerFactory;
 
 /** What the server processes share: config, hosts, logs, faults and the order of closing. */
 final class ServerContext implements AutoCloseable {
+  /** With more venues, each connection opens at its first message. */
+  private static final int MAX_STANDBY_VENUE_COUNT = 64;
+
   private static final Logger LOG = LoggerFactory.getLogger(ServerContext.class);
   private static final long MAX_FSYNC_DELAY_MS = 60_000;
 
@@ -99,6 +103,14 @@ final class ServerContext implements AutoCloseable {
   <R extends AutoCloseable> R addResource(R resource) {
     resources.push(resource);
     return resource;
+  }
+
+  /** Returns the venues to connect to in advance of a ballot or a failover. */
+  List<Address> listStandbyVenues() {
+    int venueCount = configStore.getConfig().venues().size();
+    return venueCount <= MAX_STANDBY_VENUE_COUNT
+        ? IntStream.range(0, venueCount).mapToObj(Address::ofVenue).toList()
+        : List.of();
   }
 
   ActorHost createHost(Address address) {

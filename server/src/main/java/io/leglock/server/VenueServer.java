@@ -22,17 +22,11 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /** Assembles a venue process: latency injector, engine, ledger and monitoring endpoints. */
 final class VenueServer implements Server {
   /** A short tick keeps a busy engine's batches short, and each message waits for its batch. */
   private static final int BUSY_TICK_NS = 500_000;
-
-  /**
-   * Up to this count, venues connect to each other in advance. Above it, they dial for a ballot.
-   */
-  private static final int MAX_MESH_VENUE_COUNT = 64;
 
   /** The two halves of the venue, which may share a host. */
   private record Stages(HostedActor<LatencyInjector> injector, HostedActor<VenueEngine> engine) {}
@@ -47,10 +41,7 @@ final class VenueServer implements Server {
     configuredSettings = context.self.getVenueSettings();
     ActorHost host = context.createHost(Address.ofVenue(context.self.getIndex()));
     Topology topology = context.configStore.getConfig().toTopology();
-    int venueCount = topology.catalog().venueCount();
-    if (venueCount <= MAX_MESH_VENUE_COUNT) {
-      host.setStandbyPeers(IntStream.range(0, venueCount).mapToObj(Address::ofVenue).toList());
-    }
+    host.setStandbyPeers(context.listStandbyVenues());
     Stages stages =
         configuredSettings.books().expectsHeavyLoad() && ServerContext.hasSpareCores()
             ? startOnTwoThreads(context, host, topology)

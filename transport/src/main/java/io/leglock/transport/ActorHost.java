@@ -153,11 +153,12 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   }
 
   /**
-   * Keeps a connection open to each of {@code peers}, which must list this host too, so that the
-   * first message waits for no handshake. Call it before {@link #start} or on the actor's thread.
+   * Keeps a connection open to each venue of {@code peers}, so that the first message waits for no
+   * handshake. Two venues must list each other. Call it after any {@link #offloadPeers} and before
+   * {@link #start}; a host with one thread also allows it on that thread.
    */
   public void setStandbyPeers(List<Address> peers) {
-    router.setStandbyPeers(peers);
+    (offload == null ? this : offload.getSocketHost()).router.setStandbyPeers(peers);
   }
 
   /**

@@ -125,12 +125,15 @@ final class Router {
     standbyPeers.forEach(peer -> peer.isStandby = true);
   }
 
-  /** The higher index of each pair dials. Few dials start at once, since TLS blocks the loop. */
+  /**
+   * A coordinator dials, or else the venue with the higher index. Few dials start at once, since
+   * TLS blocks the loop.
+   */
   private void dialStandbyPeers(long nowNs) {
     for (int count = Math.min(STANDBY_CHECKS_PER_TICK, standbyPeers.size()); count > 0; count--) {
       Peer peer = standbyPeers.get(nextStandbyIndex);
       nextStandbyIndex = (nextStandbyIndex + 1) % standbyPeers.size();
-      if (peer.address.index() < self.index()
+      if ((self.role() == Role.COORDINATOR || peer.address.index() < self.index())
           && peer.isDisconnected()
           && nowNs >= peer.getNextDialNs()) {
         dialPeer(peer, nowNs);

@@ -33,6 +33,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ActorHostTest {
   @RegisterExtension final TestHosts hosts = new TestHosts();
@@ -192,14 +194,41 @@ class ActorHostTest {
             new LinkTimeouts(TIMEOUT_MS, TIMEOUT_MS, TIMEOUT_MS, 100),
             new RecordingActor());
     higherVenue.host.execute(() -> higherVenue.host.setStandbyPeers(List.of(V00)));
-    for (int waitedMs = 0;
-        lowerVenue.getConnectionCount() == 0 && waitedMs < TIMEOUT_MS;
-        waitedMs += 10) {
-      Thread.sleep(10);
-    }
+    waitForConnection(lowerVenue);
     assertThat(higherVenue.disconnects.poll(3 * LinkActivity.TICK_MS, TimeUnit.MILLISECONDS))
         .isNull();
     assertThat(lowerVenue.getConnectionCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCoordinatorSendsOnTheConnectionToAStandbyVenue(boolean isOffloaded) throws Exception {
+    RecordingActor venue = hosts.startNode(V01);
+    RecordingActor coordinator = new RecordingActor();
+    try (ActorHost host =
+        new ActorHost(hosts.createSettings(C0), coordinator.metrics, coordinator.failures::add)) {
+      coordinator.host = host;
+      if (isOffloaded) {
+        host.offloadPeers(Address.Role.VENUE);
+      }
+      host.setStandbyPeers(List.of(V01));
+      host.start(nowNs -> coordinator);
+      waitForConnection(venue);
+
+      coordinator.sendMessage(V01, new Confirm(0, 7));
+
+      assertThat(takeNext(venue.deliveries)).isEqualTo(new Delivery(C0, new Confirm(0, 7)));
+      assertThat(venue.getConnectionCount()).isEqualTo(1);
+    }
+  }
+
+  private static void waitForConnection(RecordingActor actor) throws InterruptedException {
+    for (int waitedMs = 0;
+        actor.getConnectionCount() == 0 && waitedMs < TIMEOUT_MS;
+        waitedMs += 10) {
+      Thread.sleep(10);
+    }
+    assertThat(actor.getConnectionCount()).isEqualTo(1);
   }
 
   @Test
