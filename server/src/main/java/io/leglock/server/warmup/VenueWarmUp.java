@@ -75,7 +75,10 @@ public final class VenueWarmUp {
       for (int count = 0; count < GROUPS_PER_STEP; count++) {
         shard.sendReserves(createGroup(), nextSequence++);
       }
-      shard.sendReserves(createContendedGroup(), nextSequence++);
+      // A wait for locked lots can outlast the term, but a limit below the market gets a no at
+      // once.
+      shard.sendReserves(
+          createContendedGroup(step % 4 == 0 ? 1 : Prices.MAX_TICKS), nextSequence++);
       long stepStartNs = cluster.getNowNs();
       cluster.runUntil(() -> cluster.getNowNs() > stepStartNs);
     }
@@ -97,8 +100,8 @@ public final class VenueWarmUp {
   }
 
   /** On one venue and its own symbol, because the shard confirms each yes vote by itself. */
-  private Group createContendedGroup() {
-    Leg leg = new Leg(0, 1, Side.BUY, 500, Prices.MAX_TICKS);
+  private Group createContendedGroup(long limitTicks) {
+    Leg leg = new Leg(0, 1, Side.BUY, 500, limitTicks);
     return new Group(new GroupId(0, "group-" + nextSequence), List.of(leg, leg));
   }
 }
