@@ -11,7 +11,9 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.HaltRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -62,9 +64,12 @@ class LeglockClientTest {
           .isEqualTo(ErrorCode.OVERLOADED);
       client.setHalted(LeglockClient.ALL_ACCOUNTS, true).get();
       assertThat(coordinator.haltRequests)
-          .allMatch(HaltRequest::halted)
-          .extracting(HaltRequest::shard)
-          .containsOnly(0, 1, 2);
+          .allMatch(halt -> halt.halted() && halt.account() == LeglockClient.ALL_ACCOUNTS);
+      // An attempt that times out is retried under the sequence number of its request.
+      Map<Long, Integer> shardsBySequence = new HashMap<>();
+      coordinator.haltRequests.forEach(
+          halt -> shardsBySequence.put(Request.toSequence(halt.requestId()), halt.shard()));
+      assertThat(shardsBySequence.values()).containsExactlyInAnyOrder(0, 1, 2);
       assertThat(open).isNotDone();
     }
   }
