@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.message.client.ErrorCode;
-import io.leglock.protocol.message.client.HaltRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * The replicas on one lane, which share one write-ahead log and so one fsync. The lane's actor
- * passes it every {@code ConsensusMessage} and disconnection, and polls it.
+ * passes it every {@code ConsensusMessage} and disconnection, calls {@link #onInputEnd}, and polls
+ * it.
  */
 public interface ReplicaHost extends Actor {
   /**

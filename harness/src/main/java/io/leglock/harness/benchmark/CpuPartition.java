@@ -10,7 +10,6 @@ import java.util.List;
  * journal/interfaces.md.
  */
 final class CpuPartition {
-
   private final List<Long> clusterPids;
   private final long gatewayPid;
   private final List<Integer> cpus;

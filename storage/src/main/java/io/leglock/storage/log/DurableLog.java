@@ -10,8 +10,8 @@ import java.util.function.Consumer;
  *
  * <p>Only {@link #flushBlocking} waits for a write. Records become durable in the order of {@link
  * #append}, across segments too, so a crash leaves a prefix that includes every durable record. The
- * log wakes its actor whenever {@link #getDurablePosition} advances. Positions count the records
- * appended since the log was opened.
+ * log wakes its actor whenever another thread advances {@link #getDurablePosition}. Positions count
+ * the records appended since the log was opened.
  */
 public interface DurableLog extends AutoCloseable {
   /** Buffers {@code record} and returns the durable position at which it is on disk. */

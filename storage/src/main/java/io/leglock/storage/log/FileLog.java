@@ -11,7 +11,8 @@ import java.util.function.LongSupplier;
 
 /**
  * The log on disk. One writer thread syncs, as one frame, all that was flushed during its previous
- * sync.
+ * sync. An actor can sync small writes on its own thread instead: at once with {@link
+ * #flushBlocking}, or at paced intervals with {@link #enableCallerSync}.
  */
 public final class FileLog extends SegmentedLog {
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
@@ -35,7 +36,6 @@ public final class FileLog extends SegmentedLog {
   private int maxCallerSyncBytes = -1;
   private volatile long lastSyncDurationNs;
   private boolean isCallerSyncDue;
-  private boolean isFlushBlocking;
 
   private FileLog(LockedDirectory directory, FileSegmentSink sink, Runnable wakeUp) {
     super(new SegmentDirectory(directory.getPath()), sink);
@@ -90,12 +90,13 @@ public final class FileLog extends SegmentedLog {
   @Override
   public void flushBlocking() {
     boolean isWriterIdle = getQueuedBytes() == 0 && !hasPendingSync();
-    isFlushBlocking = isWriterIdle && getBufferedBytes() > 0;
-    flush();
-    if (isFlushBlocking && isCallerSyncDue) {
+    int writeBytes = getBufferedBytes();
+    if (isWriterIdle && writeBytes > 0 && canSyncOnCaller(writeBytes, MAX_BLOCKING_FLUSH_BYTES)) {
+      addWrite(false);
       syncPendingWrites();
+    } else {
+      flush();
     }
-    isFlushBlocking = false;
   }
 
   @Override
@@ -120,11 +121,14 @@ public final class FileLog extends SegmentedLog {
 
   @Override
   void onWriteQueued() {
-    int maxBytes = isFlushBlocking ? MAX_BLOCKING_FLUSH_BYTES : maxCallerSyncBytes;
-    isCallerSyncDue = getQueuedBytes() <= maxBytes && lastSyncDurationNs <= MAX_CALLER_SYNC_NS;
+    isCallerSyncDue = canSyncOnCaller(getQueuedBytes(), maxCallerSyncBytes);
     if (!isCallerSyncDue) {
       LockSupport.unpark(writerThread);
     }
+  }
+
+  private boolean canSyncOnCaller(long writeBytes, int maxBytes) {
+    return writeBytes <= maxBytes && lastSyncDurationNs <= MAX_CALLER_SYNC_NS;
   }
 
   private long syncOnCaller(SyncPacer pacer) {

@@ -176,6 +176,12 @@ abstract class SegmentedLog implements DurableLog {
   }
 
   private void queueWrite(boolean isSegmentEnd) {
+    addWrite(isSegmentEnd);
+    onWriteQueued();
+  }
+
+  /** Queues the buffered records without calling {@link #onWriteQueued}. */
+  final void addWrite(boolean isSegmentEnd) {
     if (queuedBytes.addAndGet(writeBuffer.getLength()) > MAX_QUEUED_BYTES) {
       throw new UncheckedIOException(
           new IOException("more than " + MAX_QUEUED_BYTES + " log bytes are waiting for the disk"));
@@ -183,6 +189,5 @@ abstract class SegmentedLog implements DurableLog {
     writes.add(
         new LogWrite(writeBuffer.toByteArray(), appendedPosition, isSegmentEnd, firstSegment));
     writeBuffer.clear();
-    onWriteQueued();
   }
 }
