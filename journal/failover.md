@@ -70,8 +70,39 @@ groups and then one round each 500 ms.
 A handover stops admission for the slowest open vote (up to 49 ms), an election (5 to 15 ms) and a logon.
 Overlapping those would need the new leader to decide groups that it did not reserve, which the protocol forbids.
 
-On a shared machine, the restart itself still shows. The new JVM's compilers take two to three cores for
-several seconds, which raises every shard's latency when few cores are idle.
+On a shared machine, the restart itself still shows, because the new JVM's compilers take
+[its neighbors' cores](node-return.md).
+
+## Ballots that began as the new leader logged on
+
+A cluster's first failover lost 104 ms of traffic on all shards, and its second and third about 16. So
+something was cold. CPU by thread, sampled each 50 ms, showed the compilers of every quiet venue start
+at once, 200 ms after the signal, with up to half a core each.
+
+A lock's inquiry had gone to the failed leader. Its first ballot was due 150 ms later, just as the new
+leader logged on. Now a lock that has run no ballot repeats its inquiry to a new leader and waits again, once.
+
+| Small, 6 venues, 50,000 groups/s, a 2 s pause, three pairs | Before | After |
+|---|---|---|
+| Ballots | 450, 228, 632 | 1, 0, 2 |
+| Loss | 70, 136, 175 ms | 43, 12, 40 ms |
+| Longest lock | 559, 456, 530 ms | 261, 266, 284 ms |
+| First commit | 287, 215, 235 ms | 245, 274, 231 ms |
+
+After a kill, three runs had 83 to 1,287 ballots before, and two had none after. The cost is up to
+150 ms more for a lock whose new leader fails too. An inquiry timeout of 200 ms removed only the last
+few ballots, and was not adopted.
+
+Class and compiler logs also showed the client's `RequestTable.setTimer` deoptimized at the first
+resend, because it called a list whose class was not loaded. That call is gone. Its gain was not measured alone.
+
+## Connections before the failover
+
+A new leader dialed every venue, and a venue dialed the followers to relay its inquiries. That code had
+not run since start-up, and its cost grows with the number of venues. Every lane now connects to the
+venues in advance.
+
+SBTABLE
 
 ## Short stalls
 

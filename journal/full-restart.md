@@ -60,3 +60,22 @@ used 0.85 cores in the fourth run and 0.3 in the fifth.
 | The same, with longer write rounds | 3 | 6,000, 600 | 85,900 | 46.5 million groups, no violation |
 | The start limit needs a saturated loop | 3 | 11,000, 1,000 | About 100,000, no fault | Not audited |
 | `0f5247a` | 6 | 5,500, 1,500 | 118,600 | 54.0 million groups, no violation |
+
+## Where the time goes
+
+One 8-vCPU machine, 8 venues, 3 shards, 60,000 groups/s. All processes were ready 10.3 s after the kill, and commits
+were back at the offered rate about 10 s later. No core was idle from the start command until shortly before they were
+ready. Start-up of the quiet venues took five cores for five seconds, two thirds of it in their compilers.
+
+Our own recovery is small. Reading the ledger is under 5% of a venue's start, without its compilers. A coordinator
+applies six 21 MB logs in 1.4 CPU seconds. Reading the config costs a venue more than its warm-up does.
+
+| Change | Before | After | Decision |
+|---|---|---|---|
+| A client backs off 16 times longer while a shard has no leader, so a request is sent 2 or 3 times in its start timeout and not 5 to 8. Three pairs of the run above. | Longest outage 10.7, 12.0, 10.5 s. Generator lag at p99 2.9, 1.7, 1.6 s. | 10.1, 10.1, 9.2 s. Lag 1.3 s in each. | Adopted |
+| [Less inlining in coordinators](node-return.md) | 25 CPU seconds of compilation per node | 8.5 | Adopted. Not timed in a full restart. |
+| Opening an archive decodes only the IDs of its unindexed groups. One idle node, four pairs. | Lanes used 1.4 to 1.8 CPU seconds | 1.4 to 1.6 | No measurable gain. Kept, since it is less code. |
+| A class-data archive. One idle process, three pairs. | Venue 3.0, 3.3, 2.3 CPU seconds. Coordinator 5.1, 4.1, 4.5. | 2.0, 2.1, 1.8 and 4.2, 3.3, 3.4 | Rejected. That is about 1.2 s for 43 processes on 32 cores, and each JDK and build would need its own 36 MB file. |
+| Default compile thresholds in a quiet venue. The same runs. | 3.0, 3.3, 2.3 CPU seconds | 2.0, 2.4, 2.0 | Rejected: it only moves that compilation to after the start |
+
+The restart of 43 processes at 150,000 groups/s was not repeated after these changes.

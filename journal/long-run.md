@@ -1,0 +1,35 @@
+# A 3 s dip in the 10-minute run
+
+## Problem
+
+At about 569 s of a run at 150,000 groups/s, the hot venue's engine fell behind for 3 s. It had seen
+about 85 million groups. The run recorded neither collections nor steal time, so **its cause is not
+proven.** The host is the only candidate that we could reproduce.
+
+## Candidates
+
+On 8-vCPU machines. The long run had one coordinator node, 3 shards and 6 venues at 70,000 groups/s, so
+each shard grew about as fast as at peak. We stopped it after 850 s and 60 million groups, with no audit.
+
+| Candidate | Test | Result |
+|---|---|---|
+| A cost in the engine that grows or falls due: checkpoints, segments, verdict pages, fragmented books, an overflow | A driver fed one `VenueEngine` with a real ledger 108 million groups in simulated time, and released 1% | Each 150,000 groups took 122 to 402 ms after the first, through 284 segments. No spike. |
+| A full collection | GC logs of the long run | None in any process. The hot venue's old generation reached 33 of 256 MiB. |
+| The same | `jcmd GC.run` on the hot venue under load | A 64 ms pause, and normal service within 200 ms |
+| Deoptimization at a first overload | Twenty 25 ms pauses of the hot venue in a row, with `PrintCompilation` | No C2 method was invalidated |
+| An index merge | The merge schedule, by arithmetic | Large merges fall at 5.3 and 11.0 million groups per shard, and none near 14.5. Neither caused a dip in the long run. |
+| **The host** | `vmstat` beside the long run | For 475 s there was almost no steal time, and every 5 s committed over 99.6%. Then steal reached 18 to 31% for 4 s, and that interval committed 87%. Steal and dips both kept recurring from then on. |
+
+## Changes
+
+A report now has `cpuSteal` for each second and `memory` for each 10 s, so the next such dip can be
+attributed.
+
+The GC logs showed two smaller costs of the parallel collector, which the hot venue and the load
+generator use:
+
+- Their first six or seven collections each copied all start-up data again, and took 7 to 13 ms against
+  2 to 4 later. Objects are now tenured at their second collection.
+- The survivor spaces shrink when little survives, and a backlog can then overflow them. The hot venue's
+  old generation grew by about 40 KiB per collection in steady state, but by 18 MiB over the period with
+  dips. That venue now keeps their size.
