@@ -31,7 +31,7 @@ final class Proposer {
   private final Lock lock;
   private final List<Integer> venues;
   private final BallotSchedule schedule;
-  private final int inquiryTerm;
+  private int inquiryTerm;
   private Ballot highestBallot = Ballot.ZERO;
   private Ballot observedAcceptedBallot = Ballot.ZERO;
   private @Nullable Proposal activeProposal;
@@ -126,6 +126,7 @@ final class Proposer {
     schedule.postponeForInquiry(nowNs);
     if (lock.shard.replay.hasFirstPage()) {
       awaitingReplay = false;
+      inquiryTerm = lock.shard.link.getTerm();
       sendToShard(lock.createInquiry());
     } else if (schedule.takePeerQuery(nowNs)) {
       sendToPeers(createProbe(), /* isRetransmission= */ true);
