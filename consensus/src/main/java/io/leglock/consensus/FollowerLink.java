@@ -8,6 +8,7 @@ import io.leglock.consensus.PeerMessage.SnapshotTransfer;
 import io.leglock.protocol.actor.Actor;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /**
  * The leader's traffic with one follower. One request is outstanding at a time, so entries batch
@@ -18,6 +19,9 @@ import java.util.concurrent.TimeUnit;
  * next request waits for {@link #SPARE_DELAY_NS}. It then syncs several entries at once. If a
  * member of the quorum stalls, this follower's acknowledgement is the first, and it waits no more.
  * See journal/fewer-syncs.md.
+ *
+ * <p>A follower that syncs on its own thread answers no heartbeat while its disk stalls. An append
+ * permits that only if commits wait for this follower, and the others provide quorum contact.
  */
 final class FollowerLink {
   private static final int MAX_APPEND_BYTES = 512 << 10;
@@ -30,6 +34,7 @@ final class FollowerLink {
   private final RaftCore core;
   private final EntryBuffer entries;
   private final PeerSender sender;
+  private final IntPredicate hasQuorumContactWithout;
   private long sequence;
 
   /** The sequence of the request that waits for {@code nextAppendNs}, or 0. */
@@ -42,14 +47,22 @@ final class FollowerLink {
   private boolean isConnected;
   private boolean hasSentSinceTick;
   private boolean needsSnapshot;
+  private boolean isSpare;
+  private boolean mayBeBlocked;
 
   FollowerLink(
-      int node, ConsensusContext context, RaftCore core, EntryBuffer entries, PeerSender sender) {
+      int node,
+      ConsensusContext context,
+      RaftCore core,
+      EntryBuffer entries,
+      PeerSender sender,
+      IntPredicate hasQuorumContactWithout) {
     this.node = node;
     this.context = context;
     this.core = core;
     this.entries = entries;
     this.sender = sender;
+    this.hasQuorumContactWithout = hasQuorumContactWithout;
     contactTick = context.clock().getTick();
   }
 
@@ -63,6 +76,10 @@ final class FollowerLink {
 
   boolean isResponsive() {
     return isConnected && getSilentTicks() <= RESPONSIVE_TICKS;
+  }
+
+  boolean answersDuringDiskStall() {
+    return isResponsive() && !mayBeBlocked;
   }
 
   void deferLeadership() {
@@ -111,6 +128,7 @@ final class FollowerLink {
         isMatched()
             ? entries.listEntriesAfter(previousIndex, RaftCore.MAX_APPEND_COUNT, MAX_APPEND_BYTES)
             : List.of();
+    mayBeBlocked = !isSpare && hasQuorumContactWithout.test(node);
     sender.send(
         node,
         new Append(
@@ -119,7 +137,8 @@ final class FollowerLink {
             batch,
             core.getCommitIndex(),
             readRound,
-            sequence));
+            sequence,
+            mayBeBlocked));
     hasSentSinceTick = true;
   }
 
@@ -158,10 +177,14 @@ final class FollowerLink {
   }
 
   void onAppendReply(AppendReply reply) {
-    if (reply.isSuccess()
-        && reply.index() > core.getMatchIndex(node)
-        && reply.index() <= core.getCommitIndex()) {
-      nextAppendNs = context.clock().getNowNs() + SPARE_DELAY_NS;
+    if (reply.sequence() == sequence) {
+      mayBeBlocked = false;
+    }
+    if (reply.isSuccess() && reply.index() > core.getMatchIndex(node)) {
+      isSpare = reply.index() <= core.getCommitIndex();
+      if (isSpare) {
+        nextAppendNs = context.clock().getNowNs() + SPARE_DELAY_NS;
+      }
     }
     if (reply.isSuccess() || reply.sequence() == sequence) {
       core.handleAppendReply(node, reply);

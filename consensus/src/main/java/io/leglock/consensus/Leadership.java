@@ -172,6 +172,17 @@ final class Leadership {
     return contactCount >= core.getMajority();
   }
 
+  /** Returns whether a majority without {@code node} would answer even if every disk stalled. */
+  private boolean hasQuorumContactWithout(int node) {
+    int contactCount = 1;
+    for (FollowerLink link : links) {
+      if (link.getNode() != node && link.answersDuringDiskStall() && core.isVoter(link.getNode())) {
+        contactCount++;
+      }
+    }
+    return contactCount >= core.getMajority();
+  }
+
   /** Returns the highest index that no follower needs, among those that memory can still serve. */
   long findUnneededIndex() {
     long unneededIndex = applier.getAppliedIndex();
@@ -225,7 +236,9 @@ final class Leadership {
     links.removeIf(link -> !membership.contains(link.getNode()));
     for (int member : membership.listMembers()) {
       if (member != context.getNode() && findLink(member) == null) {
-        links.add(new FollowerLink(member, context, core, entries, sender));
+        links.add(
+            new FollowerLink(
+                member, context, core, entries, sender, this::hasQuorumContactWithout));
       }
     }
   }

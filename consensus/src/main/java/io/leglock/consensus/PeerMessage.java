@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A message between two replicas of a shard. */
 sealed interface PeerMessage extends Encodable {
-  /** The wire tags. A changed format takes a new tag at the end. */
+  /** The wire tags. A changed format takes a new tag at the end, or a new wire version. */
   enum Type {
     APPEND,
     APPEND_REPLY,
@@ -23,19 +23,25 @@ sealed interface PeerMessage extends Encodable {
     DEFER_LEADERSHIP
   }
 
-  /** Raft's AppendEntries. The reply echoes {@code readRound} and {@code sequence}. */
+  /**
+   * Raft's AppendEntries. The reply echoes {@code readRound} and {@code sequence}.
+   *
+   * @param permitsBlockingSync whether the follower may stop answering heartbeats while it syncs
+   */
   record Append(
       int term,
       LogPosition previous,
       List<Entry> entries,
       long commitIndex,
       long readRound,
-      long sequence)
+      long sequence,
+      boolean permitsBlockingSync)
       implements PeerMessage {
     @Override
     public void encode(Encoder out) {
       out.writeEnum(Type.APPEND).writeInt(term).write(previous).writeList(entries);
       out.writeLong(commitIndex).writeLong(readRound).writeLong(sequence);
+      out.writeBoolean(permitsBlockingSync);
     }
   }
 
@@ -139,7 +145,8 @@ sealed interface PeerMessage extends Encodable {
               in.readList(Entry::decode),
               in.readLong(),
               in.readLong(),
-              in.readLong());
+              in.readLong(),
+              in.readBoolean());
       case APPEND_REPLY ->
           new AppendReply(
               in.readInt(), in.readBoolean(), in.readLong(), in.readLong(), in.readLong());

@@ -204,7 +204,7 @@ final class RaftCore {
   /** Follows {@code leader}, and commits up to {@code committed} if the log has that entry. */
   void handleHeartbeat(int leader, int term, LogPosition committed) {
     if (term != getTerm() || leader != getLeaderNode() || committed.index() > getCommitIndex()) {
-      handleMessage(leader, new Append(term, committed, List.of(), committed.index(), 0, 0));
+      handleMessage(leader, new Append(term, committed, List.of(), committed.index(), 0, 0, false));
     }
   }
 

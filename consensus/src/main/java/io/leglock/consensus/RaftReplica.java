@@ -37,6 +37,7 @@ final class RaftReplica implements Replica {
   private @Nullable SnapshotTransfer incomingSnapshot;
   private boolean isStopped;
   private boolean isRemoved;
+  private boolean isBlockingSyncPermitted;
 
   RaftReplica(
       ConsensusContext context,
@@ -139,8 +140,11 @@ final class RaftReplica implements Replica {
         findWaitReason());
   }
 
-  boolean isLeader() {
-    return core.isLeader();
+  /** Returns whether an append since the last call permitted a blocking sync. */
+  boolean takeBlockingSyncPermit() {
+    boolean isPermitted = isBlockingSyncPermitted;
+    isBlockingSyncPermitted = false;
+    return isPermitted;
   }
 
   /** Sends the replies whose records are now durable. */
@@ -254,6 +258,7 @@ final class RaftReplica implements Replica {
           && !log.isBacklogged()
           && (incomingSnapshot == null || append.term() > core.getTerm())) {
         core.handleMessage(node, append);
+        isBlockingSyncPermitted = append.permitsBlockingSync();
         election.onLeaderContact();
       }
     } else if (message instanceof AppendReply reply) {

@@ -126,18 +126,19 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   /**
-   * On a lane with only followers, syncs and acknowledges the received entries before the poll
-   * applies earlier ones. A leader never waits for its disk, since it also serves venues.
+   * If every replica is a follower whose leader permits it, syncs and acknowledges the received
+   * entries before the poll applies earlier ones. See {@link FollowerLink}.
    */
   @Override
   public void onInputEnd(long nowNs) {
+    boolean mayBlock = true;
     for (RaftReplica replica : replicas) {
-      if (replica.isLeader()) {
-        return;
-      }
+      mayBlock &= replica.takeBlockingSyncPermit();
     }
-    log.flushBlocking();
-    replicas.forEach(RaftReplica::runDurableActions);
+    if (mayBlock) {
+      log.flushBlocking();
+      replicas.forEach(RaftReplica::runDurableActions);
+    }
   }
 
   @Override

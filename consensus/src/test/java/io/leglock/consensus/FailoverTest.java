@@ -29,6 +29,25 @@ class FailoverTest {
   }
 
   @Test
+  void diskStallOfBothFollowersCausesNoElection() {
+    for (int round = 0; round < 10; round++) {
+      nodes.subList(1, 3).forEach(node -> cluster.getNode(node).stallDisk(1000));
+      assertConvergesInSameTerm();
+    }
+  }
+
+  @Test
+  void diskStallOfTheOnlyRunningFollowerCausesNoElection() {
+    cluster.getNode(nodes.get(2)).kill();
+    cluster.runFor(50);
+    cluster.getNode(nodes.get(1)).stallDisk(1000);
+    cluster.runFor(1100);
+    cluster.getNode(nodes.get(2)).start();
+
+    assertConvergesInSameTerm();
+  }
+
+  @Test
   void pauseOfAllNodesCausesNoElection() {
     cluster.getNodes().forEach(node -> node.pause(2000));
 

@@ -28,7 +28,8 @@ class InvalidMessageTest {
     ShardStatus status = cluster.getStatus(nodes.get(1));
     LogPosition last = new LogPosition(status.term(), status.appliedIndex());
     Entry entryAfterGap = new Entry(last.term(), last.index() + 2, null, null);
-    Append append = new Append(last.term(), last, List.of(entryAfterGap), last.index(), 0, 1);
+    Append append =
+        new Append(last.term(), last, List.of(entryAfterGap), last.index(), 0, 1, false);
     byte[] payload = new Encoder().writeFixedLong(0).writeFixedLong(0).write(append).toByteArray();
 
     assertThatThrownBy(() -> deliverPayload(payload))

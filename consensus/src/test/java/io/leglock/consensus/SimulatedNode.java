@@ -177,6 +177,7 @@ final class SimulatedNode {
 
   private void poll() {
     pollNs = Actor.NO_DEADLINE;
+    long blockingFlushCount = disk.log().getBlockingFlushCount();
     host.onInputEnd(cluster.getNowNs());
     schedulePoll(host.poll(cluster.getNowNs()));
     if (members.values().removeIf(member -> member.replica().isRemoved())) {
@@ -185,8 +186,12 @@ final class SimulatedNode {
     int writeCount = disk.log().getPendingWriteCount();
     if (!isSyncing && writeCount > 0) {
       isSyncing = true;
+      long syncEndNs = Math.max(diskStalledUntilNs, cluster.getNowNs() + cluster.drawSyncDelayNs());
+      if (disk.log().getBlockingFlushCount() > blockingFlushCount) {
+        pausedUntilNs = syncEndNs;
+      }
       scheduleInProcess(
-          Math.max(diskStalledUntilNs, cluster.getNowNs() + cluster.drawSyncDelayNs()),
+          syncEndNs,
           () -> {
             disk.log().completeWrites(writeCount);
             isSyncing = false;

@@ -38,6 +38,23 @@ class SpareFollowerTest {
     assertThat(appendCounts[nodes.get(2)]).isEqualTo(1);
   }
 
+  @Test
+  void onlyTheFollowerThatCommitsWaitForSyncsOnItsOwnThread() {
+    makeFollowerSpare(nodes.get(2));
+    List<Long> initialCounts = listBlockingFlushCounts();
+
+    commitEntry();
+    cluster.runFor(2 * SPARE_DELAY_MS);
+    assertThat(listBlockingFlushCounts())
+        .containsExactly(initialCounts.get(0), initialCounts.get(1) + 1, initialCounts.get(2));
+  }
+
+  private List<Long> listBlockingFlushCounts() {
+    return nodes.stream()
+        .map(node -> cluster.getNode(node).getDisk().log().getBlockingFlushCount())
+        .toList();
+  }
+
   /** Returns just after the leader has received a late acknowledgement from {@code node}. */
   private void makeFollowerSpare(int node) {
     cluster.setLoadedShardCount(0);

@@ -14,6 +14,7 @@ public final class MemoryLog extends SegmentedLog {
   private final MemorySegments segments;
   private int pendingWriteCount;
   private boolean isDiskFull;
+  private long blockingFlushCount;
 
   public MemoryLog() {
     this(new MemorySegments());
@@ -38,6 +39,19 @@ public final class MemoryLog extends SegmentedLog {
   /** Returns how many flushes, segment starts and deletions are waiting for a sync. */
   public int getPendingWriteCount() {
     return pendingWriteCount;
+  }
+
+  /** Returns how many flushes a {@link FileLog} on a fast disk would have synced on the caller. */
+  public long getBlockingFlushCount() {
+    return blockingFlushCount;
+  }
+
+  @Override
+  public void flushBlocking() {
+    if (pendingWriteCount == 0 && getBufferedBytes() > 0) {
+      blockingFlushCount++;
+    }
+    flush();
   }
 
   /** Makes every flushed record durable. */
