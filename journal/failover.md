@@ -102,7 +102,16 @@ A new leader dialed every venue, and a venue dialed the followers to relay its i
 not run since start-up, and its cost grows with the number of venues. Every lane now connects to the
 venues in advance.
 
-SBTABLE
+| Small, a kill, alternating runs | Before | After |
+|---|---|---|
+| 20 venues, 15,000 groups/s: first commit, ms | 269, 196, 172, 325, 215, 224, 283 | 124, 223, 102, 224, 237, 234, 166 |
+| Their losses, ms | 227, 76, 14, 505, 23, 12, 150 | 10, 26, 7, 98, 67, 304, 179 |
+| Their CPU steal at the kill, cores | 1.4, 0.4, 1.0, 2.3, 0.4, 0.0, 0.1 | 0.3, 1.5, 0.0, 0.1, 1.2, 0.6, 0.1 |
+| 12 venues, 10,000 groups/s, a slower machine with no steal: first commit, ms | 144, 156, 165 | 139, 170, 214 |
+
+This is inconclusive: with 20 venues the mean fell from 241 to 187 ms but the median did not, and with
+12 there is no gain. It is kept because it takes every handshake, TLS included, out of a failover for a
+few lines. It was not measured alone with 40 venues.
 
 ## Short stalls
 

@@ -29,7 +29,9 @@ The GC logs showed two smaller costs of the parallel collector, which the hot ve
 generator use:
 
 - Their first six or seven collections each copied all start-up data again, and took 7 to 13 ms against
-  2 to 4 later. Objects are now tenured at their second collection.
+  2 to 4 later. Objects are now tenured at their second collection. In one pair of runs, the hot
+  venue's third to sixth collections took 7 to 15 ms before, and 2 to 5 after. Its first two took 16 and 8 ms
+  before, and 21 and 16 after.
 - The survivor spaces shrink when little survives, and a backlog can then overflow them. The hot venue's
   old generation grew by about 40 KiB per collection in steady state, but by 18 MiB over the period with
   dips. That venue now keeps their size.

@@ -43,3 +43,11 @@ Of 31 mutants written, two survived 20,000 seeds each and were taken out of `mut
 [manual](../docs/simulation.md#limits) lists them. Keeping a restarted venue's earlier
 acknowledgements may be harmless, because its replay already covers every group that it had
 acknowledged. That is a guess, not a proof.
+
+## Nine busy cores of 32
+
+`simulate` on JDK 25 with `-Xmn4g` used 8.7 of 32 cores. We first suspected its four collector threads, but
+pauses were 2% of a 40,000-seed run. Thread dumps had 17 to 29 of the 32 workers blocked in
+`ThreadGroup.synchronizedAddWeak`. MicroRaft's builder creates a default executor, with a thread group,
+even if the caller supplies its own. All those groups had one parent, and so one lock. Each worker now
+runs in a group of its own.

@@ -63,6 +63,7 @@ class RestartTest extends GroupScript {
     assertThat(ScriptedVenue.selectMessages(messages, PEER))
         .hasSize(3)
         .containsOnly(new Prepare(0, GROUP, Ballot.ZERO));
+    venue.sendLogon(0, 0);
     venue.completeReplay(GROUP + 1);
     assertThat(advanceMs(100)).containsExactly(INQUIRY);
   }
