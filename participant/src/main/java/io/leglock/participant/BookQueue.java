@@ -1,9 +1,11 @@
 package io.leglock.participant;
 
+import io.leglock.protocol.group.IndexedLeg;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The RESERVEs that wait for one side of one symbol, and the order in which they get freed lots.
@@ -20,8 +22,13 @@ import java.util.concurrent.TimeUnit;
 final class BookQueue {
   static final long SMALLEST_FIRST_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
-  /** {@code lots} is the total of the RESERVE's legs on this book. */
-  record Entry(PendingReserve pending, long lots) {}
+  /**
+   * A waiting RESERVE.
+   *
+   * @param lots the total of its legs on this book
+   * @param lockedLeg the leg that found its lots locked, or null if no lock was tried yet
+   */
+  record Entry(PendingReserve pending, long lots, @Nullable IndexedLeg lockedLeg) {}
 
   private static final Comparator<Entry> BY_ARRIVAL =
       Comparator.comparingLong(entry -> entry.pending().arrivalNs());

@@ -8,7 +8,6 @@ import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Vote;
 import java.util.ArrayList;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -26,11 +25,6 @@ final class ReserveQueue {
   static final int CAPACITY = 1_024;
 
   private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final Set<AbortCode> STARTS_WAIT = Set.of(AbortCode.LIQUIDITY_LOCKED);
-
-  /** Once the awaited lots have traded, the book lacks them until makers replace them. */
-  private static final Set<AbortCode> CONTINUES_WAIT =
-      Set.of(AbortCode.LIQUIDITY_LOCKED, AbortCode.NO_LIQUIDITY);
 
   /** Holds only the books with a recent wait. */
   private final Int2ObjectHashMap<BookQueue> queuesByBook = new Int2ObjectHashMap<>();
@@ -55,9 +49,9 @@ final class ReserveQueue {
       return;
     }
     if (waitingCount >= CAPACITY || isWaitOver(pending)) {
-      voteOrWait(pending, Set.of(), nowNs);
+      voteWithoutWait(pending, nowNs);
     } else if ((waitingCount > 0 && tryWaitBehindOthers(pending, nowNs))
-        || voteOrWait(pending, STARTS_WAIT, nowNs) == null) {
+        || waitOrVote(pending, /* lockedLeg= */ null, nowNs)) {
       waitCounter.incrementAndGet();
     }
   }
@@ -94,11 +88,13 @@ final class ReserveQueue {
         continue;
       }
       waitingCount--;
-      if (!tryAnswerWithoutLocking(entry.pending())) {
-        Vote vote = voteOrWait(entry.pending(), isLastTry ? Set.of() : CONTINUES_WAIT, nowNs);
-        if (vote != null && vote.refusal() != null) {
-          queue.recordTimeout(entry, nowNs);
-        }
+      if (tryAnswerWithoutLocking(entry.pending())) {
+        continue;
+      }
+      if (!isLastTry) {
+        waitOrVote(entry.pending(), entry.lockedLeg(), nowNs);
+      } else if (voteWithoutWait(entry.pending(), nowNs).refusal() != null) {
+        queue.recordTimeout(entry, nowNs);
       }
     }
   }
@@ -119,22 +115,40 @@ final class ReserveQueue {
     for (IndexedLeg leg : pending.reserve().order().legs()) {
       BookQueue queue = queuesByBook.get(toBookKey(leg));
       if (queue != null && queue.blocksNewOrders(nowNs)) {
-        startWait(pending, toBookKey(leg), nowNs);
+        startWait(pending, toBookKey(leg), /* lockedLeg= */ null, nowNs);
         return true;
       }
     }
     return false;
   }
 
-  /** Returns the sent vote, or null if the books' refusal had one of {@code waitCodes}. */
-  private @Nullable Vote voteOrWait(PendingReserve pending, Set<AbortCode> waitCodes, long nowNs) {
-    Reserve reserve = pending.reserve();
-    Liquidity.LockResult result = liquidity.lock(reserve.order(), nowNs);
-    if (result instanceof Liquidity.Refusal refusal
-        && waitCodes.contains(refusal.reason().code())) {
-      startWait(pending, toBookKey(findLeg(reserve, refusal.reason().legIndex())), nowNs);
-      return null;
+  /**
+   * Tries to lock, and returns whether {@code pending} waits instead of getting its vote.
+   *
+   * <p>Once the lots that {@code lockedLeg} awaits have traded, the book lacks them until makers
+   * replace them. Any other leg that lacks lots may never fill, so it must not block its book.
+   */
+  private boolean waitOrVote(PendingReserve pending, @Nullable IndexedLeg lockedLeg, long nowNs) {
+    Liquidity.LockResult result = liquidity.lock(pending.reserve().order(), nowNs);
+    if (result instanceof Liquidity.Refusal refusal) {
+      AbortCode code = refusal.reason().code();
+      IndexedLeg leg = findLeg(pending.reserve(), refusal.reason().legIndex());
+      if (code == AbortCode.LIQUIDITY_LOCKED
+          || (code == AbortCode.NO_LIQUIDITY && leg.equals(lockedLeg))) {
+        startWait(pending, toBookKey(leg), leg, nowNs);
+        return true;
+      }
     }
+    sendVote(pending, result, nowNs);
+    return false;
+  }
+
+  private Vote voteWithoutWait(PendingReserve pending, long nowNs) {
+    return sendVote(pending, liquidity.lock(pending.reserve().order(), nowNs), nowNs);
+  }
+
+  private Vote sendVote(PendingReserve pending, Liquidity.LockResult result, long nowNs) {
+    Reserve reserve = pending.reserve();
     Vote vote = voter.castFirstVote(pending.shard(), reserve, result, nowNs);
     outbox.send(pending.sender(), vote);
     if (vote.refusal() == null && hasContendedLeg(reserve)) {
@@ -144,7 +158,8 @@ final class ReserveQueue {
     return vote;
   }
 
-  private void startWait(PendingReserve pending, int bookKey, long nowNs) {
+  private void startWait(
+      PendingReserve pending, int bookKey, @Nullable IndexedLeg lockedLeg, long nowNs) {
     long lots = 0;
     for (IndexedLeg leg : pending.reserve().order().legs()) {
       lots += toBookKey(leg) == bookKey ? leg.leg().quantity() : 0;
@@ -152,7 +167,7 @@ final class ReserveQueue {
     waitingCount++;
     queuesByBook
         .computeIfAbsent(bookKey, unused -> new BookQueue())
-        .addEntry(new BookQueue.Entry(pending, lots), nowNs);
+        .addEntry(new BookQueue.Entry(pending, lots, lockedLeg), nowNs);
   }
 
   private boolean hasContendedLeg(Reserve reserve) {

@@ -15,6 +15,7 @@ final class CountingLiquidity implements Liquidity {
   boolean empty;
   int maxHeldCount = Integer.MAX_VALUE;
   long maxLegLots = Long.MAX_VALUE;
+  long minLimitTicks;
   int heldCount;
   int executedCount;
 
@@ -35,6 +36,9 @@ final class CountingLiquidity implements Liquidity {
       if (leg.leg().quantity() > maxLegLots) {
         return new Refusal(
             new AbortReason(AbortCode.LIQUIDITY_LOCKED, leg.index(), leg.leg().venue()));
+      }
+      if (leg.leg().limitTicks() < minLimitTicks) {
+        return new Refusal(new AbortReason(AbortCode.NO_LIQUIDITY, leg.index(), leg.leg().venue()));
       }
     }
     return empty

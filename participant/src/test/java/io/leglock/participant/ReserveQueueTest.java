@@ -76,6 +76,28 @@ class ReserveQueueTest extends GroupScript {
   }
 
   @Test
+  void refusesAnUnfillableOrderWhenItReachesTheHead() {
+    venue.liquidity.minLimitTicks = 2;
+    sendReserve(GROUP + 1, new Leg(0, 999, Side.BUY, 10, 1));
+    sendReserve(GROUP + 2, SMALL_LEG);
+    venue.liquidity.maxLegLots = 500;
+
+    assertThat(listYesVotes(advanceMs(1))).containsExactly(GROUP, GROUP + 2);
+    assertThat(venue.readEvents(GROUP + 1)).containsExactly(REJECTED);
+    assertThat(sendReserve(GROUP + 3, SMALL_LEG)).as("votes on an uncontended book").hasSize(1);
+  }
+
+  @Test
+  void movesNoReserveToABookThatCannotFillIt() {
+    venue.liquidity.minLimitTicks = 2;
+    advanceMs(MAX_WAIT_MS);
+    assertThat(sendReserve(GROUP + 1, LARGE_LEG, new Leg(0, 998, Side.BUY, 10, 1))).isEmpty();
+    venue.liquidity.maxLegLots = 500;
+
+    assertNoVote(advanceMs(1), AbortCode.NO_LIQUIDITY);
+  }
+
+  @Test
   void blocksLaterOrdersOnTheSameBookOnly() {
     Leg otherBookLeg = createLeg(Side.SELL, 10);
     assertThat(sendReserve(GROUP + 1, otherBookLeg, SMALL_LEG)).isEmpty();
