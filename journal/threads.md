@@ -20,7 +20,7 @@ tenants change a run by more than most rows differ.
 | A quiet venue syncs on a tick, not between two | Expected: 1 ms per sync. Measured on the same machines: p50 0.3 to 2.8 ms lower, within noise. |
 | Append-only index batches, sorted by counting | The indexer thread fell from 0.14 to 0.67 cores to about 0.1. |
 | Small first index batches | Before, six of six runs slowed for up to 300 ms when a shard reached 360,000 groups. |
-| No `instanceof` on a second interface; UUIDs hashed as bits; larger young generations | Not measured alone. The hot venue's pauses went from 12 ms every 0.7 s to 8 ms every 2.3 s. |
+| No `instanceof` on a second interface; UUIDs hashed as bits; larger young generations | Measured [later](fewer-syncs.md): nothing, and 0.05 to 0.26 cores. With the third, the hot venue's pauses went from 12 ms every 0.7 s to 8 ms every 2.3 s. |
 
 ## Three shards or six
 

@@ -17,7 +17,7 @@ alternating pairs. The hosts' load changed between runs by more than most of the
 | Pacing: a venue syncs at most a quarter of the time, and waits at most 4 ms | Quiet venues 1.13 to 1.49 cores, against 1.54 to 1.63 without. Latency within noise. Measured with a 6 ms cap. |
 | Unix sockets between nodes on loopback | Quiet venues used less CPU in 5 of 6 pairs, by 5 to 21%. Latency within noise. The guess had been half the cost per write. |
 | Propose while earlier entries replicate; write the append and start the follower's sync before applying | Log entry 21.6 to 13.2 ms on a busy 32-vCPU host at 100,000 offered. Single runs. |
-| Open groups as bytes; rings and bitmaps in place of hash maps; varints in registers | Not measured alone. Together with the row above, lane CPU did not change measurably at 35,000 groups/s. |
+| Open groups as bytes; rings and bitmaps in place of hash maps; varints in registers | The ring was measured [later](fewer-syncs.md), the others not alone. Together with the row above, lane CPU did not change measurably at 35,000 groups/s. |
 
 The tick makes each injected delay coarser, so delays are rounded to it at random and keep their mean.
 The venue's sync runs after the poll, and the next poll reads the clock again. Syncing inside the poll
