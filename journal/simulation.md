@@ -51,3 +51,10 @@ pauses were 2% of a 40,000-seed run. Thread dumps had 17 to 29 of the 32 workers
 `ThreadGroup.synchronizedAddWeak`. MicroRaft's builder creates a default executor, with a thread group,
 even if the caller supplies its own. All those groups had one parent, and so one lock. Each worker now
 runs in a group of its own.
+
+| 32 workers on 8 vCPUs. The builds also differ by other commits. | Before | After |
+|---|---|---|
+| 40,000 seeds, one run | 301 s on 5.3 cores | 178 s on 7.8 cores |
+| 6,000 seeds, of which compilation is a large part, on a slower machine | 77, 84 s on 6.7 cores | 86, 94, 94 s on 7.6 cores |
+
+It was not repeated on 32 cores.
