@@ -76,3 +76,43 @@ means: a retry storm waits for the fault before it, the throttle does not count 
 `peak.yaml` and the scenarios that inherit its
 cluster have 6 shards instead of 9, and `load --dead-nodes` skips the final reads on the named nodes.
 The four rare mutants were compiled but not run.
+
+## Third review: blocking syncs, spare followers and book queues
+
+Another model read the changes after `643f5e7`. It found no fault in P1 to P5, and three that cost time or commits.
+
+| Assumption | Finding | Fix |
+|---|---|---|
+| A disk stall causes no election | A follower in `flushBlocking` answers no heartbeat. A stall of 175 to 200 ms or more at both followers, or at the only running one, made the leader step down. `FailoverTest`'s 2 s stall passed only because its log never blocked. | The test nodes now block, which failed that test and two new ones. An append permits a blocking sync only while the other followers provide quorum contact. |
+| An order at the head of a book's queue can fill | One with a limit away from the market, or too many lots, blocked the book for its whole wait of up to 30 ms. Through a second leg it could block an uncontended book too. `doomed-groups.yaml` has such legs only at quiet venues. | Only the leg that found its lots locked waits through a shortage; `ReserveQueueTest` |
+| A higher term means that the inquiry was lost | A restored lock compared with term 0, so it sent two inquiries and spent its one repeat | It records the term when it sends the inquiry |
+
+For the stall, the alternative was that a stall of the leader's own disk restarts its step-down timeout. That covers
+only a shared disk. The permit's cost was not measured alone: the spare follower uses its writer thread again, and a
+lane with several shards blocks only if each got a permit in the same iteration.
+
+For the queue, the contention model gave these commit ratios on `hot-venue.yaml`, with seeds 1 to 3:
+
+| A leg that lacks lots and never found them locked | Committed, % |
+|---|---|
+| Waits and blocks (before) | 98.03, 98.16, 98.19 |
+| **Is refused** | 98.14, 98.16, 98.23 |
+| Is refused, which counts as a timeout of the book | 98.06, 98.14, 98.25 |
+| Waits without blocking | 98.07, 98.15, 98.24 |
+| The same, but its timeout does not count | 96.92, 97.11, 97.23 |
+
+Confirmed:
+
+- In MicroRaft's `sendAppendEntriesRequest` and `FollowerState`, a delayed append keeps the backoff set, so it stays the
+  only request. Its read round is never newer than its sending. `QueryState.tryAck` ignores an older round, and
+  `checkIfQueryAckNeeded` then asks again, so the delay cannot confirm a stale read.
+- `FileLog`'s monitor serializes the actor and the writer thread, and a failed write on either throws before any reply.
+- `Voting` counts a copied vote once. `sentMs` and `leaseLeftMs` lead only to a wait or a no vote. The session layer
+  drops an earlier term's RESERVE, so `TransitTimer` never mixes two leaders' clocks.
+- Wire version 3 covers the new fields of RESERVE, VOTE and the append. No disk format changed.
+- The default options of `coordinator`, a quiet `venue`, `gateway` and `run` start JDK 17 and 25 with no warning. With
+  six invalid config paths or files, `leglock venue` printed only its own error.
+- By reading only: without procfs, a sysfs block device or `taskset`, `avoidDiskInterrupts` changes nothing.
+
+Open: the blocked follower relays no venue message and answers no client until its sync ends, as in a pause. Only the
+consensus tests model that blocking. After the fixes, 3,000 simulation seeds passed.
