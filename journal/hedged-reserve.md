@@ -23,7 +23,7 @@ real system at 10,000 groups/s (0.58% aborted, p50 39.4, p99 64.4 ms). In that m
 
 Repeating CONFIRM gains nothing, since the fastest venue already decides that phase.
 
-## Decision
+## First decision
 
 Repeat only RESERVE, once, after 40% of the lease. This departs from the design's two inbound messages
 per venue, by at most a tenth. The protocol is unchanged, because a network may duplicate any message.
@@ -47,3 +47,21 @@ on the slower machines.
 
 After a no vote, the venue answers the second copy with `LOCK_EXPIRED`. If that answer came first, the
 client would get the wrong reason. The leader ignores one such vote from a venue that got two copies.
+
+## An earlier repeat
+
+The product now repeats after 30% of the lease, and at most one RESERVE in three. In the
+[calibrated model](hot-venue.md#calibration), `peak.yaml`, seed 1:
+
+| Delay; limit | Committed, % | p99, ms | Session messages |
+|---|---|---|---|
+| 40%; one in five | 99.88 | 65.2 | |
+| 33%; one in four | 99.91 | 64.8 | 2% more |
+| 30%; one in three | 99.93 | 64.4 | 6% more |
+| 25%; one in two | 99.95 | 63.5 | 14% more |
+
+`wide.yaml` gains 0.1 points and 1 ms. Pauses and overload change by 0.15 points or less. The last row
+was left out for its CPU cost, which this run of the model does not charge to leaders.
+
+At first `hot-venue.yaml` fell from 97.8 to 97.4%: the group's timer repeated a deferred RESERVE 2.5 ms
+after its first copy. With a timer of its own, it is 98.0%.

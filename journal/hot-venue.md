@@ -49,9 +49,9 @@ book" is the groups with 500 or more lots in the hot venue's most traded symbol.
   message, as the reference workload has. On one ordered connection to a real venue it gains nothing.
 - **Aborting large legs raises the count by starving them.** Rejected.
 
-## Decision
+## First decision
 
-The product has a wait of a tenth of the TTL, the deferral and the second CONFIRM. The lease still
+The product got a wait of a tenth of the TTL, the deferral and the second CONFIRM. The lease still
 counts from the group's first RESERVE, so it ends before every lock's TTL. Simulated, three seeds:
 
 | | Plain locking | Product |
@@ -66,7 +66,7 @@ counts from the group's first RESERVE, so it ends before every lock's TTL. Simul
 | peak: committed, %; p99, ms | 99.72 to 99.74; 55.0 to 55.1 | 99.73 to 99.75; 55.1 to 55.2 |
 | wide: committed, %; p99, ms | 99.39 to 99.43; 55.4 to 55.9 | 99.46 to 99.47; 55.3 to 55.8 |
 
-**The 98% target is missed.** With 4 ms per log entry the product commits 94.2%, with a p99 of 62.7 ms.
+**That missed the 98% target.** With 4 ms per log entry the product commits 94.2%, with a p99 of 62.7 ms.
 The [anchor leg](anchor-leg.md) reaches 99.6%, but blocks when the hot venue fails.
 
 ## Real processes
@@ -107,7 +107,69 @@ Simulated with 3 shards and 0.9 ms per log entry, seed 1. Each row changes only 
 | CONFIRM twice from a conflict share of 0.01 (4% more messages) | 97.6 | 96.2 | 73 | 55.4 |
 | Deferral and second CONFIRM from 0.004 (5% more messages) | 97.8 | 96.5 | 79 | 55.4 |
 | The venue sends a contended book's votes twice | 98.2 | 97.2 | 80 | 54.6 |
-| Overdue RESERVEs repeated, and [paced admission](admission-pacing.md): **the product now** | 98.0 | 96.8 | 74 | 52.1 |
+| Overdue RESERVEs repeated, and [paced admission](admission-pacing.md) | 98.0 | 96.8 | 74 | 52.1 |
 
 The second vote was left out. It adds work to the busiest threads, and gains only from the injector's
 independent delays. The further CONFIRMs would use the budget that absorbs a pause.
+
+## Calibration
+
+At full size that design committed 93.6%, not 98%. With the real run's mean log and vote delays, the model
+still gave 95.4%. Random stalls of the shared disk closed the gap. Their size was fitted, not measured.
+
+| | All | 6 legs | A leg of 500+ lots | p99, ms | Log entry, ms | Hot; other votes, ms |
+|---|---|---|---|---|---|---|
+| Real, 32 cores | 93.6 | 90 | 58 | 68 | 2.6 | 14.8; 17.9 |
+| Model, three seeds | 93.7 to 94.5 | 90.0 to 91.1 | 56.6 to 58.0 | 67.6 to 68.2 | 2.6 | 15.5; 18.0 |
+
+The lock and the makers now keep a lot away for over 22 ms, so by calculation the top book can serve about
+70% of its demand. Legs of 90 lots or more are 4% of its orders and 29% of its lots. **A high commit ratio
+and equal treatment of large orders therefore conflict** in the top few books, and only there.
+
+## Queues by book
+
+Simulated, seed 1. The calibration was still changing, so rows compare only within a block.
+
+| Variant | All | 6 legs | 500+ lots | Top book | p99, ms |
+|---|---|---|---|---|---|
+| **1.7 ms per entry, no stalls:** the design above | 96.1 | 93.5 | 60 | 6 | 61.8 |
+| A queue of 2,000 in place of 256 | 96.1 | 93.5 | 60 | 6 | 61.8 |
+| That, with a wait of 10 ms | 97.0 | 94.7 | 60 | 3 | 62.7 |
+| 10 ms, strict arrival order for each book | 94.8 | 91.0 | 66 | 30 | 64.6 |
+| 10 ms, smallest first | 97.9 | 96.5 | 61 | 2 | 61.3 |
+| 10 ms, arrival order until a timeout and then smallest first (**Q**) | 97.8 | 96.3 | 63 | 1 | 61.3 |
+| Q, also waiting for makers | 97.8 | 96.3 | 67 | 2 | 61.2 |
+| The same, for as long as the lease allows | 98.0 | 96.5 | 71 | 1 | 61.2 |
+| **Calibrated:** the design above | 93.7 | 90.0 | 58 | 6 | 68.2 |
+| The last variant, back in arrival order every 150 ms | 96.6 | 94.2 | 71 | 10 | 68.6 |
+| + the venue sends contended votes twice | 97.4 | 95.5 | 74 | 12 | 67.4 |
+| + thresholds of 0.003 and 0.01, and the other venues get RESERVE twice | 97.9 | 96.3 | 76 | 14 | 66.7 |
+| + [earlier repeats](hedged-reserve.md#an-earlier-repeat): **the product** | 98.0 | 96.4 | 76 | 14 | 65.9 |
+| The product, seeds 2 and 3 | 98.2, 98.3 | 96.7, 96.9 | 76, 77 | 10, 16 | 65.9, 65.8 |
+
+Committed lots rose from 88.5 to 94.6%, so the gain is not only a choice of smaller orders.
+
+- **Accumulating lots for large orders everywhere was a wrong guess.** In a book that is short of volume,
+  every order then waits to its deadline. It works in the books that can meet their demand.
+- **Smallest first alone starves the top book's large orders.** A return to arrival order every 150 ms
+  costs 0.3 points of the total and doubles their ratio, from 6 to 12%.
+- **A wait often ended just before it would have succeeded.** The awaited lots had traded, so the book
+  answered `NO_LIQUIDITY` until makers replaced them. Such an answer now continues a wait. It starts
+  none, or an order with an impossible limit would block its book. Our first version still let such an
+  order block once it had queued behind another, which `ed7b3fd` fixed.
+- **The second vote was rejected too early.** Its prototype also had a flaw: the leader took the copy for
+  the answer to CONFIRM, and freed session budget early. A copy is now marked.
+- **No gain:** a third CONFIRM, a deferral of 9 or 15 ms, and choosing groups by lots in place of conflicts.
+- **Not built:** a retry after a no vote is a wait with a round trip more, and the venue has recorded ABORT
+  by then. Pacing the start smooths bursts, which the queue now does, but adds no volume.
+
+Large orders in the most traded book still mostly abort. [Levers](levers.md) has each mechanism alone.
+
+On real processes (8 cores, 10 venues, 30 symbols, no violation), before and after the book queues. The
+first pair ran a prototype at 35,000/s, and the others `c58cc41` at 30,000/s:
+
+| Log entry, ms | All | 6 legs | 512+ lots | p99, ms |
+|---|---|---|---|---|
+| 2.6, 2.3 | 89.8, 95.8 | 84.5, 93.2 | 42, 65 | 102, 82 |
+| 1.2, 1.3 | 98.2, 99.4 | 97.1, 98.9 | 55, 87 | 55, 55 |
+| 2.8, 2.9 | 90.3, 93.3 | 85.2, 89.3 | 43, 65 | 98, 102 |
