@@ -85,3 +85,33 @@ Left as it is:
 - `JvmOptions` is long, but has one job. It sees no config when the launcher script calls it, so
   `leglock venue` gives a busy venue the heap of a quiet one.
 - No build compiles `experiments/`, so its sources can break again unnoticed.
+
+## Third review
+
+A model that wrote none of them reviewed the changes after `643f5e7`. It read the changed product code
+and most changed tests, but not `experiments/`. Nothing was timed. A group's path is still the eleven steps, and no
+safety rule moved. The duplicate detector reported no new pair. `leglock venue` now reads its config for
+the JVM options, and a test compiles the experiments, so the last two items above no longer hold.
+
+| Finding | Change |
+|---|---|
+| `FailoverTest` asserted that a 2 s stall of all disks causes no election. That had become false, because a follower in `flushBlocking` answers no heartbeat. The test passed only because `MemoryLog` never blocks, and failed once the simulated node did. | The simulated node blocks, and a leader permits a blocking sync only while it has quorum contact without that follower. |
+| `FileLog.flushBlocking` passed its decision to a callback through a field | A plain branch |
+| `LeglockClientTest` accepted any number of kill switch requests. It was thought to have been weakened, but its first version collected them in a set. | It expects one request for each shard, and allows only retries of it. A client that sends each twice now fails it. |
+| The docs said that no coordinator thread waits for the disk, gave a venue's old sync interval, and lacked spare followers and the CPU affinity | Corrected |
+
+Another fix for the first finding restarted the leader's step-down timeout while its own disk stalled.
+It passed the consensus tests, but covers only a shared disk, and keeps a leader that has lost both its
+disk and its input.
+
+Left as it is:
+
+- `FileLog` has two ways to sync on the actor's thread, immediate for followers and paced for venues.
+  Merging them changes timing, so it needs new measurements.
+- A second copy of a message has four triggers in three classes: `ReserveSender`, `Settlement` and
+  `ReserveQueue`. The protocol page lists them all.
+- `InputBacklog.admitReserve` changes the overload state, so `Voter.findAnswer` is not a pure query.
+  `ReserveQueue.onReserve` likewise queues or votes inside a condition.
+- Two mechanisms have no gain on real processes so far: a lane's standby connections to the venues, and
+  the immediate second RESERVE beside a deferred one. Removing either changes behavior.
+- The whole-cluster simulation still has no sync that blocks an actor.

@@ -32,7 +32,7 @@ class InputBacklogTest extends GroupScript {
   }
 
   @Test
-  void takesSeparateBacklogsForNoOverload() {
+  void doesNotTreatSeparateBacklogsAsOverload() {
     assertThat(listRefusedDelays(20, 25, 10, 30, 35, 10, 40, 45)).isEmpty();
   }
 

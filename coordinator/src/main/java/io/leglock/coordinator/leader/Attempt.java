@@ -38,9 +38,11 @@ final class Attempt {
   long leaseDeadlineNs;
   int budgetedMask;
   int reservedMask;
-  int hedgedMask;
   int yesVoteMask;
   int acknowledgedMask;
+
+  /** The participants that got a second RESERVE and have not refused it. */
+  int hedgedMask;
 
   /** The participants whose RESERVE the group's next hedge timer covers. */
   int hedgeTimerMask;

@@ -75,8 +75,7 @@ public final class VenueWarmUp {
       for (int count = 0; count < GROUPS_PER_STEP; count++) {
         shard.sendReserves(createGroup(), nextSequence++);
       }
-      // A wait for locked lots can outlast the term, but a limit below the market gets a no at
-      // once.
+      // A wait for locked lots can outlast the term, so only a low limit ensures a no vote.
       shard.sendReserves(
           createContendedGroup(step % 4 == 0 ? 1 : Prices.MAX_TICKS), nextSequence++);
       long stepStartNs = cluster.getNowNs();

@@ -56,6 +56,7 @@ final class WarmUpShard implements Actor {
 
   void sendReserves(Group group, long sequence) {
     for (int venue : group.listVenues()) {
+      // The sequence serves as a clock, so that the venue's TransitTimer changes windows.
       Reserve reserve =
           new Reserve(
               SHARD,
