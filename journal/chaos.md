@@ -20,7 +20,8 @@ The scenario has 8 venues and not 40, so that a fault at a random venue hits abo
 ## Runs
 
 Up to 1d0db15, each ran alone on an 8-core virtual machine, which was short of CPU. Those of 643f5e7
-ran two at a time on 32 cores, with JDK 17. None had a violation or a stall.
+ran two at a time on 32 cores, and those of 6dce17a alone, both with JDK 17.
+None had a violation or a stall.
 
 | Build | Seeds | Variant | Minutes | Faults | Groups audited | Longest wait for commits after a round |
 |---|---|---|---|---|---|---|
@@ -31,8 +32,10 @@ ran two at a time on 32 cores, with JDK 17. None had a violation or a stall.
 | 24140e5 | 30 to 33 | | 30 | 593 | 9,102,883 | 663 ms |
 | c2a5f9e | 30 to 33 | | 30 | 572 | 9,102,883 | 469 ms |
 | 1d0db15 | 30 to 33 | | 30 | 587 | 9,102,883 | 668 ms |
-| **643f5e7** | 30 to 33 | | 30 | 688 | 9,102,883 | 262 ms |
+| 643f5e7 | 30 to 33 | | 30 | 688 | 9,102,883 | 262 ms |
+| **6dce17a** | 30 to 33 | | 30 | 726 | 9,102,883 | 131 ms |
 
+Seeds 30 to 33 each run with `--duration 450`.
 A seed fixes the groups. The number of faults also depends on how long each round takes.
 
 | Seeds 30 to 33 | Committed | Late locks that the faults excused | Longest lock | Longest outage of a shard |
@@ -40,13 +43,14 @@ A seed fixes the groups. The number of faults also depends on how long each roun
 | 24140e5 | 64 to 77% | 5,663 | 8.3 s | 11.5 s |
 | c2a5f9e | 70 to 76% | 5,056 | 8.9 s | 11.2 s |
 | 1d0db15 | 67 to 80% | 5,001 | 9.5 s | 10.6 s |
-| **643f5e7** | 75 to 79% | 5,313 | 7.1 s | 8.3 s |
+| 643f5e7 | 75 to 79% | 5,313 | 7.1 s | 8.3 s |
+| **6dce17a** | 74 to 79% | 4,895 | 8.2 s | 9.8 s |
 
 Most of the other groups were refused, for lack of a quorum, of a venue or of CPU.
 
 The rare paths ran: at 1d0db15 the four seeds counted 1,280 elections, 508 snapshot installations,
 22,772 ballots (158 chose COMMIT) and 2,366 fenced CONFIRMs. At 643f5e7 they counted 950, 347,
-20,551 (50) and 349.
+20,551 (50) and 349, and at 6dce17a 1,028, 408, 13,062 (22) and 102.
 
 ## Disk scenarios
 
@@ -86,6 +90,49 @@ which ended 27 s after the kill, had 34,701 commits/s. The first 5 s, after this
 `simulate --count 120000` failed no seed: 153 simulated hours, 3.56 billion events and 7.4 million
 executed groups (trace hash `2323aa76db78f081`). With JDK 25 and `-XX:+UseParallelGC -Xmn4g` it took
 47 ms of CPU per seed, but 10.9 minutes, since it used 8.7 of the 32 cores. That was not profiled.
+
+## Fault scenarios at 6dce17a
+
+The same commands and kind of machine, with one run of each, one at a time. Up to 4.7 vCPUs waited
+for the host, as a mean over a run.
+
+| Scenario | Groups audited | Committed | Longest lock | Excused locks | Longest outage of a shard | Violations |
+|---|---|---|---|---|---|---|
+| `old-disk.yaml` | 142,734 | 93% | 4.1 s | 70 | 0.2 s | 0 |
+| `empty-disk.yaml` | 142,734 | 94% | 0.1 s | 0 | 0.1 s | 0 |
+| `old-disk-lagging-replica.yaml` | 142,734 | 63% | 0.2 s | 0 | 15.8 s | 0 |
+| `slow-ledgers.yaml` | 29,783 | 34% | 2.2 s | 0 | 10.1 s | 0 |
+| `crashes.yaml` | 750,060 | 75% | 5.3 s | 170 | 10.5 s | 0 |
+| `restart-all.yaml` | 237,929 | 75% | 9.5 s | 233 | 9.7 s | 0 |
+| `restart-all.yaml --rate 150000` | 7,119,697 | 61% | 12.1 s | 10,065 | 12.6 s | 0 |
+
+The last run now recovers: its processes were ready 16 s after the kill, and the 5 s that ended 22 s
+after it had 145,865 commits/s. But in `old-disk-lagging-replica.yaml`, `crashes.yaml` and the slower
+`restart-all.yaml`, the outage is 1.7 to 3.4 s longer than at 643f5e7. Single runs cannot tell the
+code from the host, and the cause was not investigated.
+
+`simulate --count 120000` failed no seed: 153 simulated hours, 3.46 billion events and 7.4 million
+executed groups (trace hash `bd9ab8e47d4fd152`). With JDK 25 and `-Xmn4g` it took 154 s, and 37 ms of
+CPU per seed. `./test` passed in a fresh clone on a 2-core machine in 15.6 minutes. That machine had
+no browser, so the two browser tests were skipped.
+
+## Disk stalls at 6dce17a
+
+One run of each, at 150,000 groups/s, with four stalls and 5,246,365 audited groups. The first is:
+
+```sh
+./leglock run scenarios/peak.yaml --output out --duration 20 --set 'faults=[{action: slow_disk,
+  target: all_coordinators, fsyncDelayMs: 150, durationMs: 150, atSeconds: 2, everySeconds: 6}]'
+```
+
+| Target | Stall | Elections | Committed | `LOCK_EXPIRED` aborts | Longest lock | Mean vCPUs waiting for the host | Violations |
+|---|---|---|---|---|---|---|---|
+| `all_coordinators` | 150 ms | 0 | 87% | 17,501 | 0.6 s | 4.4 | 0 |
+| `all_coordinators` | 2 s | 0 | 32% | 15,206 | 0.4 s | 2.4 | 0 |
+| `busiest_leader` | 2 s | 0 | 99.95% | 0 | 0.3 s | 0.5 | 0 |
+
+The fault delays every sync that starts during it, so a stall can last up to twice as long. The first
+run committed only 102,000 groups/s before its first stall.
 
 ## Slow ledgers missed P3 under load
 

@@ -44,6 +44,10 @@ C2, and then all; the coordinators and the hot venue have 4 cores each.
 | 17 | `local --part 2/3` | `643f5e7` | 97,751 | 68,187 | 515,983 | None | 583 ms |
 | 18 | `local --part 3/3` | `643f5e7` | 90,517 | 63,211 | 463,064 | None | 327 ms |
 | 19 | Power loss | `643f5e7` | 111,755 | 89,247 | 591,502 | None | 324 ms |
+| 20 | `local --part 1/3` | `6dce17a` | 71,693 | 59,295 | 392,547 | None | 288 ms |
+| 21 | `local --part 2/3` | `6dce17a` | 85,384 | 62,624 | 454,286 | None | 338 ms |
+| 22 | `local --part 3/3` | `6dce17a` | 90,791 | 65,968 | 467,247 | None | 268 ms |
+| 23 | Power loss | `6dce17a` | 111,952 | 84,331 | 587,808 | None | 428 ms |
 
 Each caught all 40 planted violations. Run 13 still reported a failure, because that commit had no counter to show
 queued starts. One run between 14 and 15 was stopped at its first fault, unchecked, because its build lacked the fix.
@@ -56,6 +60,22 @@ its own 8-core machine and a new cluster. Together the parts counted at least 3,
 RESERVEs and 138 ballots, and restored 42,695 executed legs to replaced ledgers. Run 19 counted only 11 ballots, so it
 says little about ballots after a power loss. Locks outlasted 2.05 s 126 times in `local` and 65 times in run 19, each
 with its venue down or no quorum.
+
+Runs 20 to 23 and `contract` (191 assertions) are the only runs of `6dce17a`, and all passed, with an unchanged audit.
+`local` counted at least 2,503 queued starts, 54,032 repeated RESERVEs and 136 ballots, and restored 41,639 legs.
+Run 23 counted only 8 ballots. Locks outlasted 2.05 s 102 times in `local` and 52 times in run 23, each with its venue
+down or no quorum. The manual's new promises since `643f5e7` joined the audit's list as unchecked.
+[Chaos](chaos.md#disk-stalls-at-6dce17a) tests one of them: that a disk stall causes no election.
+
+## Test changes from `643f5e7` to `6dce17a`
+
+No scenario, audit rule, checker rule, simulated fault or mutant changed, and no fault test was weakened.
+
+- `RestartTest` of the participant gained a logon before a replay. Its earlier version also passes at `6dce17a`.
+- `HedgeTimersTest`, which injects no fault, became weaker: it no longer counts its first 100,000 groups. With them,
+  one case repeats 34.2% of the RESERVEs and fails. So "at most one in three" holds only once the delay has adapted.
+- The expected values of `ClientActorTest`, `CommitProtocolTest`, `ContendedVenueTest`, `ReserveQueueTest` and
+  `SyncPacerTest` follow documented changes. `InputBacklogTest` replaces the backlog case of `VotingTest`.
 
 ## A conflict with a group that never began
 

@@ -57,4 +57,4 @@ runs in a group of its own.
 | 40,000 seeds, one run | 301 s on 5.3 cores | 178 s on 7.8 cores |
 | 6,000 seeds, of which compilation is a large part, on a slower machine | 77, 84 s on 6.7 cores | 86, 94, 94 s on 7.6 cores |
 
-It was not repeated on 32 cores.
+On 32 vCPUs, one run of 120,000 seeds at `6dce17a` took 154 s on 28.4 cores.
