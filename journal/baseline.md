@@ -40,4 +40,19 @@ a fifth more coordinator CPU per group, with three lanes per node in place of tw
 
 While nodes fail, it commits 24% more at under half the p99. Its [threads](threads.md) cost a third
 more coordinator CPU per group. In two of the three runs, a third or more of the aborts were RESERVEs that
-the hot venue [shed](engine-overload.md). That threshold has not been tuned.
+the hot venue [shed](engine-overload.md).
+
+## Against `6dce17a`, alternately, at 150,000 offered
+
+Each wait covers a build's two scenarios together. The host was very busy during the first pair.
+
+| Scenario | Build | Wait | Committed/s | p50 ms | p99 ms | Coordinator µs | Failover ms |
+|---|---|---|---|---|---|---|---|
+| peak, 15 s | baseline | 870, 2, 2 | 10,778, 127,654, 135,387 | 202, 56, 54 | 352, 106, 99 | 253, 52, 49 | |
+| | `6dce17a` | 976, 15, 4 | 34,439, 149,816, 149,819 | 117, 38, 38 | 175, 60, 60 | 129, 64, 65 | |
+| peak-faults, 60 s | baseline | | 90,976, 117,978, 114,387 | 86, 60, 62 | 266, 169, 177 | 68, 55, 57 | 1,186, 1,389, 1,654 |
+| | `6dce17a` | | 139,429, 148,802, 149,704 | 46, 39, 37 | 134, 79, 67 | 67, 67, 66 | 206, 366, 213 |
+
+A p99 of 62 ms allows 90,000 slower groups in peak-faults. A quiet run of a slightly earlier build had
+182,000: about 44,000 from the twelve 30 ms pauses, 42,000 from the two failovers, and the rest from
+the steady tail, handovers and the restart.
