@@ -15,11 +15,11 @@ probably misses the cache and the TLB, since the filters are mapped files. With 
 method takes 3%.
 
 It is not known why the result is worse than before. The coordinator's JIT now
-[inlines less](node-return.md), and the hosts differed. Nor is it known whether a real day leaves as many
-runs as the preload, which writes much faster.
+[inlines less](node-return.md), and the hosts differed. Runs merge four at a time, so most of those 35 are
+probably a backlog of the paced merger, which the preload outruns. A real day may leave far fewer.
 
 ## Options, none tried yet
 
-1. Merge with a lower fan-in, so that a shard has fewer runs.
+1. Measure once the merges have finished, and merge faster while a shard has many runs.
 2. Load every run's filter word before testing any, so that the misses overlap.
 3. Look IDs up on another thread.
