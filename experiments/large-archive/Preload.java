@@ -33,7 +33,7 @@ public final class Preload {
   private static final int TERM = 1;
   private static final int BATCH_GROUP_COUNT = 1_000;
 
-  /** Lets the index merges keep up, as they do in a running node. */
+  /** Eight times the peak rate. The small index merges keep up, and the large ones are left due. */
   private static final int GROUPS_PER_SECOND = 1_200_000;
 
   private static final List<Leg> LEGS = List.of(new Leg(0, 0, Side.BUY, 1, 1), new Leg(1, 0, Side.BUY, 1, 1));

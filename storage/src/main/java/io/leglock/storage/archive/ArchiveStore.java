@@ -24,6 +24,7 @@ public final class ArchiveStore implements AutoCloseable {
   final ArchiveWorker writer = new ArchiveWorker("archive-writer");
   final ArchiveWorker indexer = new ArchiveWorker("archive-indexer");
   final ArchiveWorker merger = new ArchiveWorker("archive-merger");
+  final MergeScheduler merges = new MergeScheduler(this::hasSpaceFor);
   final DiskFaults faults;
 
   private final LockedDirectory directory;
@@ -101,6 +102,10 @@ public final class ArchiveStore implements AutoCloseable {
 
   boolean hasSpaceFor(long byteCount) {
     return directory.hasSpaceFor(byteCount);
+  }
+
+  void requestMerges() {
+    merger.submitTask(merges::runMerges);
   }
 
   void throwIfFailed() {

@@ -4,6 +4,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
@@ -33,12 +34,14 @@ final class FileArchive implements OutcomeArchive {
     this.store = store;
     runs = new RunSet(store.getIndexDirectory(shard), file.getKeyMultiplier());
     index = new ShardIndex(runs, file.getKeyMultiplier());
+    store.merges.addRunSet(runs);
     try {
       appender = new GroupAppender(file, recoverTail(), store.writer, store.faults);
     } catch (IOException | RuntimeException e) {
-      runs.close();
+      closeRuns();
       throw e;
     }
+    store.requestMerges();
   }
 
   @Override
@@ -122,8 +125,9 @@ final class FileArchive implements OutcomeArchive {
       return;
     }
     isClosed = true;
+    Closeable runsCloser = this::closeRuns;
     try (file;
-        runs) {
+        runsCloser) {
       appender.requestSync();
       store.writer.awaitTasks();
       store.indexer.awaitTasks();
@@ -131,6 +135,12 @@ final class FileArchive implements OutcomeArchive {
       throw new UncheckedIOException(e);
     } finally {
       store.onArchiveClosed(shard);
+    }
+  }
+
+  private void closeRuns() throws IOException {
+    try (runs) {
+      store.merges.removeRunSet(runs);
     }
   }
 
@@ -165,7 +175,7 @@ final class FileArchive implements OutcomeArchive {
     ArchiveWorker.Task runWriter = index.finishBatch(prefix);
     return () -> {
       runWriter.run();
-      store.merger.submitTask(() -> runs.mergeRuns(store::hasSpaceFor));
+      store.requestMerges();
     };
   }
 

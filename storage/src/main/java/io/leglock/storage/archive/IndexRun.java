@@ -74,23 +74,28 @@ final class IndexRun implements Closeable {
     return footer;
   }
 
+  int getEntryCount() {
+    return footer.entryCount();
+  }
+
+  /** Returns word 0 of the filter line of {@code key}, which excludes most absent keys. */
+  long readFirstFilterWord(long key) {
+    return summaries.getLong(RunFormat.computeLineOffset(RunFormat.computeLine(key, bucketCount)));
+  }
+
   void collectOffsets(long key, LongArrayList offsets) {
     int line = RunFormat.computeLine(key, bucketCount);
-    int bucket = line / LINES_PER_BUCKET;
-    int lineOffset = bucket * SUMMARY_BYTES + line % LINES_PER_BUCKET * LINE_BYTES;
-    // One predictable branch lets the processor overlap the cache misses of several runs.
-    long missingBits = 0;
-    for (int word = 0; word < LINE_BYTES / Long.BYTES; word++) {
-      missingBits |=
-          RunFormat.computeFilterBit(key, word)
-              & ~summaries.getLong(lineOffset + word * Long.BYTES);
+    int lineOffset = RunFormat.computeLineOffset(line);
+    for (int word = 0; word < RunFormat.WORDS_PER_LINE; word++) {
+      long filterWord = summaries.getLong(lineOffset + word * Long.BYTES);
+      if ((filterWord & RunFormat.computeFilterBit(key, word)) == 0) {
+        return;
+      }
     }
-    if (missingBits == 0) {
-      ByteBuffer entries = readBucket(bucket);
-      for (int start = 0; start < entries.limit(); start += ENTRY_BYTES) {
-        if (entries.getLong(start) == key) {
-          offsets.addLong(entries.getLong(start + Long.BYTES));
-        }
+    ByteBuffer entries = readBucket(line / LINES_PER_BUCKET);
+    for (int start = 0; start < entries.limit(); start += ENTRY_BYTES) {
+      if (entries.getLong(start) == key) {
+        offsets.addLong(entries.getLong(start + Long.BYTES));
       }
     }
   }

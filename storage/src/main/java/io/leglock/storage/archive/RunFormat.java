@@ -20,6 +20,7 @@ final class RunFormat {
   static final int ENTRY_BYTES = 16;
   static final int FOOTER_BYTES = 44;
   static final int LINE_BYTES = 64;
+  static final int WORDS_PER_LINE = LINE_BYTES / Long.BYTES;
   static final int LINES_PER_BUCKET = 16;
   static final int FILTER_BYTES = LINES_PER_BUCKET * LINE_BYTES;
   static final int SUMMARY_BYTES = FILTER_BYTES + LINE_BYTES;
@@ -46,6 +47,11 @@ final class RunFormat {
   /** Returns the index of the filter line of {@code key}, which does not decrease with the key. */
   static int computeLine(long key, int bucketCount) {
     return scaleKey(key, bucketCount * LINES_PER_BUCKET);
+  }
+
+  /** Returns the byte offset of {@code line} in the summaries. */
+  static int computeLineOffset(int line) {
+    return line / LINES_PER_BUCKET * SUMMARY_BYTES + line % LINES_PER_BUCKET * LINE_BYTES;
   }
 
   /** Maps keys evenly and in order onto the numbers below {@code range}. */

@@ -10,9 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
 import org.slf4j.Logger;
@@ -27,17 +24,10 @@ final class RunSet implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RunSet.class);
   private static final String FILE_SUFFIX = ".run";
 
-  /** An entry is rewritten once for each fourfold growth of its shard. */
-  private static final int MERGE_WIDTH = 4;
-
-  /** Limits a merge to about 70 MB/s, which leaves the disk to the write-ahead logs. */
-  private static final long MERGE_STEP_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(15);
-
   private final Path directory;
   private final long keyMultiplier;
   private final List<IndexRun> runs = new ArrayList<>();
-  private final Object mergeLock = new Object();
-  private volatile boolean isClosed;
+  private long[] firstWords = new long[0];
 
   /** Opens the longest chain of valid runs in {@code directory}, and deletes all other files. */
   RunSet(Path directory, long keyMultiplier) throws IOException {
@@ -65,9 +55,24 @@ final class RunSet implements Closeable {
   }
 
   synchronized void collectOffsets(long key, LongArrayList offsets) {
-    for (int index = 0; index < runs.size(); index++) {
-      runs.get(index).collectOffsets(key, offsets);
+    if (firstWords.length < runs.size()) {
+      firstWords = new long[runs.size()];
     }
+    // Each load misses the cache and the TLB. No branch here depends on one, so the misses overlap.
+    for (int index = 0; index < runs.size(); index++) {
+      firstWords[index] = runs.get(index).readFirstFilterWord(key);
+    }
+    long firstBit = RunFormat.computeFilterBit(key, 0);
+    for (int index = 0; index < runs.size(); index++) {
+      if ((firstWords[index] & firstBit) != 0) {
+        runs.get(index).collectOffsets(key, offsets);
+      }
+    }
+  }
+
+  /** Returns the runs, which only the merge thread may replace. */
+  synchronized List<IndexRun> listRuns() {
+    return List.copyOf(runs);
   }
 
   /** Stores {@code batch}, which extends the indexed groups to {@code prefix}. */
@@ -80,71 +85,34 @@ final class RunSet implements Closeable {
             getPrefix().groupCount(),
             prefix);
     DurableFiles.createDirectories(directory);
-    writeRun(footer, List.of(new EntryCursor(List.of(entries).iterator())), List.of());
-  }
-
-  /** Merges runs of similar size, while {@code hasSpaceFor} accepts the size of the output. */
-  void mergeRuns(LongPredicate hasSpaceFor) throws IOException {
-    synchronized (mergeLock) {
-      for (List<IndexRun> inputs = pickMergeInputs(hasSpaceFor);
-          !inputs.isEmpty();
-          inputs = pickMergeInputs(hasSpaceFor)) {
-        IndexRun.Footer footer =
-            new IndexRun.Footer(
-                (int) countEntries(inputs),
-                keyMultiplier,
-                inputs.get(0).getFooter().firstPosition(),
-                inputs.get(MERGE_WIDTH - 1).getFooter().prefix());
-        writeRun(footer, inputs.stream().map(IndexRun::openCursor).toList(), inputs);
+    try (RunWriter writer =
+        createWriter(footer, List.of(new EntryCursor(List.of(entries).iterator())))) {
+      while (!writer.isComplete()) {
+        writer.writeStep();
       }
+      publishRun(writer, List.of());
     }
   }
 
-  /** Cancels a merge in progress. No call of {@link #addRun} may be in progress or follow. */
-  @Override
-  public void close() throws IOException {
-    isClosed = true;
-    synchronized (mergeLock) {
-      synchronized (this) {
-        while (!runs.isEmpty()) {
-          runs.remove(0).close();
-        }
-      }
-    }
+  RunWriter createWriter(IndexRun.Footer footer, List<EntryCursor> sources) throws IOException {
+    String fileName = footer.firstPosition() + "-" + footer.prefix().groupCount() + FILE_SUFFIX;
+    return new RunWriter(directory.resolve(fileName), footer, sources);
   }
 
-  private synchronized List<IndexRun> pickMergeInputs(LongPredicate hasSpaceFor) {
-    for (int first = 0; first + MERGE_WIDTH <= runs.size() && !isClosed; first++) {
-      List<IndexRun> inputs = List.copyOf(runs.subList(first, first + MERGE_WIDTH));
-      long entryCount = countEntries(inputs);
-      if (inputs.get(0).getFooter().entryCount()
-              <= 2 * inputs.get(MERGE_WIDTH - 1).getFooter().entryCount()
-          && entryCount <= RunFormat.MAX_ENTRY_COUNT
-          && hasSpaceFor.test(2 * entryCount * RunFormat.ENTRY_BYTES)) {
-        return inputs;
-      }
-    }
-    return List.of();
-  }
-
-  private void writeRun(
-      IndexRun.Footer footer, List<EntryCursor> sources, List<IndexRun> replacedRuns)
-      throws IOException {
-    Path path =
-        directory.resolve(
-            footer.firstPosition() + "-" + footer.prefix().groupCount() + FILE_SUFFIX);
-    try (RunWriter writer = new RunWriter(path, footer, sources)) {
-      while (writer.writeStep()) {
-        if (isClosed) {
-          return;
-        }
-        LockSupport.parkNanos(replacedRuns.isEmpty() ? 0 : MERGE_STEP_DELAY_NS);
-      }
-      replaceRuns(replacedRuns, writer.publishRun());
-    }
+  /** Puts the complete output of {@code writer} in place of {@code replacedRuns}, or last. */
+  void publishRun(RunWriter writer, List<IndexRun> replacedRuns) throws IOException {
+    replaceRuns(replacedRuns, writer.publishRun());
     DurableFiles.syncPath(directory);
     for (IndexRun run : replacedRuns) {
       run.deleteFile();
+    }
+  }
+
+  /** No other thread may write or replace a run during or after the call. */
+  @Override
+  public synchronized void close() throws IOException {
+    while (!runs.isEmpty()) {
+      runs.remove(0).close();
     }
   }
 
@@ -169,9 +137,5 @@ final class RunSet implements Closeable {
       }
     }
     return validRuns;
-  }
-
-  private static long countEntries(List<IndexRun> inputs) {
-    return inputs.stream().mapToLong(run -> run.getFooter().entryCount()).sum();
   }
 }

@@ -4,6 +4,7 @@ import static io.leglock.storage.archive.RunFormat.FILTER_BYTES;
 import static io.leglock.storage.archive.RunFormat.LINES_PER_BUCKET;
 import static io.leglock.storage.archive.RunFormat.LINE_BYTES;
 import static io.leglock.storage.archive.RunFormat.SUMMARY_BYTES;
+import static io.leglock.storage.archive.RunFormat.WORDS_PER_LINE;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,7 +21,6 @@ import java.util.zip.CRC32C;
 /** Merges sorted entries into a file in {@link RunFormat}, in steps and in constant memory. */
 final class RunWriter implements Closeable {
   private static final int STEP_BYTES = 1 << 20;
-  private static final int WORDS_PER_LINE = LINE_BYTES / Long.BYTES;
   private static final byte[] SUMMARY_PADDING = new byte[LINE_BYTES - 3 * Integer.BYTES];
 
   private final Path path;
@@ -40,6 +40,7 @@ final class RunWriter implements Closeable {
   private int bucket;
   private int bucketFirstEntry;
   private int entryCount;
+  private boolean isComplete;
 
   RunWriter(Path path, IndexRun.Footer footer, List<EntryCursor> sources) throws IOException {
     this.path = path;
@@ -52,8 +53,8 @@ final class RunWriter implements Closeable {
         FileChannel.open(temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
   }
 
-  /** Writes and syncs up to 1 MiB of entries. Returns false once the sources have ended. */
-  boolean writeStep() throws IOException {
+  /** Writes and syncs up to 1 MiB of entries, and the footer once the sources have ended. */
+  void writeStep() throws IOException {
     EntryCursor source = EntryCursor.findSmallest(sources);
     for (; source != null && entries.hasRemaining(); source = EntryCursor.findSmallest(sources)) {
       addEntry(source.peekKey(), source.takeOffset());
@@ -67,7 +68,15 @@ final class RunWriter implements Closeable {
       writeFooter();
     }
     channel.force(false);
-    return source != null;
+    isComplete = source == null;
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  int getRemainingEntryCount() {
+    return footer.entryCount() - entryCount;
   }
 
   /** Gives the complete file its name, and opens it. The caller syncs the directory. */

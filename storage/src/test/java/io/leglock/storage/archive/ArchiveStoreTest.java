@@ -204,6 +204,23 @@ class ArchiveStoreTest {
   }
 
   @Test
+  void mergesTheRunsThatItFindsOnOpening() throws IOException {
+    List<FinalGroup> groups = createGroups(0, 4 * BATCH_KEY_COUNT);
+    faults.setDiskFull(true);
+    try (ArchiveStore store = openStore()) {
+      groups.forEach(store.openArchive(0)::append);
+    }
+    assertThat(listFiles(directory.resolve("shard-0.index"))).hasSize(4);
+    faults.setDiskFull(false);
+    try (ArchiveStore store = openStore()) {
+      OutcomeArchive archive = store.openArchive(0);
+      store.merger.awaitTasks();
+      assertThat(listFiles(store.getIndexDirectory(0))).hasSize(1);
+      assertContents(archive, groups);
+    }
+  }
+
+  @Test
   void reportsCorruptionOfASyncedRecordOnOpening() throws IOException {
     storeGroups(createGroups(0, 10));
     FileDamage.flipBit(getGroupFile(), GroupFile.DATA_OFFSET + 5);

@@ -1,0 +1,108 @@
+package io.leglock.storage.archive;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
+
+/**
+ * Merges the index runs of all of a node's shards. Each step goes to the merge with the least work
+ * left. A large merge takes minutes, and every lookup probes the runs that are added meanwhile, so
+ * their merges must not wait for it. See journal/large-archive.md.
+ *
+ * <p>The monitor is held for a whole step.
+ */
+final class MergeScheduler {
+  /** An entry is rewritten once for each fourfold growth of its shard. */
+  private static final int MERGE_WIDTH = 4;
+
+  /** Limits merges to about 70 MB/s, which leaves the disk to the write-ahead logs. */
+  private static final long STEP_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  private final LongPredicate hasSpaceFor;
+  private final Set<RunSet> runSets = new CopyOnWriteArraySet<>();
+  private final Set<RunMerge> startedMerges = new LinkedHashSet<>();
+
+  /** A merge starts only if {@code hasSpaceFor} accepts twice the size of its entries, in bytes. */
+  MergeScheduler(LongPredicate hasSpaceFor) {
+    this.hasSpaceFor = hasSpaceFor;
+  }
+
+  void addRunSet(RunSet runSet) {
+    runSets.add(runSet);
+  }
+
+  /** Cancels the merges of {@code runSet}, and reads none of its runs afterwards. */
+  synchronized void removeRunSet(RunSet runSet) throws IOException {
+    runSets.remove(runSet);
+    for (RunMerge merge : List.copyOf(startedMerges)) {
+      if (merge.runSet == runSet) {
+        endMerge(merge);
+      }
+    }
+  }
+
+  /** Returns when no merge is due. */
+  void runMerges() throws IOException {
+    while (writeStep()) {
+      LockSupport.parkNanos(STEP_DELAY_NS);
+    }
+  }
+
+  /** Advances one merge, and returns false if there was none. */
+  synchronized boolean writeStep() throws IOException {
+    List<RunMerge> merges = new ArrayList<>(startedMerges);
+    runSets.forEach(runSet -> merges.addAll(planMerges(runSet)));
+    if (merges.isEmpty()) {
+      return false;
+    }
+    RunMerge merge =
+        Collections.min(merges, Comparator.comparingLong(RunMerge::countRemainingEntries));
+    startedMerges.add(merge);
+    if (merge.writeStep()) {
+      endMerge(merge);
+    }
+    return true;
+  }
+
+  private void endMerge(RunMerge merge) throws IOException {
+    startedMerges.remove(merge);
+    merge.close();
+  }
+
+  /** Returns merges that share no input with each other or with a started merge. */
+  private List<RunMerge> planMerges(RunSet runSet) {
+    List<IndexRun> runs = runSet.listRuns();
+    List<RunMerge> merges = new ArrayList<>();
+    int first = 0;
+    while (first + MERGE_WIDTH <= runs.size()) {
+      RunMerge merge = new RunMerge(runSet, runs.subList(first, first + MERGE_WIDTH));
+      if (hasSimilarSizes(merge.inputs) && canStart(merge)) {
+        merges.add(merge);
+        first += MERGE_WIDTH;
+      } else {
+        first++;
+      }
+    }
+    return merges;
+  }
+
+  private static boolean hasSimilarSizes(List<IndexRun> inputs) {
+    return inputs.get(0).getEntryCount() <= 2 * inputs.get(MERGE_WIDTH - 1).getEntryCount();
+  }
+
+  private boolean canStart(RunMerge merge) {
+    long entryCount = merge.countRemainingEntries();
+    return entryCount <= RunFormat.MAX_ENTRY_COUNT
+        && hasSpaceFor.test(2 * entryCount * RunFormat.ENTRY_BYTES)
+        && startedMerges.stream()
+            .allMatch(other -> Collections.disjoint(other.inputs, merge.inputs));
+  }
+}

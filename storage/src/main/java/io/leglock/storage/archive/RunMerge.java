@@ -1,0 +1,56 @@
+package io.leglock.storage.archive;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The replacement of consecutive runs of {@code runSet} by one. Its first step creates a file. */
+final class RunMerge implements Closeable {
+  final RunSet runSet;
+  final List<IndexRun> inputs;
+
+  private @Nullable RunWriter writer;
+
+  RunMerge(RunSet runSet, List<IndexRun> inputs) {
+    this.runSet = runSet;
+    this.inputs = inputs;
+  }
+
+  long countRemainingEntries() {
+    return writer == null
+        ? inputs.stream().mapToLong(IndexRun::getEntryCount).sum()
+        : writer.getRemainingEntryCount();
+  }
+
+  /** Writes a part of the output, and returns whether the output has replaced the inputs. */
+  boolean writeStep() throws IOException {
+    if (writer == null) {
+      writer = createWriter();
+    }
+    writer.writeStep();
+    if (writer.isComplete()) {
+      runSet.publishRun(writer, inputs);
+    }
+    return writer.isComplete();
+  }
+
+  /** Deletes an incomplete output. */
+  @Override
+  public void close() throws IOException {
+    if (writer != null) {
+      writer.close();
+    }
+  }
+
+  private RunWriter createWriter() throws IOException {
+    IndexRun.Footer first = inputs.get(0).getFooter();
+    IndexRun.Footer footer =
+        new IndexRun.Footer(
+            Math.toIntExact(countRemainingEntries()),
+            first.keyMultiplier(),
+            first.firstPosition(),
+            inputs.get(inputs.size() - 1).getFooter().prefix());
+    return runSet.createWriter(footer, inputs.stream().map(IndexRun::openCursor).toList());
+  }
+}

@@ -1,0 +1,139 @@
+package io.leglock.storage.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.collections.LongArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MergeSchedulerTest {
+  private static final long KEY_MULTIPLIER = 0xD1342543DE82EF95L;
+
+  /** Four runs of this size take three steps to merge. */
+  private static final int LARGE = 40_000;
+
+  private static final int SMALL = 100;
+
+  private boolean hasSpace = true;
+  private final MergeScheduler scheduler = new MergeScheduler(byteCount -> hasSpace);
+  private RunSet firstShard;
+  private RunSet secondShard;
+  @TempDir Path directory;
+
+  @BeforeEach
+  void openRunSets() throws IOException {
+    firstShard = new RunSet(directory.resolve("first"), KEY_MULTIPLIER);
+    secondShard = new RunSet(directory.resolve("second"), KEY_MULTIPLIER);
+    scheduler.addRunSet(firstShard);
+    scheduler.addRunSet(secondShard);
+  }
+
+  @AfterEach
+  void closeRunSets() throws IOException {
+    for (RunSet runSet : List.of(firstShard, secondShard)) {
+      scheduler.removeRunSet(runSet);
+      runSet.close();
+    }
+  }
+
+  @Test
+  void suspendsALargeMergeForSmallMergesOfAnyShard() throws IOException {
+    addRuns(firstShard, 4, LARGE);
+    scheduler.writeStep();
+    addRuns(firstShard, 4, SMALL);
+    addRuns(secondShard, 4, SMALL);
+
+    scheduler.writeStep();
+    scheduler.writeStep();
+
+    assertRuns(firstShard, LARGE, LARGE, LARGE, LARGE, 4 * SMALL);
+    assertRuns(secondShard, 4 * SMALL);
+    scheduler.runMerges();
+    assertRuns(firstShard, 4 * LARGE, 4 * SMALL);
+  }
+
+  @Test
+  void finishesAStartedMergeBeforeOneOfEqualSize() throws IOException {
+    addRuns(secondShard, 4, LARGE);
+    scheduler.writeStep();
+    addRuns(firstShard, 4, LARGE);
+    addRuns(secondShard, 1, LARGE);
+
+    scheduler.writeStep();
+    scheduler.writeStep();
+
+    assertRuns(firstShard, LARGE, LARGE, LARGE, LARGE);
+    assertRuns(secondShard, 4 * LARGE, LARGE);
+  }
+
+  @Test
+  void mergesABacklogToAtMostThreeRunsOfEachSize() throws IOException {
+    addRuns(firstShard, 27, SMALL);
+
+    scheduler.runMerges();
+
+    assertRuns(firstShard, 16 * SMALL, 4 * SMALL, 4 * SMALL, SMALL, SMALL, SMALL);
+  }
+
+  @Test
+  void startsNoMergeWithoutDiskSpace() throws IOException {
+    addRuns(firstShard, 4, SMALL);
+    hasSpace = false;
+
+    assertThat(scheduler.writeStep()).isFalse();
+
+    hasSpace = true;
+    scheduler.runMerges();
+    assertRuns(firstShard, 4 * SMALL);
+  }
+
+  @Test
+  void deletesTheOutputOfACancelledMerge() throws IOException {
+    addRuns(firstShard, 4, LARGE);
+    scheduler.writeStep();
+    assertThat(countFiles("first")).isEqualTo(5);
+
+    scheduler.removeRunSet(firstShard);
+
+    assertThat(scheduler.writeStep()).isFalse();
+    assertThat(countFiles("first")).isEqualTo(4);
+    assertRuns(firstShard, LARGE, LARGE, LARGE, LARGE);
+  }
+
+  private long countFiles(String directoryName) throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve(directoryName))) {
+      return files.count();
+    }
+  }
+
+  /** Adds runs in which each position has one key, whose offset is the position. */
+  private static void addRuns(RunSet runSet, int runCount, int entryCount) throws IOException {
+    for (int run = 0; run < runCount; run++) {
+      long firstPosition = runSet.getPrefix().groupCount();
+      long endPosition = firstPosition + entryCount;
+      IndexBatch batch = new IndexBatch(entryCount);
+      for (long position = firstPosition; position < endPosition; position++) {
+        batch.addOffset(position * KEY_MULTIPLIER, position);
+      }
+      runSet.addRun(batch, new ArchivePrefix(endPosition, endPosition));
+    }
+  }
+
+  private static void assertRuns(RunSet runSet, Integer... expectedEntryCounts) {
+    assertThat(runSet.listRuns())
+        .extracting(IndexRun::getEntryCount)
+        .containsExactly(expectedEntryCounts);
+    for (long position = 0; position < runSet.getPrefix().groupCount(); position += 37) {
+      LongArrayList offsets = new LongArrayList();
+      runSet.collectOffsets(position * KEY_MULTIPLIER, offsets);
+      assertThat(offsets.toLongArray()).containsExactly(position);
+    }
+  }
+}
