@@ -5,9 +5,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** The resident memory of a process: now, and at its peak. */
-record ResidentMemory(long currentBytes, long peakBytes) {
-  static final ResidentMemory UNKNOWN = new ResidentMemory(0, 0);
+/**
+ * The resident memory of a process: now, and at its peak.
+ *
+ * @param anonymousBytes the part of {@code currentBytes} that is not mapped files, which the kernel
+ *     can reclaim
+ */
+record ResidentMemory(long currentBytes, long anonymousBytes, long peakBytes) {
+  static final ResidentMemory UNKNOWN = new ResidentMemory(0, 0, 0);
 
   /** Returns {@link #UNKNOWN} if the process has ended or the system has no {@code /proc}. */
   static ResidentMemory readProcess(long pid) {
@@ -19,7 +24,8 @@ record ResidentMemory(long currentBytes, long peakBytes) {
   }
 
   static ResidentMemory parseStatus(List<String> lines) {
-    return new ResidentMemory(parseBytes(lines, "VmRSS:"), parseBytes(lines, "VmHWM:"));
+    return new ResidentMemory(
+        parseBytes(lines, "VmRSS:"), parseBytes(lines, "RssAnon:"), parseBytes(lines, "VmHWM:"));
   }
 
   private static long parseBytes(List<String> lines, String fieldPrefix) {

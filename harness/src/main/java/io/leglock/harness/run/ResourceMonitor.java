@@ -99,7 +99,7 @@ final class ResourceMonitor {
     ResidentMemory memory = ResidentMemory.readProcess(pid);
     maxResidentBytesByRole.merge(role, memory.peakBytes(), Math::max);
     String series = role.equals(COORDINATOR_ROLE) ? name : role;
-    memoryTimeline.addSample(offsetNs, series, memory.currentBytes());
+    memoryTimeline.addSample(offsetNs, series, memory);
   }
 
   private static long measureBytes(Path directory) throws IOException {
