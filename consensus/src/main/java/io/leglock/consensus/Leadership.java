@@ -6,6 +6,7 @@ import io.leglock.protocol.actor.Actor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a replica does in one term as leader, beyond MicroRaft's rules. */
@@ -163,24 +164,23 @@ final class Leadership {
   /** Returns whether a majority answered within the timeout. Learners do not count. */
   boolean hasQuorumContact() {
     long timeoutTicks = context.clock().getTimeoutTicks() + STEP_DOWN_MARGIN_TICKS;
-    int contactCount = 1;
-    for (FollowerLink link : links) {
-      if (link.getSilentTicks() < timeoutTicks && core.isVoter(link.getNode())) {
-        contactCount++;
-      }
-    }
-    return contactCount >= core.getMajority();
+    return hasMajorityWith(link -> link.getSilentTicks() < timeoutTicks);
   }
 
   /** Returns whether a majority without {@code node} would answer even if every disk stalled. */
   private boolean hasQuorumContactWithout(int node) {
-    int contactCount = 1;
+    return hasMajorityWith(link -> link.getNode() != node && link.answersDuringDiskStall());
+  }
+
+  /** Returns whether this node and the voters that {@code isCounted} accepts are a majority. */
+  private boolean hasMajorityWith(Predicate<FollowerLink> isCounted) {
+    int voterCount = 1;
     for (FollowerLink link : links) {
-      if (link.getNode() != node && link.answersDuringDiskStall() && core.isVoter(link.getNode())) {
-        contactCount++;
+      if (isCounted.test(link) && core.isVoter(link.getNode())) {
+        voterCount++;
       }
     }
-    return contactCount >= core.getMajority();
+    return voterCount >= core.getMajority();
   }
 
   /** Returns the highest index that no follower needs, among those that memory can still serve. */

@@ -2,6 +2,7 @@ package io.leglock.participant;
 
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.VenueOrder;
 import java.util.List;
 
@@ -36,4 +37,9 @@ public interface Liquidity {
 
   /** Returns the quantity of {@code hold} to the books. */
   void release(Hold hold, long nowNs);
+
+  /** Returns a dense index of the book side that a taker of {@code takerSide} trades against. */
+  static int toSideIndex(int symbol, Side takerSide) {
+    return 2 * symbol + (takerSide == Side.BUY ? 0 : 1);
+  }
 }

@@ -3,7 +3,6 @@ package io.leglock.participant;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.IndexedLeg;
-import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Vote;
@@ -104,7 +103,7 @@ final class ReserveQueue {
   }
 
   private boolean tryAnswerWithoutLocking(PendingReserve pending) {
-    GroupMessage answer = voter.findAnswer(pending.shard(), pending.reserve(), pending.ageNs());
+    GroupMessage answer = voter.findAnswer(pending);
     if (answer != null) {
       outbox.send(pending.sender(), answer);
     }
@@ -151,7 +150,7 @@ final class ReserveQueue {
     Reserve reserve = pending.reserve();
     Vote vote = voter.castFirstVote(pending.shard(), reserve, result, nowNs);
     outbox.send(pending.sender(), vote);
-    if (vote.refusal() == null && hasContendedLeg(reserve)) {
+    if (vote.refusal() == null && !queuesByBook.isEmpty() && hasContendedLeg(reserve)) {
       // The earlier of the two leads to the CONFIRM, so other groups get the lots sooner.
       outbox.send(pending.sender(), vote.createCopy());
     }
@@ -191,6 +190,6 @@ final class ReserveQueue {
   }
 
   private static int toBookKey(IndexedLeg leg) {
-    return 2 * leg.leg().symbol() + (leg.leg().side() == Side.BUY ? 0 : 1);
+    return Liquidity.toSideIndex(leg.leg().symbol(), leg.leg().side());
   }
 }

@@ -34,8 +34,10 @@ final class Voter {
     this.repeatedReserves = context.metrics().getCounter("repeated_reserves");
   }
 
-  /** Returns the answer that needs no new lock, or null if {@code reserve} may lock now. */
-  @Nullable GroupMessage findAnswer(Shard shard, Reserve reserve, long ageNs) {
+  /** Returns the answer that needs no new lock, or null if {@code pending} may lock now. */
+  @Nullable GroupMessage findAnswer(PendingReserve pending) {
+    Shard shard = pending.shard();
+    Reserve reserve = pending.reserve();
     long sequence = reserve.sequence();
     if (shard.finishedGroups.isForgotten(sequence)) {
       context.metrics().countEvent("reserve_below_watermark");
@@ -65,7 +67,7 @@ final class Voter {
       context.metrics().countEvent("reserve_over_capacity");
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);
     }
-    if (!backlog.admitReserve(reserve, ageNs)) {
+    if (!backlog.admitReserve(reserve, pending.ageNs())) {
       lateReserves.incrementAndGet();
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);
     }

@@ -1,5 +1,6 @@
 package io.leglock.venue.book;
 
+import static io.leglock.participant.Liquidity.toSideIndex;
 import static io.leglock.venue.book.LockedLots.LEG_INDEX;
 import static io.leglock.venue.book.LockedLots.LEVEL_INDEX;
 import static io.leglock.venue.book.LockedLots.LOTS;
@@ -236,9 +237,5 @@ final class OrderBooks {
       sides[sideIndex] = side;
     }
     return side;
-  }
-
-  private static int toSideIndex(int symbol, Side takerSide) {
-    return 2 * symbol + (takerSide == Side.BUY ? 0 : 1);
   }
 }
