@@ -150,7 +150,7 @@ final class ReserveQueue {
     Reserve reserve = pending.reserve();
     Vote vote = voter.castFirstVote(pending.shard(), reserve, result, nowNs);
     outbox.send(pending.sender(), vote);
-    if (vote.refusal() == null && !queuesByBook.isEmpty() && hasContendedLeg(reserve)) {
+    if (vote.refusal() == null && hasContendedLeg(reserve)) {
       // The earlier of the two leads to the CONFIRM, so other groups get the lots sooner.
       outbox.send(pending.sender(), vote.createCopy());
     }
@@ -170,6 +170,9 @@ final class ReserveQueue {
   }
 
   private boolean hasContendedLeg(Reserve reserve) {
+    if (queuesByBook.isEmpty()) {
+      return false;
+    }
     for (IndexedLeg leg : reserve.order().legs()) {
       BookQueue queue = queuesByBook.get(toBookKey(leg));
       if (queue != null && queue.isContended()) {

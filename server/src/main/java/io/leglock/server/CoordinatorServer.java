@@ -46,6 +46,7 @@ final class CoordinatorServer implements Server {
     ArchiveStore store =
         context.addResource(
             ArchiveStore.open(context.dataPath.resolve("archive"), context.diskFaults));
+    store.reportRunCount(context.metrics.getGauge("max_index_runs"));
     for (int lane = 0; lane < config.laneCount(); lane++) {
       Address address = Address.ofCoordinator(node, lane);
       // A shard that leaves this node and returns gets the archive that is still open.

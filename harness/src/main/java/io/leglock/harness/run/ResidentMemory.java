@@ -8,8 +8,8 @@ import java.util.List;
 /**
  * The resident memory of a process: now, and at its peak.
  *
- * @param anonymousBytes the part of {@code currentBytes} that is not mapped files, which the kernel
- *     can reclaim
+ * @param anonymousBytes the part of {@code currentBytes} that is neither mapped files nor shared
+ *     memory
  */
 record ResidentMemory(long currentBytes, long anonymousBytes, long peakBytes) {
   static final ResidentMemory UNKNOWN = new ResidentMemory(0, 0, 0);

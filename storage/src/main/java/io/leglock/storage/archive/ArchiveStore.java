@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 
 /**
@@ -24,7 +25,7 @@ public final class ArchiveStore implements AutoCloseable {
   final ArchiveWorker writer = new ArchiveWorker("archive-writer");
   final ArchiveWorker indexer = new ArchiveWorker("archive-indexer");
   final ArchiveWorker merger = new ArchiveWorker("archive-merger");
-  final MergeScheduler merges = new MergeScheduler(this::hasSpaceFor);
+  final MergeScheduler mergeScheduler = new MergeScheduler(this::hasSpaceFor);
   final DiskFaults faults;
 
   private final LockedDirectory directory;
@@ -40,6 +41,7 @@ public final class ArchiveStore implements AutoCloseable {
     this.hashFunction = hashFunction;
     directory = LockedDirectory.open(path, faults);
     writer.repeatEverySecond(directory::refreshFreeSpace);
+    merger.repeatEverySecond(mergeScheduler::runMerges);
   }
 
   /** Opens or creates the store in {@code path}. */
@@ -73,6 +75,14 @@ public final class ArchiveStore implements AutoCloseable {
     }
   }
 
+  /** Sets {@code gauge} every second to the largest number of index runs that a lookup probes. */
+  public void reportRunCount(AtomicLong gauge) {
+    writer.repeatEverySecond(
+        () ->
+            gauge.set(
+                openArchives.values().stream().mapToInt(FileArchive::getRunCount).max().orElse(0)));
+  }
+
   /** Closes the open archives too, so their owners must have stopped. */
   @Override
   public synchronized void close() {
@@ -102,10 +112,6 @@ public final class ArchiveStore implements AutoCloseable {
 
   boolean hasSpaceFor(long byteCount) {
     return directory.hasSpaceFor(byteCount);
-  }
-
-  void requestMerges() {
-    merger.submitTask(merges::runMerges);
   }
 
   void throwIfFailed() {

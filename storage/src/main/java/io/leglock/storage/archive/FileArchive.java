@@ -34,14 +34,13 @@ final class FileArchive implements OutcomeArchive {
     this.store = store;
     runs = new RunSet(store.getIndexDirectory(shard), file.getKeyMultiplier());
     index = new ShardIndex(runs, file.getKeyMultiplier());
-    store.merges.addRunSet(runs);
+    store.mergeScheduler.addRunSet(runs);
     try {
       appender = new GroupAppender(file, recoverTail(), store.writer, store.faults);
     } catch (IOException | RuntimeException e) {
-      closeRuns();
+      closeIndex();
       throw e;
     }
-    store.requestMerges();
   }
 
   @Override
@@ -59,7 +58,7 @@ final class FileArchive implements OutcomeArchive {
   private void storeIndexBatch() {
     appender.requestSync();
     ArchiveWorker.Task indexing =
-        finishBatch(new ArchivePrefix(getSize(), appender.getEndOffset()));
+        index.finishBatch(new ArchivePrefix(getSize(), appender.getEndOffset()));
     store.writer.submitTask(() -> store.indexer.submitTask(indexing));
   }
 
@@ -125,12 +124,10 @@ final class FileArchive implements OutcomeArchive {
       return;
     }
     isClosed = true;
-    Closeable runsCloser = this::closeRuns;
+    Closeable indexCloser = this::closeIndex;
     try (file;
-        runsCloser) {
+        indexCloser) {
       appender.requestSync();
-      store.writer.awaitTasks();
-      store.indexer.awaitTasks();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
@@ -138,9 +135,17 @@ final class FileArchive implements OutcomeArchive {
     }
   }
 
-  private void closeRuns() throws IOException {
+  /** May be called from any thread. */
+  int getRunCount() {
+    return runs.listRuns().size();
+  }
+
+  /** Waits for the queued writes and runs, and cancels the merges. */
+  private void closeIndex() throws IOException {
+    store.writer.awaitTasks();
+    store.indexer.awaitTasks();
     try (runs) {
-      store.merges.removeRunSet(runs);
+      store.mergeScheduler.removeRunSet(runs);
     }
   }
 
@@ -158,7 +163,7 @@ final class FileArchive implements OutcomeArchive {
       index.addGroup(store.computeHash(FinalGroup.decodeId(payload)), groupCount++, offset);
       offset = cursor.getOffset();
       if (isBatchFull(groupCount) && offset <= syncedBytes) {
-        store.indexer.submitTask(finishBatch(new ArchivePrefix(groupCount, offset)));
+        store.indexer.submitTask(index.finishBatch(new ArchivePrefix(groupCount, offset)));
         store.indexer.awaitTasks();
         store.throwIfFailed();
       }
@@ -169,14 +174,6 @@ final class FileArchive implements OutcomeArchive {
     file.rewriteTail(offset);
     file.syncPrefix(offset);
     return new ArchivePrefix(groupCount, offset);
-  }
-
-  private ArchiveWorker.Task finishBatch(ArchivePrefix prefix) {
-    ArchiveWorker.Task runWriter = index.finishBatch(prefix);
-    return () -> {
-      runWriter.run();
-      store.requestMerges();
-    };
   }
 
   /**

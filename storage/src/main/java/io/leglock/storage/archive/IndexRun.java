@@ -1,9 +1,10 @@
 package io.leglock.storage.archive;
 
+import static io.leglock.storage.archive.RunFormat.CHECK_WORD_OFFSET;
+import static io.leglock.storage.archive.RunFormat.DATA_WORDS_PER_LINE;
 import static io.leglock.storage.archive.RunFormat.ENTRY_BYTES;
 import static io.leglock.storage.archive.RunFormat.FOOTER_BYTES;
 import static io.leglock.storage.archive.RunFormat.LINES_PER_BUCKET;
-import static io.leglock.storage.archive.RunFormat.LINE_BYTES;
 import static io.leglock.storage.archive.RunFormat.SUMMARY_BYTES;
 
 import io.leglock.storage.log.CorruptLogException;
@@ -78,19 +79,27 @@ final class IndexRun implements Closeable {
     return footer.entryCount();
   }
 
-  /** Returns word 0 of the filter line of {@code key}, which excludes most absent keys. */
-  long readFirstFilterWord(long key) {
-    return summaries.getLong(RunFormat.computeLineOffset(RunFormat.computeLine(key, bucketCount)));
+  /**
+   * Returns the check word of the filter line of {@code key}, and so brings that line to the cache.
+   */
+  long readCheckWord(long key) {
+    int lineOffset = RunFormat.computeLineOffset(RunFormat.computeLine(key, bucketCount));
+    return summaries.getLong(lineOffset + CHECK_WORD_OFFSET);
   }
 
-  void collectOffsets(long key, LongArrayList offsets) {
+  /**
+   * Adds the offsets of {@code key}, for which {@link #readCheckWord} returned {@code checkWord}.
+   * Overwrites the buffer {@code filterLine}.
+   */
+  void collectOffsets(long key, long checkWord, long[] filterLine, LongArrayList offsets) {
     int line = RunFormat.computeLine(key, bucketCount);
-    int lineOffset = RunFormat.computeLineOffset(line);
-    for (int word = 0; word < RunFormat.WORDS_PER_LINE; word++) {
-      long filterWord = summaries.getLong(lineOffset + word * Long.BYTES);
-      if ((filterWord & RunFormat.computeFilterBit(key, word)) == 0) {
-        return;
-      }
+    readLine(RunFormat.computeLineOffset(line), checkWord, filterLine);
+    long missingBits = 0;
+    for (int word = 0; word < DATA_WORDS_PER_LINE; word++) {
+      missingBits |= RunFormat.computeFilterBit(key, word) & ~filterLine[word];
+    }
+    if (missingBits != 0) {
+      return;
     }
     ByteBuffer entries = readBucket(line / LINES_PER_BUCKET);
     for (int start = 0; start < entries.limit(); start += ENTRY_BYTES) {
@@ -117,18 +126,31 @@ final class IndexRun implements Closeable {
   }
 
   private ByteBuffer readBucket(int bucket) {
-    ByteBuffer location =
-        summaries.slice(bucket * SUMMARY_BYTES + RunFormat.FILTER_BYTES, LINE_BYTES);
-    long offset = (long) location.getInt() * ENTRY_BYTES;
-    byte[] entries = new byte[location.getInt() * ENTRY_BYTES];
+    int lineOffset = bucket * SUMMARY_BYTES + RunFormat.FILTER_BYTES;
+    long[] location = new long[DATA_WORDS_PER_LINE];
+    readLine(lineOffset, summaries.getLong(lineOffset + CHECK_WORD_OFFSET), location);
+    long offset = location[0] * ENTRY_BYTES;
+    byte[] entries = new byte[(int) location[1] * ENTRY_BYTES];
     try {
       FileAccess.readBytes(channel, offset, entries);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    if ((int) GroupFile.computeChecksum(entries, 0, entries.length) != location.getInt()) {
+    if ((int) GroupFile.computeChecksum(entries, 0, entries.length) != (int) location[2]) {
       throw new CorruptLogException(path.toString(), offset, "a bucket is invalid");
     }
     return ByteBuffer.wrap(entries);
+  }
+
+  private void readLine(int lineOffset, long expectedCheckWord, long[] dataWords) {
+    long checkWord = RunFormat.startCheckWord(footer, lineOffset);
+    for (int word = 0; word < DATA_WORDS_PER_LINE; word++) {
+      dataWords[word] = summaries.getLong(lineOffset + word * Long.BYTES);
+      checkWord = RunFormat.updateCheckWord(checkWord, dataWords[word]);
+    }
+    if (checkWord != expectedCheckWord) {
+      long fileOffset = RunFormat.computeSummariesOffset(footer.entryCount()) + lineOffset;
+      throw new CorruptLogException(path.toString(), fileOffset, "a summary line is invalid");
+    }
   }
 }

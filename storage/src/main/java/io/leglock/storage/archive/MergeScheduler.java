@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * Merges the index runs of all of a node's shards. Each step goes to the merge with the least work
@@ -30,7 +31,10 @@ final class MergeScheduler {
   private final Set<RunSet> runSets = new CopyOnWriteArraySet<>();
   private final Set<RunMerge> startedMerges = new LinkedHashSet<>();
 
-  /** A merge starts only if {@code hasSpaceFor} accepts twice the size of its entries, in bytes. */
+  /**
+   * A merge starts if {@code hasSpaceFor} accepts twice the bytes of its entries, and is cancelled
+   * once that rejects the bytes of the remaining ones.
+   */
   MergeScheduler(LongPredicate hasSpaceFor) {
     this.hasSpaceFor = hasSpaceFor;
   }
@@ -42,22 +46,19 @@ final class MergeScheduler {
   /** Cancels the merges of {@code runSet}, and reads none of its runs afterwards. */
   synchronized void removeRunSet(RunSet runSet) throws IOException {
     runSets.remove(runSet);
-    for (RunMerge merge : List.copyOf(startedMerges)) {
-      if (merge.runSet == runSet) {
-        endMerge(merge);
-      }
-    }
+    endMerges(merge -> merge.runSet == runSet);
   }
 
   /** Returns when no merge is due. */
   void runMerges() throws IOException {
-    while (writeStep()) {
+    while (tryAdvanceMerge()) {
       LockSupport.parkNanos(STEP_DELAY_NS);
     }
   }
 
   /** Advances one merge, and returns false if there was none. */
-  synchronized boolean writeStep() throws IOException {
+  synchronized boolean tryAdvanceMerge() throws IOException {
+    endMerges(merge -> !hasSpaceFor.test(merge.countRemainingEntries() * RunFormat.ENTRY_BYTES));
     List<RunMerge> merges = new ArrayList<>(startedMerges);
     runSets.forEach(runSet -> merges.addAll(planMerges(runSet)));
     if (merges.isEmpty()) {
@@ -66,15 +67,16 @@ final class MergeScheduler {
     RunMerge merge =
         Collections.min(merges, Comparator.comparingLong(RunMerge::countRemainingEntries));
     startedMerges.add(merge);
-    if (merge.writeStep()) {
-      endMerge(merge);
-    }
+    merge.writeStep();
+    endMerges(RunMerge::isComplete);
     return true;
   }
 
-  private void endMerge(RunMerge merge) throws IOException {
-    startedMerges.remove(merge);
-    merge.close();
+  private void endMerges(Predicate<RunMerge> shouldEnd) throws IOException {
+    for (RunMerge merge : startedMerges.stream().filter(shouldEnd).toList()) {
+      startedMerges.remove(merge);
+      merge.close();
+    }
   }
 
   /** Returns merges that share no input with each other or with a started merge. */
@@ -94,6 +96,7 @@ final class MergeScheduler {
     return merges;
   }
 
+  /** One-sided, so that a merge absorbs small runs that larger ones have overtaken. */
   private static boolean hasSimilarSizes(List<IndexRun> inputs) {
     return inputs.get(0).getEntryCount() <= 2 * inputs.get(MERGE_WIDTH - 1).getEntryCount();
   }

@@ -6,21 +6,28 @@ package io.leglock.storage.archive;
  * <pre>
  * entries:   key (8) | offset in the group file (8)
  * padding:   zeros up to a multiple of 64
- * summaries: for each bucket, Bloom filter (1024) | first entry (4) | entry count (4)
- *            | CRC32C of the entries (4) | zeros (52)
+ * summaries: for each bucket, 16 filter lines and a location line
  * footer:    version (4) | entry count (4) | key multiplier (8) | first position (8)
  *            | end position (8) | end offset (8) | CRC32C of the summaries and the footer (4)
+ *
+ * filter line:   Bloom filter (56) | check word (8)
+ * location line: first entry (8) | entry count (8) | CRC32C of the entries (8) | zeros (32)
+ *                | check word (8)
  * </pre>
  *
- * <p>Keys are uniformly distributed, so arithmetic finds a key's bucket and its 64-byte line of the
- * filter. A miss reads one cache line, and a writer fills the filter in order.
+ * <p>Keys are uniformly distributed, so arithmetic finds a key's bucket and its filter line. A miss
+ * reads one cache line, and a writer fills the filter in order.
+ *
+ * <p>Each read verifies its line, because the kernel may read a mapped page from the disk again at
+ * any time, and one cleared bit would let a stored ID trade twice.
  */
 final class RunFormat {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final int ENTRY_BYTES = 16;
   static final int FOOTER_BYTES = 44;
   static final int LINE_BYTES = 64;
-  static final int WORDS_PER_LINE = LINE_BYTES / Long.BYTES;
+  static final int DATA_WORDS_PER_LINE = LINE_BYTES / Long.BYTES - 1;
+  static final int CHECK_WORD_OFFSET = DATA_WORDS_PER_LINE * Long.BYTES;
   static final int LINES_PER_BUCKET = 16;
   static final int FILTER_BYTES = LINES_PER_BUCKET * LINE_BYTES;
   static final int SUMMARY_BYTES = FILTER_BYTES + LINE_BYTES;
@@ -29,10 +36,11 @@ final class RunFormat {
   static final int MAX_ENTRY_COUNT = 1 << 29;
 
   /** Gives 16 filter bits to a key. */
-  private static final int MEAN_BUCKET_ENTRIES = 512;
+  private static final int MEAN_BUCKET_ENTRIES = 448;
 
-  private static final long BIT_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final long MIX_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int BIT_INDEX_BITS = 6;
+  private static final int CHECK_ROTATION = 29;
 
   private RunFormat() {}
 
@@ -62,6 +70,20 @@ final class RunFormat {
 
   /** Returns the bit that {@code key} sets in word {@code wordIndex} of its filter line. */
   static long computeFilterBit(long key, int wordIndex) {
-    return 1L << ((key * BIT_MULTIPLIER) >>> (Long.SIZE - BIT_INDEX_BITS * (wordIndex + 1)));
+    return 1L << ((key * MIX_MULTIPLIER) >>> (Long.SIZE - BIT_INDEX_BITS * (wordIndex + 1)));
+  }
+
+  /**
+   * Returns the check word of a line before its first word. It differs between lines and between
+   * runs, so zeros and a misplaced page are invalid.
+   */
+  static long startCheckWord(IndexRun.Footer footer, int lineOffset) {
+    long run = footer.keyMultiplier() * (footer.firstPosition() + 1) + footer.entryCount();
+    return updateCheckWord(run * MIX_MULTIPLIER, lineOffset);
+  }
+
+  /** A bijection in each argument, so the check word detects every change within one word. */
+  static long updateCheckWord(long checkWord, long dataWord) {
+    return Long.rotateLeft((checkWord ^ dataWord) * MIX_MULTIPLIER, CHECK_ROTATION);
   }
 }

@@ -23,8 +23,8 @@ final class RunMerge implements Closeable {
         : writer.getRemainingEntryCount();
   }
 
-  /** Writes a part of the output, and returns whether the output has replaced the inputs. */
-  boolean writeStep() throws IOException {
+  /** Writes a part of the output. After the last part, the output replaces the inputs. */
+  void writeStep() throws IOException {
     if (writer == null) {
       writer = createWriter();
     }
@@ -32,7 +32,10 @@ final class RunMerge implements Closeable {
     if (writer.isComplete()) {
       runSet.publishRun(writer, inputs);
     }
-    return writer.isComplete();
+  }
+
+  boolean isComplete() {
+    return writer != null && writer.isComplete();
   }
 
   /** Deletes an incomplete output. */

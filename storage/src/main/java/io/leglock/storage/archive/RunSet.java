@@ -27,7 +27,9 @@ final class RunSet implements Closeable {
   private final Path directory;
   private final long keyMultiplier;
   private final List<IndexRun> runs = new ArrayList<>();
-  private long[] firstWords = new long[0];
+  private final long[] filterLine = new long[RunFormat.DATA_WORDS_PER_LINE];
+  private long[] checkWords = new long[0];
+  private boolean isClosed;
 
   /** Opens the longest chain of valid runs in {@code directory}, and deletes all other files. */
   RunSet(Path directory, long keyMultiplier) throws IOException {
@@ -51,22 +53,21 @@ final class RunSet implements Closeable {
   }
 
   synchronized ArchivePrefix getPrefix() {
+    requireOpen();
     return runs.isEmpty() ? ArchivePrefix.EMPTY : runs.get(runs.size() - 1).getFooter().prefix();
   }
 
   synchronized void collectOffsets(long key, LongArrayList offsets) {
-    if (firstWords.length < runs.size()) {
-      firstWords = new long[runs.size()];
+    requireOpen();
+    if (checkWords.length < runs.size()) {
+      checkWords = new long[runs.size()];
     }
-    // Each load misses the cache and the TLB. No branch here depends on one, so the misses overlap.
+    // Each load misses the cache and the TLB. Nothing here depends on one, so the misses overlap.
     for (int index = 0; index < runs.size(); index++) {
-      firstWords[index] = runs.get(index).readFirstFilterWord(key);
+      checkWords[index] = runs.get(index).readCheckWord(key);
     }
-    long firstBit = RunFormat.computeFilterBit(key, 0);
     for (int index = 0; index < runs.size(); index++) {
-      if ((firstWords[index] & firstBit) != 0) {
-        runs.get(index).collectOffsets(key, offsets);
-      }
+      runs.get(index).collectOffsets(key, checkWords[index], filterLine, offsets);
     }
   }
 
@@ -108,11 +109,19 @@ final class RunSet implements Closeable {
     }
   }
 
-  /** No other thread may write or replace a run during or after the call. */
+  /** Unmaps the runs, so {@link MergeScheduler#removeRunSet} must come first. */
   @Override
   public synchronized void close() throws IOException {
+    isClosed = true;
     while (!runs.isEmpty()) {
       runs.remove(0).close();
+    }
+  }
+
+  /** A closed set has no runs, which a late caller must not take for an empty index. */
+  private void requireOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("the index in " + directory + " is closed");
     }
   }
 

@@ -1,10 +1,9 @@
 package io.leglock.storage.archive;
 
-import static io.leglock.storage.archive.RunFormat.FILTER_BYTES;
+import static io.leglock.storage.archive.RunFormat.DATA_WORDS_PER_LINE;
 import static io.leglock.storage.archive.RunFormat.LINES_PER_BUCKET;
 import static io.leglock.storage.archive.RunFormat.LINE_BYTES;
 import static io.leglock.storage.archive.RunFormat.SUMMARY_BYTES;
-import static io.leglock.storage.archive.RunFormat.WORDS_PER_LINE;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -21,7 +20,6 @@ import java.util.zip.CRC32C;
 /** Merges sorted entries into a file in {@link RunFormat}, in steps and in constant memory. */
 final class RunWriter implements Closeable {
   private static final int STEP_BYTES = 1 << 20;
-  private static final byte[] SUMMARY_PADDING = new byte[LINE_BYTES - 3 * Integer.BYTES];
 
   private final Path path;
   private final Path temporaryPath;
@@ -31,7 +29,7 @@ final class RunWriter implements Closeable {
   private final int bucketCount;
   private final ByteBuffer entries = ByteBuffer.allocate(STEP_BYTES);
   private final ByteBuffer summaries = ByteBuffer.allocate(64 * SUMMARY_BYTES);
-  private final long[] filter = new long[FILTER_BYTES / Long.BYTES];
+  private final long[][] bucketLines = new long[LINES_PER_BUCKET + 1][DATA_WORDS_PER_LINE];
   private final CRC32C bucketChecksum = new CRC32C();
   private final CRC32C summariesChecksum = new CRC32C();
   private long entriesOffset;
@@ -93,9 +91,9 @@ final class RunWriter implements Closeable {
   private void addEntry(long key, long offset) throws IOException {
     int line = RunFormat.computeLine(key, bucketCount);
     finishBucketsBefore(line / LINES_PER_BUCKET);
-    for (int word = 0; word < WORDS_PER_LINE; word++) {
-      filter[line % LINES_PER_BUCKET * WORDS_PER_LINE + word] |=
-          RunFormat.computeFilterBit(key, word);
+    long[] filterLine = bucketLines[line % LINES_PER_BUCKET];
+    for (int word = 0; word < DATA_WORDS_PER_LINE; word++) {
+      filterLine[word] |= RunFormat.computeFilterBit(key, word);
     }
     entries.putLong(key).putLong(offset);
     entryCount++;
@@ -104,18 +102,29 @@ final class RunWriter implements Closeable {
   private void finishBucketsBefore(int nextBucket) throws IOException {
     for (; bucket < nextBucket; bucket++) {
       updateBucketChecksum();
-      for (long word : filter) {
-        summaries.putLong(word);
+      long[] location = bucketLines[LINES_PER_BUCKET];
+      location[0] = bucketFirstEntry;
+      location[1] = (long) entryCount - bucketFirstEntry;
+      location[2] = bucketChecksum.getValue();
+      for (int line = 0; line < bucketLines.length; line++) {
+        putLine(bucketLines[line], bucket * SUMMARY_BYTES + line * LINE_BYTES);
+        Arrays.fill(bucketLines[line], 0);
       }
-      summaries.putInt(bucketFirstEntry).putInt(entryCount - bucketFirstEntry);
-      summaries.putInt((int) bucketChecksum.getValue()).put(SUMMARY_PADDING);
       if (!summaries.hasRemaining()) {
         writeSummaries();
       }
-      Arrays.fill(filter, 0);
       bucketChecksum.reset();
       bucketFirstEntry = entryCount;
     }
+  }
+
+  private void putLine(long[] dataWords, int lineOffset) {
+    long checkWord = RunFormat.startCheckWord(footer, lineOffset);
+    for (long dataWord : dataWords) {
+      summaries.putLong(dataWord);
+      checkWord = RunFormat.updateCheckWord(checkWord, dataWord);
+    }
+    summaries.putLong(checkWord);
   }
 
   private void updateBucketChecksum() {

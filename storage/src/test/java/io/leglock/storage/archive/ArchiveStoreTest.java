@@ -16,6 +16,8 @@ import io.leglock.storage.disk.FileDamage;
 import io.leglock.storage.disk.IoCounters;
 import io.leglock.storage.log.CorruptLogException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -26,10 +28,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveStoreTest {
@@ -44,7 +48,9 @@ class ArchiveStoreTest {
     try (ArchiveStore store = openStore()) {
       OutcomeArchive archive = store.openArchive(0);
       appendGroups(archive, groups);
+      store.merger.submitTask(() -> finishMerges(store));
       assertContents(archive, groups);
+      store.merger.awaitTasks();
     }
     assertStoredContents(groups);
   }
@@ -74,6 +80,7 @@ class ArchiveStoreTest {
           new ArchiveStore(directory, faults, 40, id -> id.computeHash() & 0xFF)) {
         OutcomeArchive archive = store.openArchive(0);
         appendGroups(archive, groups.subList(start, start + 400));
+        finishMerges(store);
         assertContents(archive, groups.subList(0, start + 400));
       }
     }
@@ -177,6 +184,9 @@ class ArchiveStoreTest {
         List<FinalGroup> groups = createGroups(expected.getSize(), 30 + random.nextInt(50));
         appendGroups(archive, groups);
         appendGroups(expected, groups);
+        for (int stepCount = random.nextInt(3); stepCount > 0; stepCount--) {
+          store.mergeScheduler.tryAdvanceMerge();
+        }
         assertContents(archive, expected.read(0, Integer.MAX_VALUE));
       }
       for (Path run : listFiles(indexDirectory)) {
@@ -197,25 +207,77 @@ class ArchiveStoreTest {
     try (ArchiveStore store = new ArchiveStore(directory, faults, 20_000, GroupId::computeHash)) {
       OutcomeArchive archive = store.openArchive(0);
       appendGroups(archive, groups);
-      List.of(store.writer, store.indexer, store.merger).forEach(ArchiveWorker::awaitTasks);
+      finishMerges(store);
       assertThat(listFiles(store.getIndexDirectory(0))).hasSize(1);
       assertContents(archive, groups);
     }
   }
 
   @Test
-  void mergesTheRunsThatItFindsOnOpening() throws IOException {
+  @Timeout(60)
+  void mergesTheRunsThatItFindsOnOpeningAndReportsTheirCount()
+      throws IOException, InterruptedException {
     List<FinalGroup> groups = createGroups(0, 4 * BATCH_KEY_COUNT);
-    faults.setDiskFull(true);
-    try (ArchiveStore store = openStore()) {
-      groups.forEach(store.openArchive(0)::append);
-    }
-    assertThat(listFiles(directory.resolve("shard-0.index"))).hasSize(4);
-    faults.setDiskFull(false);
+    storeWithoutMerging(groups, BATCH_KEY_COUNT);
     try (ArchiveStore store = openStore()) {
       OutcomeArchive archive = store.openArchive(0);
-      store.merger.awaitTasks();
+      AtomicLong runCount = new AtomicLong();
+      store.reportRunCount(runCount);
+      while (runCount.get() != 1) {
+        Thread.sleep(10);
+      }
       assertThat(listFiles(store.getIndexDirectory(0))).hasSize(1);
+      assertContents(archive, groups);
+    }
+  }
+
+  @Test
+  void cancelsASuspendedMergeOnClosing() throws IOException {
+    List<FinalGroup> groups = createGroups(0, 79_700);
+    storeWithoutMerging(groups, 20_000);
+    try (ArchiveStore store = openStore()) {
+      // The monitor keeps the merge thread from finishing the merge.
+      synchronized (store.mergeScheduler) {
+        OutcomeArchive archive = store.openArchive(0);
+        store.mergeScheduler.tryAdvanceMerge();
+        assertThat(listFiles(store.getIndexDirectory(0))).hasSize(5);
+        archive.close();
+        assertThat(listFiles(store.getIndexDirectory(0))).hasSize(4);
+      }
+    }
+    assertStoredContents(groups);
+  }
+
+  /** The kernel may evict a mapped page at any time, and read it from the disk again. */
+  @Test
+  void reportsDamageToTheSummariesAfterOpeningInsteadOfAMiss() throws IOException {
+    List<FinalGroup> groups = createGroups(0, 310);
+    storeGroups(groups);
+    int summaryOffset = (int) RunFormat.computeSummariesOffset(BATCH_KEY_COUNT);
+    try (ArchiveStore store = openStore();
+        FileChannel run =
+            FileChannel.open(
+                directory.resolve("shard-0.index/0-298.run"),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE)) {
+      OutcomeArchive archive = store.openArchive(0);
+      ByteBuffer summary =
+          run.map(FileChannel.MapMode.READ_WRITE, summaryOffset, RunFormat.SUMMARY_BYTES);
+      byte[] original = new byte[RunFormat.SUMMARY_BYTES];
+      summary.get(0, original);
+      for (int offset = 0; offset < original.length; offset += 7) {
+        summary.put(offset, (byte) (original[offset] ^ 1));
+        assertLookupsFail(archive, groups);
+        summary.put(0, original);
+      }
+      int lineBytes = RunFormat.LINE_BYTES;
+      for (int offset = lineBytes; offset < original.length; offset += lineBytes) {
+        summary.put(offset, new byte[lineBytes]);
+        assertLookupsFail(archive, groups);
+        summary.put(offset, original, 0, lineBytes);
+        assertLookupsFail(archive, groups);
+        summary.put(0, original);
+      }
       assertContents(archive, groups);
     }
   }
@@ -279,6 +341,28 @@ class ArchiveStoreTest {
     try (ArchiveStore store = openStore()) {
       appendGroups(store.openArchive(0), groups);
     }
+  }
+
+  private void storeWithoutMerging(List<FinalGroup> groups, int batchKeyCount) throws IOException {
+    faults.setDiskFull(true);
+    try (ArchiveStore store =
+        new ArchiveStore(directory, faults, batchKeyCount, GroupId::computeHash)) {
+      groups.forEach(store.openArchive(0)::append);
+    }
+    faults.setDiskFull(false);
+    assertThat(listFiles(directory.resolve("shard-0.index"))).hasSize(4);
+  }
+
+  private static void finishMerges(ArchiveStore store) throws IOException {
+    store.writer.awaitTasks();
+    store.indexer.awaitTasks();
+    store.mergeScheduler.runMerges();
+  }
+
+  private static void assertLookupsFail(OutcomeArchive archive, List<FinalGroup> groups) {
+    assertThatThrownBy(() -> assertContents(archive, groups))
+        .isInstanceOf(CorruptLogException.class)
+        .hasMessageContaining("a summary line is invalid");
   }
 
   private void assertOpeningFails(String expectedMessage) throws IOException {

@@ -1,6 +1,7 @@
 package io.leglock.storage.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,8 +22,8 @@ class MergeSchedulerTest {
 
   private static final int SMALL = 100;
 
-  private boolean hasSpace = true;
-  private final MergeScheduler scheduler = new MergeScheduler(byteCount -> hasSpace);
+  private long freeBytes = Long.MAX_VALUE;
+  private final MergeScheduler scheduler = new MergeScheduler(byteCount -> byteCount <= freeBytes);
   private RunSet firstShard;
   private RunSet secondShard;
   @TempDir Path directory;
@@ -46,12 +47,12 @@ class MergeSchedulerTest {
   @Test
   void suspendsALargeMergeForSmallMergesOfAnyShard() throws IOException {
     addRuns(firstShard, 4, LARGE);
-    scheduler.writeStep();
+    scheduler.tryAdvanceMerge();
     addRuns(firstShard, 4, SMALL);
     addRuns(secondShard, 4, SMALL);
 
-    scheduler.writeStep();
-    scheduler.writeStep();
+    scheduler.tryAdvanceMerge();
+    scheduler.tryAdvanceMerge();
 
     assertRuns(firstShard, LARGE, LARGE, LARGE, LARGE, 4 * SMALL);
     assertRuns(secondShard, 4 * SMALL);
@@ -60,17 +61,32 @@ class MergeSchedulerTest {
   }
 
   @Test
-  void finishesAStartedMergeBeforeOneOfEqualSize() throws IOException {
+  void finishesAStartedMergeBeforeASlightlySmallerOne() throws IOException {
+    int slightlySmaller = LARGE - 1_000;
     addRuns(secondShard, 4, LARGE);
-    scheduler.writeStep();
-    addRuns(firstShard, 4, LARGE);
-    addRuns(secondShard, 1, LARGE);
+    scheduler.tryAdvanceMerge();
+    addRuns(firstShard, 4, slightlySmaller);
 
-    scheduler.writeStep();
-    scheduler.writeStep();
+    scheduler.tryAdvanceMerge();
+    scheduler.tryAdvanceMerge();
 
-    assertRuns(firstShard, LARGE, LARGE, LARGE, LARGE);
-    assertRuns(secondShard, 4 * LARGE, LARGE);
+    assertRuns(firstShard, slightlySmaller, slightlySmaller, slightlySmaller, slightlySmaller);
+    assertRuns(secondShard, 4 * LARGE);
+  }
+
+  /** Only the last input and the three runs after it would be less work than the started merge. */
+  @Test
+  void givesNoRunToTwoMerges() throws IOException {
+    addRuns(firstShard, 1, SMALL);
+    addRuns(firstShard, 2, 2 * LARGE);
+    addRuns(firstShard, 1, SMALL);
+    scheduler.tryAdvanceMerge();
+    freeBytes = 4L * LARGE * RunFormat.ENTRY_BYTES;
+    addRuns(firstShard, 3, SMALL);
+
+    scheduler.runMerges();
+
+    assertRuns(firstShard, 4 * LARGE + 2 * SMALL, SMALL, SMALL, SMALL);
   }
 
   @Test
@@ -83,26 +99,50 @@ class MergeSchedulerTest {
   }
 
   @Test
-  void startsNoMergeWithoutDiskSpace() throws IOException {
+  void startsAMergeOnlyWithSpaceForTwiceItsEntries() throws IOException {
     addRuns(firstShard, 4, SMALL);
-    hasSpace = false;
+    freeBytes = 2 * 4 * SMALL * RunFormat.ENTRY_BYTES - 1;
 
-    assertThat(scheduler.writeStep()).isFalse();
+    assertThat(scheduler.tryAdvanceMerge()).isFalse();
 
-    hasSpace = true;
+    freeBytes++;
     scheduler.runMerges();
     assertRuns(firstShard, 4 * SMALL);
   }
 
   @Test
+  void cancelsAMergeWhoseRemainderNoLongerFits() throws IOException {
+    addRuns(firstShard, 4, LARGE);
+    scheduler.tryAdvanceMerge();
+    freeBytes = LARGE * RunFormat.ENTRY_BYTES;
+
+    assertThat(scheduler.tryAdvanceMerge()).isFalse();
+
+    assertThat(countFiles("first")).isEqualTo(4);
+    assertRuns(firstShard, LARGE, LARGE, LARGE, LARGE);
+  }
+
+  @Test
+  void neverUsesAClosedRunSetAsAnEmptyOne() throws IOException {
+    addRuns(firstShard, 1, SMALL);
+    firstShard.close();
+
+    assertThatThrownBy(() -> firstShard.collectOffsets(0, new LongArrayList()))
+        .hasMessageContaining("is closed");
+    assertThatThrownBy(() -> firstShard.addRun(new IndexBatch(0), new ArchivePrefix(200, 200)))
+        .hasMessageContaining("is closed");
+    assertThat(countFiles("first")).isEqualTo(1);
+  }
+
+  @Test
   void deletesTheOutputOfACancelledMerge() throws IOException {
     addRuns(firstShard, 4, LARGE);
-    scheduler.writeStep();
+    scheduler.tryAdvanceMerge();
     assertThat(countFiles("first")).isEqualTo(5);
 
     scheduler.removeRunSet(firstShard);
 
-    assertThat(scheduler.writeStep()).isFalse();
+    assertThat(scheduler.tryAdvanceMerge()).isFalse();
     assertThat(countFiles("first")).isEqualTo(4);
     assertRuns(firstShard, LARGE, LARGE, LARGE, LARGE);
   }
