@@ -137,7 +137,7 @@ final class FileArchive implements OutcomeArchive {
 
   /** May be called from any thread. */
   int getRunCount() {
-    return runs.listRuns().size();
+    return runs.getRunCount();
   }
 
   /** Waits for the queued writes and runs, and cancels the merges. */

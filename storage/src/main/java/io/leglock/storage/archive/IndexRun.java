@@ -45,8 +45,13 @@ final class IndexRun implements Closeable {
             in.getInt(), in.getLong(), in.getLong(), new ArchivePrefix(in.getLong(), in.getLong()));
     bucketCount = RunFormat.computeBucketCount(footer.entryCount());
     long summariesOffset = RunFormat.computeSummariesOffset(footer.entryCount());
-    if (version != RunFormat.VERSION
-        || summariesOffset + (long) bucketCount * SUMMARY_BYTES != footerOffset) {
+    if (version != RunFormat.VERSION) {
+      throw new CorruptLogException(
+          path.toString(),
+          footerOffset,
+          "the version is " + version + ": expected " + RunFormat.VERSION);
+    }
+    if (summariesOffset + (long) bucketCount * SUMMARY_BYTES != footerOffset) {
       throw new CorruptLogException(path.toString(), footerOffset, "the footer is invalid");
     }
     summaries =

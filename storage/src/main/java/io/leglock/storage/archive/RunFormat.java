@@ -40,7 +40,6 @@ final class RunFormat {
 
   private static final long MIX_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int BIT_INDEX_BITS = 6;
-  private static final int CHECK_ROTATION = 29;
 
   private RunFormat() {}
 
@@ -82,8 +81,9 @@ final class RunFormat {
     return updateCheckWord(run * MIX_MULTIPLIER, lineOffset);
   }
 
-  /** A bijection in each argument, so the check word detects every change within one word. */
+  /** Folds a 128-bit product. Its low half alone would pass a flipped top bit on unmixed. */
   static long updateCheckWord(long checkWord, long dataWord) {
-    return Long.rotateLeft((checkWord ^ dataWord) * MIX_MULTIPLIER, CHECK_ROTATION);
+    long input = checkWord ^ dataWord;
+    return (input * MIX_MULTIPLIER) ^ Math.multiplyHigh(input, MIX_MULTIPLIER);
   }
 }

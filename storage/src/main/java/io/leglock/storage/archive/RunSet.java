@@ -30,6 +30,7 @@ final class RunSet implements Closeable {
   private final long[] filterLine = new long[RunFormat.DATA_WORDS_PER_LINE];
   private long[] checkWords = new long[0];
   private boolean isClosed;
+  private volatile int runCount;
 
   /** Opens the longest chain of valid runs in {@code directory}, and deletes all other files. */
   RunSet(Path directory, long keyMultiplier) throws IOException {
@@ -50,6 +51,12 @@ final class RunSet implements Closeable {
         run.deleteFile();
       }
     }
+    runCount = runs.size();
+  }
+
+  /** Does not wait for the monitor, which a lookup holds while it reads from the disk. */
+  int getRunCount() {
+    return runCount;
   }
 
   synchronized ArchivePrefix getPrefix() {
@@ -128,6 +135,7 @@ final class RunSet implements Closeable {
   private synchronized void replaceRuns(List<IndexRun> replacedRuns, IndexRun run) {
     runs.add(replacedRuns.isEmpty() ? runs.size() : runs.indexOf(replacedRuns.get(0)), run);
     runs.removeAll(replacedRuns);
+    runCount = runs.size();
   }
 
   private List<IndexRun> openValidRuns() throws IOException {

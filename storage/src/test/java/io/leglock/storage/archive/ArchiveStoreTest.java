@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,9 +49,14 @@ class ArchiveStoreTest {
     try (ArchiveStore store = openStore()) {
       OutcomeArchive archive = store.openArchive(0);
       appendGroups(archive, groups);
-      store.merger.submitTask(() -> finishMerges(store));
       assertContents(archive, groups);
-      store.merger.awaitTasks();
+      store.merger.submitTask(() -> finishMerges(store));
+      CompletableFuture<Void> merging = CompletableFuture.runAsync(store.merger::awaitTasks);
+      do {
+        assertContents(archive, groups);
+      } while (!merging.isDone());
+      store.throwIfFailed();
+      assertThat(listFiles(store.getIndexDirectory(0))).hasSize(1);
     }
     assertStoredContents(groups);
   }
@@ -184,6 +190,8 @@ class ArchiveStoreTest {
         List<FinalGroup> groups = createGroups(expected.getSize(), 30 + random.nextInt(50));
         appendGroups(archive, groups);
         appendGroups(expected, groups);
+        store.writer.awaitTasks();
+        store.indexer.awaitTasks();
         for (int stepCount = random.nextInt(3); stepCount > 0; stepCount--) {
           store.mergeScheduler.tryAdvanceMerge();
         }
@@ -199,6 +207,8 @@ class ArchiveStoreTest {
             run.getValue());
       }
     }
+    assertThat(everStoredRuns.values())
+        .anyMatch(run -> run.length > 4 * 4 * 20 * RunFormat.ENTRY_BYTES);
   }
 
   @Test
@@ -226,6 +236,7 @@ class ArchiveStoreTest {
       while (runCount.get() != 1) {
         Thread.sleep(10);
       }
+      store.merger.awaitTasks();
       assertThat(listFiles(store.getIndexDirectory(0))).hasSize(1);
       assertContents(archive, groups);
     }
