@@ -2,10 +2,9 @@ package io.leglock.checker.format;
 
 import io.leglock.checker.model.Request;
 import java.io.Closeable;
+import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -17,15 +16,22 @@ public final class HistoryWriter implements Closeable {
   private static final int BLOCK_BYTES = 1 << 16;
   private static final int MAX_PENDING_BLOCK_COUNT = 256;
 
-  private final OutputStream stream;
+  /**
+   * Unsynced, a history is written back in one burst of gigabytes, which stalls every log on the
+   * same disk. See journal/long-run.md.
+   */
+  private static final int BLOCKS_PER_SYNC = 16;
+
+  private final FileOutputStream stream;
   private final BlockOutput output;
   private final ByteWriter record = new ByteWriter();
   private final Queue<CompletableFuture<Void>> pendingWrites = new ArrayDeque<>();
   private CompletableFuture<Void> lastWrite = CompletableFuture.allOf();
   private ByteWriter block = new ByteWriter();
+  private long writtenBlockCount;
 
   public HistoryWriter(Path file) throws IOException {
-    stream = Files.newOutputStream(file);
+    stream = new FileOutputStream(file.toFile());
     output = new BlockOutput(stream);
   }
 
@@ -63,6 +69,9 @@ public final class HistoryWriter implements Closeable {
   private void writeBlock(ByteWriter fullBlock) {
     try {
       output.writeBlock(fullBlock);
+      if (++writtenBlockCount % BLOCKS_PER_SYNC == 0) {
+        stream.getChannel().force(false);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
