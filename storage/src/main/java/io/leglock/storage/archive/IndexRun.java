@@ -14,7 +14,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -76,6 +75,10 @@ final class IndexRun implements Closeable {
     }
   }
 
+  Path getPath() {
+    return path;
+  }
+
   Footer getFooter() {
     return footer;
   }
@@ -116,11 +119,6 @@ final class IndexRun implements Closeable {
 
   EntryCursor openCursor() {
     return new EntryCursor(IntStream.range(0, bucketCount).mapToObj(this::readBucket).iterator());
-  }
-
-  void deleteFile() throws IOException {
-    close();
-    Files.delete(path);
   }
 
   /** Unmaps the summaries, so no thread may read this run during or after the call. */

@@ -67,7 +67,7 @@ final class MergeScheduler {
     RunMerge merge =
         Collections.min(merges, Comparator.comparingLong(RunMerge::countRemainingEntries));
     startedMerges.add(merge);
-    merge.writeStep();
+    merge.runStep();
     endMerges(RunMerge::isComplete);
     return true;
   }

@@ -10,6 +10,7 @@ final class RunMerge implements Closeable {
   final RunSet runSet;
   final List<IndexRun> inputs;
 
+  private final DeletedFiles deletedInputs = new DeletedFiles();
   private @Nullable RunWriter writer;
 
   RunMerge(RunSet runSet, List<IndexRun> inputs) {
@@ -23,26 +24,39 @@ final class RunMerge implements Closeable {
         : writer.getRemainingEntryCount();
   }
 
-  /** Writes a part of the output. After the last part, the output replaces the inputs. */
-  void writeStep() throws IOException {
+  /** Writes a part of the output or, once that has replaced the inputs, frees a part of them. */
+  void runStep() throws IOException {
     if (writer == null) {
       writer = createWriter();
     }
-    writer.writeStep();
-    if (writer.isComplete()) {
-      runSet.publishRun(writer, inputs);
+    if (!writer.isComplete()) {
+      writer.writeStep();
+      if (writer.isComplete()) {
+        replaceInputs(writer);
+      }
     }
+    deletedInputs.freeStep();
   }
 
   boolean isComplete() {
-    return writer != null && writer.isComplete();
+    return writer != null && writer.isComplete() && deletedInputs.isEmpty();
   }
 
   /** Deletes an incomplete output. */
   @Override
   public void close() throws IOException {
-    if (writer != null) {
-      writer.close();
+    try (deletedInputs) {
+      if (writer != null) {
+        writer.close();
+      }
+    }
+  }
+
+  private void replaceInputs(RunWriter output) throws IOException {
+    runSet.publishRun(output, inputs);
+    for (IndexRun input : inputs) {
+      input.close();
+      deletedInputs.deleteFile(input.getPath());
     }
   }
 

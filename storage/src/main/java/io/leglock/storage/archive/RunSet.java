@@ -48,7 +48,8 @@ final class RunSet implements Closeable {
           && run.getFooter().keyMultiplier() == keyMultiplier) {
         runs.add(run);
       } else {
-        run.deleteFile();
+        run.close();
+        Files.delete(run.getPath());
       }
     }
     runCount = runs.size();
@@ -107,13 +108,13 @@ final class RunSet implements Closeable {
     return new RunWriter(directory.resolve(fileName), footer, sources);
   }
 
-  /** Puts the complete output of {@code writer} in place of {@code replacedRuns}, or last. */
+  /**
+   * Puts the complete output of {@code writer} in place of {@code replacedRuns}, or last. The
+   * caller then closes and deletes those.
+   */
   void publishRun(RunWriter writer, List<IndexRun> replacedRuns) throws IOException {
     replaceRuns(replacedRuns, writer.publishRun());
     DurableFiles.syncPath(directory);
-    for (IndexRun run : replacedRuns) {
-      run.deleteFile();
-    }
   }
 
   /** Unmaps the runs, so {@link MergeScheduler#removeRunSet} must come first. */

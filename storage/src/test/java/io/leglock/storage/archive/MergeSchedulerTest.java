@@ -90,6 +90,20 @@ class MergeSchedulerTest {
   }
 
   @Test
+  void keepsAMergeUntilItsInputsAreFreed() throws IOException {
+    addRuns(firstShard, 4, 4 * LARGE);
+    while (firstShard.getRunCount() > 1) {
+      assertThat(scheduler.tryAdvanceMerge()).isTrue();
+    }
+    assertThat(countFiles("first")).isEqualTo(1);
+
+    assertThat(scheduler.tryAdvanceMerge()).isTrue();
+    assertThat(scheduler.tryAdvanceMerge()).isFalse();
+
+    assertRuns(firstShard, 16 * LARGE);
+  }
+
+  @Test
   void mergesABacklogToAtMostThreeRunsOfEachSize() throws IOException {
     addRuns(firstShard, 27, SMALL);
 

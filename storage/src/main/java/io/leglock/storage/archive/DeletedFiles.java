@@ -1,0 +1,54 @@
+package io.leglock.storage.archive;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Deleted files that stay open, so that their blocks are freed in steps. Freeing a gigabyte at once
+ * can stall every sync on the disk for longer than a lock's TTL. See journal/large-archive.md.
+ */
+final class DeletedFiles implements Closeable {
+  static final int STEP_BYTES = 8 << 20;
+
+  private final Queue<FileChannel> channels = new ArrayDeque<>();
+
+  /** Deletes {@code path}, which must not be mapped. A file with another hard link stays whole. */
+  void deleteFile(Path path) throws IOException {
+    if (Files.getAttribute(path, "unix:nlink").equals(1)) {
+      channels.add(FileChannel.open(path, StandardOpenOption.WRITE));
+    }
+    Files.delete(path);
+  }
+
+  /** Frees up to {@link #STEP_BYTES}. */
+  void freeStep() throws IOException {
+    long remainingBytes = STEP_BYTES;
+    while (!channels.isEmpty()) {
+      long fileBytes = channels.element().size();
+      if (fileBytes > remainingBytes) {
+        channels.element().truncate(fileBytes - remainingBytes);
+        return;
+      }
+      remainingBytes -= fileBytes;
+      channels.remove().close();
+    }
+  }
+
+  boolean isEmpty() {
+    return channels.isEmpty();
+  }
+
+  /** Frees the rest at once. */
+  @Override
+  public void close() throws IOException {
+    while (!channels.isEmpty()) {
+      channels.remove().close();
+    }
+  }
+}
