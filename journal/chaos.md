@@ -20,7 +20,8 @@ The scenario has 8 venues and not 40, so that a fault at a random venue hits abo
 ## Runs
 
 Up to 1d0db15, each ran alone on an 8-core virtual machine, which was short of CPU. Those of 643f5e7
-ran two at a time on 32 cores, and those of 6dce17a alone, both with JDK 17.
+ran two at a time on 32 cores, and those of 6dce17a alone, both with JDK 17. Those of 4d2f1cd ran
+alone on 8 cores, with JDK 17.
 None had a violation or a stall.
 
 | Build | Seeds | Variant | Minutes | Faults | Groups audited | Longest wait for commits after a round |
@@ -33,7 +34,8 @@ None had a violation or a stall.
 | c2a5f9e | 30 to 33 | | 30 | 572 | 9,102,883 | 469 ms |
 | 1d0db15 | 30 to 33 | | 30 | 587 | 9,102,883 | 668 ms |
 | 643f5e7 | 30 to 33 | | 30 | 688 | 9,102,883 | 262 ms |
-| **6dce17a** | 30 to 33 | | 30 | 726 | 9,102,883 | 131 ms |
+| 6dce17a | 30 to 33 | | 30 | 726 | 9,102,883 | 131 ms |
+| **4d2f1cd** | 30 to 33 | | 30 | 693 | 9,102,883 | 256 ms |
 
 Seeds 30 to 33 each run with `--duration 450`.
 A seed fixes the groups. The number of faults also depends on how long each round takes.
@@ -44,13 +46,15 @@ A seed fixes the groups. The number of faults also depends on how long each roun
 | c2a5f9e | 70 to 76% | 5,056 | 8.9 s | 11.2 s |
 | 1d0db15 | 67 to 80% | 5,001 | 9.5 s | 10.6 s |
 | 643f5e7 | 75 to 79% | 5,313 | 7.1 s | 8.3 s |
-| **6dce17a** | 74 to 79% | 4,895 | 8.2 s | 9.8 s |
+| 6dce17a | 74 to 79% | 4,895 | 8.2 s | 9.8 s |
+| **4d2f1cd** | 77 to 80% | 4,942 | 6.0 s | 7.6 s |
 
 Most of the other groups were refused, for lack of a quorum, of a venue or of CPU.
 
 The rare paths ran: at 1d0db15 the four seeds counted 1,280 elections, 508 snapshot installations,
 22,772 ballots (158 chose COMMIT) and 2,366 fenced CONFIRMs. At 643f5e7 they counted 950, 347,
-20,551 (50) and 349, and at 6dce17a 1,028, 408, 13,062 (22) and 102.
+20,551 (50) and 349, at 6dce17a 1,028, 408, 13,062 (22) and 102, and at 4d2f1cd 971, 380,
+12,301 (18) and 380.
 
 ## Disk scenarios
 
@@ -115,6 +119,26 @@ code from the host, and the cause was not investigated.
 executed groups (trace hash `bd9ab8e47d4fd152`). With JDK 25 and `-Xmn4g` it took 154 s, and 37 ms of
 CPU per seed. `./test` passed in a fresh clone on a 2-core machine in 15.6 minutes. That machine had
 no browser, so the two browser tests were skipped.
+
+## Fault scenarios at 4d2f1cd
+
+One run of each, one at a time, with JDK 17. The first four have the options above and ran on 8 cores.
+The others ran on 32 cores.
+
+| Scenario | Groups audited | Committed | Longest lock | Excused locks | Longest outage of a shard | Violations |
+|---|---|---|---|---|---|---|
+| `old-disk.yaml` | 142,734 | 93% | 4.4 s | 81 | 0.2 s | 0 |
+| `empty-disk.yaml` | 142,734 | 93% | 0.1 s | 0 | 0.1 s | 0 |
+| `old-disk-lagging-replica.yaml` | 142,734 | 63% | 0.2 s | 0 | 15.2 s | 0 |
+| `slow-ledgers.yaml` | 29,783 | 34% | 2.2 s | 0 | 10.1 s | 0 |
+| `crashes.yaml` | 750,060 | 81% | 5.0 s | 218 | 7.7 s | 0 |
+| `restart-all.yaml` | 237,929 | 81% | 7.3 s | 236 | 7.3 s | 0 |
+| `restart-all.yaml --rate 150000` | 7,119,697 | 70% | 9.9 s | 13,514 | 10.3 s | 0 |
+| `coordinator-down.yaml` | 8,244,439 | 79% | 0.3 s | 0 | 8.9 s | 0 |
+
+`simulate` failed none of the seeds 0 to 119,999: 153 simulated hours, 3.46 billion events and 7.4
+million executed groups. Three 8-core machines ran 40,000 seeds each in 147 to 170 s, with JDK 25 and
+`-Xmn4g` (trace hashes `a58a263b6dd3ef05`, `d49a9b9645db5344` and `4375f712c9a08f09`).
 
 ## Disk stalls at 6dce17a
 

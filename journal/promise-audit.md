@@ -48,6 +48,10 @@ C2, and then all; the coordinators and the hot venue have 4 cores each.
 | 21 | `local --part 2/3` | `6dce17a` | 85,384 | 62,624 | 454,286 | None | 338 ms |
 | 22 | `local --part 3/3` | `6dce17a` | 90,791 | 65,968 | 467,247 | None | 268 ms |
 | 23 | Power loss | `6dce17a` | 111,952 | 84,331 | 587,808 | None | 428 ms |
+| 24 | `local --part 1/3` | `4d2f1cd` | 60,445 | 51,108 | 334,338 | None | 308 ms |
+| 25 | `local --part 2/3` | `4d2f1cd` | 71,978 | 52,505 | 382,822 | None | 330 ms |
+| 26 | `local --part 3/3` | `4d2f1cd` | 83,240 | 63,525 | 439,028 | None | 259 ms |
+| 27 | Power loss | `4d2f1cd` | 111,651 | 89,974 | 596,649 | None | 278 ms |
 
 Each caught all 40 planted violations. Run 13 still reported a failure, because that commit had no counter to show
 queued starts. One run between 14 and 15 was stopped at its first fault, unchecked, because its build lacked the fix.
@@ -66,6 +70,34 @@ Runs 20 to 23 and `contract` (191 assertions) are the only runs of `6dce17a`, an
 Run 23 counted only 8 ballots. Locks outlasted 2.05 s 102 times in `local` and 52 times in run 23, each with its venue
 down or no quorum. The manual's new promises since `643f5e7` joined the audit's list as unchecked.
 [Chaos](chaos.md#disk-stalls-at-6dce17a) tests one of them: that a disk stall causes no election.
+
+Runs 24 to 27 and `contract` (191 assertions) each ran once at `4d2f1cd`, and passed with unchanged rules. `local`
+counted at least 1,871 queued starts, 46,992 repeated RESERVEs and 56 ballots, and restored 38,990 legs. Run 27 had
+4 cores on every host, and counted only 5 ballots. Locks outlasted 2.05 s 132 times in `local` and 47 times in run 27,
+each with its venue down or no quorum.
+
+## Index runs and merges at `4d2f1cd`
+
+`audit/archive.py` ran twice, with JDK 25, TLS, 2 shards and the default options. Each node had a 4-core machine, and
+the 4 venues shared another. Unlike the rest of the audit, it was written after reading the code under test.
+
+| Run | Groups | Committed | Merges per shard | Power losses (in a merge) | Resubmissions under load, and after | Violations |
+|---|---|---|---|---|---|---|
+| A | 8,000,000 | 7,896,744 | 4 | 8 (5) | 1,400,000; 32,000,000 | None |
+| B | 3,000,000 | 2,958,526 | 2 | 2 (2) | 400,000; 9,000,000 | None |
+
+- In A, all nodes lost power in three merges and C1 in one. C0 and C2 each lost it once between merges. C2 returned
+  with an empty disk, and lost power again in a merge of its catch-up. After the load, C0 lost power, had one run
+  deleted and a summary bit of another inverted, and rebuilt both indexes.
+- A merge takes under a second at this size, so the node got SIGSTOP in it before the power loss. In A that came before
+  the merge's first sync, and no `.tmp` file survived, so A did not test a restart with one. B was added for that: it
+  pauses after 2 MiB, and all three nodes restarted with a `.tmp` file both times.
+- Each node then answered every ID, as the leader of both shards and the only node that the client could reach. In A,
+  C0 did so again after its rebuild. `max_index_runs` ended at 3 in A, and its highest sample was 6.
+- To test the check, A's nodes then ran a build whose lookup misses one ID in 10,007. After 1,000,000 resubmissions it
+  failed, with 104 changed outcomes and 208 legs that were reserved and executed twice.
+
+No index run had over 1.5 million entries, so a long merge that overlaps later ones was not tested.
 
 ## Test changes from `643f5e7` to `6dce17a`
 
