@@ -87,6 +87,7 @@ public final class ArchiveStore implements AutoCloseable {
   @Override
   public synchronized void close() {
     try (directory;
+        mergeScheduler;
         merger;
         indexer;
         writer) {

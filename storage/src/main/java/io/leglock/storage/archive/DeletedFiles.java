@@ -33,6 +33,8 @@ final class DeletedFiles implements Closeable {
       long fileBytes = channels.element().size();
       if (fileBytes > remainingBytes) {
         channels.element().truncate(fileBytes - remainingBytes);
+        // Otherwise a journal would free the blocks of many steps in one commit.
+        channels.element().force(true);
         return;
       }
       remainingBytes -= fileBytes;

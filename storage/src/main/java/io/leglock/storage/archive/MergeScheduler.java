@@ -1,5 +1,6 @@
 package io.leglock.storage.archive;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,7 +21,7 @@ import java.util.function.Predicate;
  *
  * <p>The monitor is held for a whole step.
  */
-final class MergeScheduler {
+final class MergeScheduler implements Closeable {
   /** An entry is rewritten once for each fourfold growth of its shard. */
   private static final int MERGE_WIDTH = 4;
 
@@ -30,6 +31,7 @@ final class MergeScheduler {
   private final LongPredicate hasSpaceFor;
   private final Set<RunSet> runSets = new CopyOnWriteArraySet<>();
   private final Set<RunMerge> startedMerges = new LinkedHashSet<>();
+  private final DeletedFiles deletedFiles = new DeletedFiles();
 
   /**
    * A merge starts if {@code hasSpaceFor} accepts twice the bytes of its entries, and is cancelled
@@ -56,18 +58,25 @@ final class MergeScheduler {
     }
   }
 
-  /** Advances one merge, and returns false if there was none. */
+  /** Every run set must have been removed. */
+  @Override
+  public synchronized void close() throws IOException {
+    deletedFiles.close();
+  }
+
+  /** Frees a part of the replaced runs and advances one merge. Returns false if neither was due. */
   synchronized boolean tryAdvanceMerge() throws IOException {
+    deletedFiles.freeStep();
     endMerges(merge -> !hasSpaceFor.test(merge.countRemainingEntries() * RunFormat.ENTRY_BYTES));
     List<RunMerge> merges = new ArrayList<>(startedMerges);
     runSets.forEach(runSet -> merges.addAll(planMerges(runSet)));
     if (merges.isEmpty()) {
-      return false;
+      return !deletedFiles.isEmpty();
     }
     RunMerge merge =
         Collections.min(merges, Comparator.comparingLong(RunMerge::countRemainingEntries));
     startedMerges.add(merge);
-    merge.runStep();
+    merge.writeStep(deletedFiles);
     endMerges(RunMerge::isComplete);
     return true;
   }

@@ -81,7 +81,10 @@ final class RunFormat {
     return updateCheckWord(run * MIX_MULTIPLIER, lineOffset);
   }
 
-  /** Folds a 128-bit product. Its low half alone would pass a flipped top bit on unmixed. */
+  /**
+   * Folds a 128-bit product, whose low half alone would pass a flipped top bit on unmixed. The
+   * result is a 64-bit hash, so it detects damage with high probability.
+   */
   static long updateCheckWord(long checkWord, long dataWord) {
     long input = checkWord ^ dataWord;
     return (input * MIX_MULTIPLIER) ^ Math.multiplyHigh(input, MIX_MULTIPLIER);

@@ -10,7 +10,6 @@ final class RunMerge implements Closeable {
   final RunSet runSet;
   final List<IndexRun> inputs;
 
-  private final DeletedFiles deletedInputs = new DeletedFiles();
   private @Nullable RunWriter writer;
 
   RunMerge(RunSet runSet, List<IndexRun> inputs) {
@@ -24,39 +23,30 @@ final class RunMerge implements Closeable {
         : writer.getRemainingEntryCount();
   }
 
-  /** Writes a part of the output or, once that has replaced the inputs, frees a part of them. */
-  void runStep() throws IOException {
+  /** Writes a part of the output. After the last part, the output replaces the inputs. */
+  void writeStep(DeletedFiles deletedFiles) throws IOException {
     if (writer == null) {
       writer = createWriter();
     }
-    if (!writer.isComplete()) {
-      writer.writeStep();
-      if (writer.isComplete()) {
-        replaceInputs(writer);
+    writer.writeStep();
+    if (writer.isComplete()) {
+      runSet.publishRun(writer, inputs);
+      for (IndexRun input : inputs) {
+        input.close();
+        deletedFiles.deleteFile(input.getPath());
       }
     }
-    deletedInputs.freeStep();
   }
 
   boolean isComplete() {
-    return writer != null && writer.isComplete() && deletedInputs.isEmpty();
+    return writer != null && writer.isComplete();
   }
 
-  /** Deletes an incomplete output. */
+  /** Deletes an incomplete output at once, because the disk may be nearly full. */
   @Override
   public void close() throws IOException {
-    try (deletedInputs) {
-      if (writer != null) {
-        writer.close();
-      }
-    }
-  }
-
-  private void replaceInputs(RunWriter output) throws IOException {
-    runSet.publishRun(output, inputs);
-    for (IndexRun input : inputs) {
-      input.close();
-      deletedInputs.deleteFile(input.getPath());
+    if (writer != null) {
+      writer.close();
     }
   }
 

@@ -48,8 +48,11 @@ class ArchiveStoreTest {
     List<FinalGroup> groups = createGroups(0, 5000);
     try (ArchiveStore store = openStore()) {
       OutcomeArchive archive = store.openArchive(0);
-      appendGroups(archive, groups);
-      assertContents(archive, groups);
+      // The monitor keeps the merges from finishing before the lookups that overlap them.
+      synchronized (store.mergeScheduler) {
+        appendGroups(archive, groups);
+        assertContents(archive, groups);
+      }
       store.merger.submitTask(() -> finishMerges(store));
       CompletableFuture<Void> merging = CompletableFuture.runAsync(store.merger::awaitTasks);
       do {

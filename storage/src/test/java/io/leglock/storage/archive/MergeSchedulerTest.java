@@ -42,6 +42,7 @@ class MergeSchedulerTest {
       scheduler.removeRunSet(runSet);
       runSet.close();
     }
+    scheduler.close();
   }
 
   @Test
@@ -90,7 +91,7 @@ class MergeSchedulerTest {
   }
 
   @Test
-  void keepsAMergeUntilItsInputsAreFreed() throws IOException {
+  void continuesUntilTheReplacedRunsAreFreed() throws IOException {
     addRuns(firstShard, 4, 4 * LARGE);
     while (firstShard.getRunCount() > 1) {
       assertThat(scheduler.tryAdvanceMerge()).isTrue();
