@@ -116,3 +116,20 @@ Confirmed:
 
 Open: the blocked follower relays no venue message and answers no client until its sync ends, as in a pause. Only the
 consensus tests model that blocking. After the fixes, 3,000 simulation seeds passed.
+
+## The archive index
+
+Three models that wrote none of it read the changes after `6dce17a` and the archive package. They ran nothing,
+and had JDK 25's sources but not JDK 17's. No dependency version changed.
+
+| Finding | Change |
+|---|---|
+| **Mapped filters were verified only on opening.** The kernel may evict a page and read it again, and HotSpot continues after a failed mapped read with an arbitrary value. One cleared bit would let a stored ID trade twice. | Every 64-byte line has a check word, which each read verifies. A zeroed location line had also passed as an empty bucket. |
+| The first check word missed one pair of flipped bits in every line | It folds a 128-bit product, and a test covers every pair |
+| **A closed run set looked empty.** After a failed close, a queued batch could be stored as the first run, and hide the real ones. | Closing always waits for the workers, and a closed set throws |
+| A suspended merge could resume on a full disk, and stop the node | It is cancelled once its remainder does not fit |
+| Merge requests had no bound, and none was repeated after a lack of space | Due merges are polled each second |
+| A journal could combine the truncations of a deleted run | Each is synced |
+
+Left as it is: `a971883` and its successor both write run version 2 with different check words. That commit was
+never released. A merge that fails while it deletes its inputs leaks their mappings, but the node then stops.

@@ -115,3 +115,13 @@ Left as it is:
 - Two mechanisms have no gain on real processes so far: a lane's standby connections to the venues, and
   the immediate second RESERVE beside a deferred one. Removing either changes behavior.
 - The whole-cluster simulation still has no sync that blocks an actor.
+
+## Fourth review
+
+A model that wrote none of them read the changes after `6dce17a`, the archive package, and steps 2 to 11 of a
+group's path. No protocol rule moved. Its findings were mostly rules whose removal failed no test: closing
+during a merge, least remaining work, and disjoint inputs. Each now has a test. `max_index_runs` makes a merge
+backlog visible, and the quorum count and the book side index are each written once.
+
+Left as it is: damage that a read finds in an index run discards the whole replica, although the index could be
+rebuilt locally. That is safe, but copies the archive again. The third review's list also stands.

@@ -4,7 +4,7 @@
 
 At about 569 s of a run at 150,000 groups/s, the hot venue's engine fell behind for 3 s. It had seen
 about 85 million groups. The run recorded neither collections nor steal time, so **its cause is not
-proven.** The host is the only candidate that we could reproduce.
+proven.** We first blamed the host. [The client history](#the-client-history) now fits better.
 
 ## Candidates
 
@@ -35,3 +35,17 @@ generator use:
 - The survivor spaces shrink when little survives, and a backlog can then overflow them. The hot venue's
   old generation grew by about 40 KiB per collection in steady state, but by 18 MiB over the period with
   dips. That venue now keeps their size.
+
+## The client history
+
+A disk probe beside a later run showed dirty pages growing by 12 MB/s, with no writeback. They were the load
+generator's history, which it never synced. When 1.1 GB of it was written at the end of that run, a 4 KiB sync
+took up to 450 ms. This machine's `vm.dirty_expire_centisecs` is 600 s, and the history starts 30 s before
+the measured period. So the kernel would write 7 GB at about 570 s, which is where the dip was.
+
+The history is now synced every megabyte, on its writer's thread. Dirty pages stay under 20 MB. The next
+10-minute run (`91418d1`) had no dip at 570 s, and committed 99.95% with p99 61.5 ms and p99.9 78.5 ms. The two
+before it had 99.0% and 71 to 93 ms, but other hosts, so the change has no clean figure of its own.
+
+In that run, p99 rose by about 5 ms for 10 s at 200 and 430 s, when large merges fall due, with 99.9%
+committed. Its worst 10 s committed 99.3%, while other tenants took 3 to 5 cores.
