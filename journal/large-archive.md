@@ -12,7 +12,7 @@ a node, and each submission probes the filter of each run of its shard.
 A second preload left 153 runs. In profiles at peak, a leader's lane spent 7 to 44% of its time in
 lookups, and a quarter or so of that in bucket reads after false positives.
 
-- **Wrong guess: evicted filters.** This machine does reclaim cold file pages, but a node had at most 8
+- **Wrong guess: evicted filters.** This machine does reclaim cold file pages, but a node had at most 12
   major faults in 70 s.
 - **The probes were serial.** Each is a cache miss and a TLB miss. With the coordinator's
   [cheaper compilation](node-return.md), eight `getLong` calls for each run were too many instructions for the
@@ -60,7 +60,18 @@ a stall of a second or more with little steal. A disk probe then found two sourc
 | `unlink` | 54, 57, 46 | 129, 120, 110 |
 | Truncated by 8 MiB every 15 ms | 7.6, 4.9, 3.6 | 0 |
 
-A merge deletes four such files after 550 million groups at peak. A cancelled merge still deletes its output at once.
+With 6 shards, merges delete 0.4 GB runs after 550 million groups, and 1.7 GB runs after 2.2 billion. A
+cancelled merge still deletes its output at once.
+
+## Result
+
+`experiments/large-archive/run D 300000000 --duration 120`, once for each build. All three nodes were still
+merging the preload's backlog on the one disk for much of each run.
+
+| Build | Runs in a node | Committed | p50, p99, p99.9 ms | |
+|---|---|---|---|---|
+| `91418d1` | 78 | 97.5% | 43, 114, 171 | Nearly all losses came in 30 s during which other tenants took up to 6 cores |
+| `43629de` | 69 | 99.74% | 40, 73, 111 | |
 
 ## Memory is not flat
 
