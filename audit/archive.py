@@ -7,12 +7,14 @@ import gzip
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from contextlib import suppress
 from multiprocessing import Pool
 from pathlib import Path
 
@@ -138,12 +140,38 @@ def pause_at_merge(data_directory: Path, pid: int, min_group_count: int) -> None
         time.sleep(0.002)
 
 
+def read_deleted_run_sizes(pid: int, min_group_count: int) -> dict[str, int]:
+    """Returns the size of each deleted run of at least `min_group_count` groups that `pid` holds open."""
+    sizes = {}
+    for descriptor in os.scandir(f"/proc/{pid}/fd"):
+        with suppress(FileNotFoundError):
+            target = os.readlink(descriptor)
+            match = re.search(r"/(\d+)-(\d+)\.run \(deleted\)$", target)
+            if match and int(match[2]) - int(match[1]) >= min_group_count:
+                sizes[target] = descriptor.stat().st_size
+    return sizes
+
+
+def pause_after_merge(pid: int, min_group_count: int, min_freed_bytes: int) -> None:
+    """Sends SIGSTOP to `pid` while it holds deleted runs open, once it has freed `min_freed_bytes` of them."""
+    initial_sizes: dict[str, int] = {}
+    while True:
+        sizes = read_deleted_run_sizes(pid, min_group_count)
+        initial_sizes = sizes | initial_sizes if sizes else {}
+        if sizes and sum(initial_sizes.values()) - sum(sizes.values()) >= min_freed_bytes:
+            os.kill(pid, signal.SIGSTOP)
+            print(f"paused with {read_deleted_run_sizes(pid, min_group_count)}, initially {initial_sizes}")
+            return
+        time.sleep(0.002)
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     submit = commands.add_parser("submit", help="submit every ID until it has an outcome, and record the replies")
     check = commands.add_parser("check", help="compare the replies of all phases with each other and the ledgers")
     pause = commands.add_parser("pause-at-merge", help="stop a coordinator node in a merge, before a power loss")
+    pause_after = commands.add_parser("pause-after-merge", help="stop a node while it frees the inputs of a merge")
     for command in (submit, check):
         command.add_argument("--output", type=Path, required=True, help="the directory of the replies")
         command.add_argument("--groups", type=int, required=True, help="the number of IDs")
@@ -151,17 +179,23 @@ def parse_arguments() -> argparse.Namespace:
     submit.add_argument("--dir", type=Path, required=True, help="a cluster directory with admin.token")
     submit.add_argument("--phase", default=LOAD_PHASE, help="names the reply files; one name for each pass")
     check.add_argument("--ledger", type=Path, required=True, help="the output of `ledger export` for all venues")
-    pause.add_argument("--dir", type=Path, required=True, help="the node's cluster directory")
-    pause.add_argument("--name", required=True, help="the node, such as C0")
+    for command in (pause, pause_after):
+        command.add_argument("--dir", type=Path, required=True, help="the node's cluster directory")
+        command.add_argument("--name", required=True, help="the node, such as C0")
+    pause_after.add_argument("--min-groups", type=int, default=0, help="ignore inputs of fewer groups")
+    pause_after.add_argument("--freed-bytes", type=int, default=0, help="first wait until this many bytes are freed")
     pause.add_argument("--min-groups", type=int, default=0, help="ignore merges of fewer groups")
     return parser.parse_args()
 
 
 def main() -> int:
     arguments = parse_arguments()
-    if arguments.command == "pause-at-merge":
+    if arguments.command in ("pause-at-merge", "pause-after-merge"):
         pid = int((arguments.dir / f"run/{arguments.name}.pid").read_text())
-        pause_at_merge(arguments.dir / "data" / arguments.name, pid, arguments.min_groups)
+        if arguments.command == "pause-at-merge":
+            pause_at_merge(arguments.dir / "data" / arguments.name, pid, arguments.min_groups)
+        else:
+            pause_after_merge(pid, arguments.min_groups, arguments.freed_bytes)
         return 0
     gc.disable()  # The evidence is millions of acyclic objects.
     tasks = [(arguments, stream) for stream in range(STREAM_COUNT)]

@@ -20,8 +20,8 @@ The scenario has 8 venues and not 40, so that a fault at a random venue hits abo
 ## Runs
 
 Up to 1d0db15, each ran alone on an 8-core virtual machine, which was short of CPU. Those of 643f5e7
-ran two at a time on 32 cores, and those of 6dce17a alone, both with JDK 17. Those of 4d2f1cd ran
-alone on 8 cores, with JDK 17.
+ran two at a time on 32 cores, and those of 6dce17a alone, both with JDK 17. Those of 4d2f1cd and
+43629de ran alone on 8 cores, with JDK 17.
 None had a violation or a stall.
 
 | Build | Seeds | Variant | Minutes | Faults | Groups audited | Longest wait for commits after a round |
@@ -35,7 +35,8 @@ None had a violation or a stall.
 | 1d0db15 | 30 to 33 | | 30 | 587 | 9,102,883 | 668 ms |
 | 643f5e7 | 30 to 33 | | 30 | 688 | 9,102,883 | 262 ms |
 | 6dce17a | 30 to 33 | | 30 | 726 | 9,102,883 | 131 ms |
-| **4d2f1cd** | 30 to 33 | | 30 | 693 | 9,102,883 | 256 ms |
+| 4d2f1cd | 30 to 33 | | 30 | 693 | 9,102,883 | 256 ms |
+| **43629de** | 30 to 33 | | 30 | 621 | 9,102,883 | 487 ms |
 
 Seeds 30 to 33 each run with `--duration 450`.
 A seed fixes the groups. The number of faults also depends on how long each round takes.
@@ -47,14 +48,17 @@ A seed fixes the groups. The number of faults also depends on how long each roun
 | 1d0db15 | 67 to 80% | 5,001 | 9.5 s | 10.6 s |
 | 643f5e7 | 75 to 79% | 5,313 | 7.1 s | 8.3 s |
 | 6dce17a | 74 to 79% | 4,895 | 8.2 s | 9.8 s |
-| **4d2f1cd** | 77 to 80% | 4,942 | 6.0 s | 7.6 s |
+| 4d2f1cd | 77 to 80% | 4,942 | 6.0 s | 7.6 s |
+| **43629de** | 54 to 77% | 6,211 | 10.5 s | 9.0 s |
 
-Most of the other groups were refused, for lack of a quorum, of a venue or of CPU.
+Most of the other groups were refused, for lack of a quorum, of a venue or of CPU. At 43629de, seed 32
+committed 54% and aborted 22% as `LEASE_EXPIRED`, while a mean of 3.4 of its 8 vCPUs waited for the
+host. The other seeds had 0.2 to 1.4 waiting, and committed 75 to 77%. It was not repeated.
 
 The rare paths ran: at 1d0db15 the four seeds counted 1,280 elections, 508 snapshot installations,
 22,772 ballots (158 chose COMMIT) and 2,366 fenced CONFIRMs. At 643f5e7 they counted 950, 347,
-20,551 (50) and 349, at 6dce17a 1,028, 408, 13,062 (22) and 102, and at 4d2f1cd 971, 380,
-12,301 (18) and 380.
+20,551 (50) and 349, at 6dce17a 1,028, 408, 13,062 (22) and 102, at 4d2f1cd 971, 380,
+12,301 (18) and 380, and at 43629de 859, 331, 16,091 (65) and 719.
 
 ## Disk scenarios
 
@@ -139,6 +143,24 @@ The others ran on 32 cores.
 `simulate` failed none of the seeds 0 to 119,999: 153 simulated hours, 3.46 billion events and 7.4
 million executed groups. Three 8-core machines ran 40,000 seeds each in 147 to 170 s, with JDK 25 and
 `-Xmn4g` (trace hashes `a58a263b6dd3ef05`, `d49a9b9645db5344` and `4375f712c9a08f09`).
+
+## Fault scenarios at 43629de
+
+The same commands and kinds of machine, with one run of each.
+
+| Scenario | Groups audited | Committed | Longest lock | Excused locks | Longest outage of a shard | Violations |
+|---|---|---|---|---|---|---|
+| `old-disk.yaml` | 142,734 | 94% | 3.9 s | 56 | 0.1 s | 0 |
+| `empty-disk.yaml` | 142,734 | 95% | 0.1 s | 0 | 0.1 s | 0 |
+| `old-disk-lagging-replica.yaml` | 142,734 | 67% | 0.2 s | 0 | 14.1 s | 0 |
+| `slow-ledgers.yaml` | 29,783 | 34% | 2.2 s | 0 | 10.1 s | 0 |
+| `crashes.yaml` | 750,060 | 79% | 5.1 s | 161 | 8.8 s | 0 |
+| `restart-all.yaml` | 237,929 | 80% | 7.7 s | 245 | 7.7 s | 0 |
+| `restart-all.yaml --rate 150000` | 7,119,697 | 68% | 9.9 s | 11,073 | 10.7 s | 0 |
+| `coordinator-down.yaml` | 8,244,439 | 77% | 0.4 s | 0 | 9.6 s | 0 |
+
+`simulate` failed none of the seeds 0 to 119,999. Its three trace hashes equal those of 4d2f1cd, so it
+says nothing about the changes since then.
 
 ## Disk stalls at 6dce17a
 

@@ -52,6 +52,10 @@ C2, and then all; the coordinators and the hot venue have 4 cores each.
 | 25 | `local --part 2/3` | `4d2f1cd` | 71,978 | 52,505 | 382,822 | None | 330 ms |
 | 26 | `local --part 3/3` | `4d2f1cd` | 83,240 | 63,525 | 439,028 | None | 259 ms |
 | 27 | Power loss | `4d2f1cd` | 111,651 | 89,974 | 596,649 | None | 278 ms |
+| 28 | `local --part 1/3` | `43629de` | 54,606 | 46,867 | 304,089 | None | 278 ms |
+| 29 | `local --part 2/3` | `43629de` | 65,944 | 48,863 | 352,121 | None | 312 ms |
+| 30 | `local --part 3/3` | `43629de` | 77,979 | 59,406 | 410,971 | None | 284 ms |
+| 31 | Power loss | `43629de` | 111,934 | 86,721 | 570,125 | None | 296 ms |
 
 Each caught all 40 planted violations. Run 13 still reported a failure, because that commit had no counter to show
 queued starts. One run between 14 and 15 was stopped at its first fault, unchecked, because its build lacked the fix.
@@ -76,6 +80,11 @@ counted at least 1,871 queued starts, 46,992 repeated RESERVEs and 56 ballots, a
 4 cores on every host, and counted only 5 ballots. Locks outlasted 2.05 s 132 times in `local` and 47 times in run 27,
 each with its venue down or no quorum.
 
+Runs 28 to 31 and `contract` (191 assertions) each ran once at `43629de`, and passed with unchanged rules. `local`
+counted at least 1,696 queued starts, 43,992 repeated RESERVEs and 69 ballots, and restored 32,175 legs. Run 31 had
+4 cores on every host, and counted only 12 ballots. Locks outlasted 2.05 s 106 times in `local` and 131 times in run 31,
+each with its venue down or no quorum.
+
 ## Index runs and merges at `4d2f1cd`
 
 `audit/archive.py` ran twice, with JDK 25, TLS, 2 shards and the default options. Each node had a 4-core machine, and
@@ -98,6 +107,31 @@ the 4 venues shared another. Unlike the rest of the audit, it was written after 
   failed, with 104 changed outcomes and 208 legs that were reserved and executed twice.
 
 No index run had over 1.5 million entries, so a long merge that overlaps later ones was not tested.
+
+## Freeing merged runs at `43629de`
+
+This build unlinks a merge's inputs and then truncates them in steps. The new `pause-after-merge` stops a node while it
+holds them open. Two runs, on machines as above; C has one shard, so that 8 million groups cause a merge of 98 MB.
+
+| Run | Shards | Groups | Committed | Power losses (with deleted runs open) | Resubmissions under load, and after | Violations |
+|---|---|---|---|---|---|---|
+| C | 1 | 8,000,000 | 7,890,269 | 9 (6) | 1,400,000; 24,000,000 | None |
+| D | 2 | 3,000,000 | 2,965,142 | 2 (2) | 400,000; 9,000,000 | None |
+
+- In C, all nodes lost power five times: after a truncation; in a merge; before the first truncation; in the large merge,
+  while freeing the inputs of the previous one; and after 3, 6 and 9 of the large merge's 12 steps. After that last one,
+  the file system's used bytes matched its files within 4 KiB, so no block leaked.
+- The loss before the first truncation undid the unlinks. Each node restarted with four whole inputs beside their
+  output, and deleted them. No truncated run ever regained its name.
+- C1 lost power alone while freeing. C2 lost power, returned with an empty disk, and lost it again while freeing in its
+  catch-up. C0 lost power, and was given a run that lacked its last 8 MiB and a truncated input beside it. It rejected
+  both and rebuilt that part of its index.
+- In D the venues lost power with the nodes. The second pause missed C2, which had finished freeing.
+- Each node then answered every ID, as the leader and the only node that the client could reach. None still held a
+  deleted run.
+
+Not tested: a run of over 5.3 million entries, a hard-linked run, a nearly full disk, a file system other than ext4, and
+whether the steps shorten other syncs. Reading the change found no defect.
 
 ## Test changes from `643f5e7` to `6dce17a`
 
