@@ -56,3 +56,15 @@ Each wait covers a build's two scenarios together. The host was very busy during
 A p99 of 62 ms allows 90,000 slower groups in peak-faults. A quiet run of a slightly earlier build had
 182,000: about 44,000 from the twelve 30 ms pauses, 42,000 from the two failovers, and the rest from
 the steady tail, handovers and the restart.
+
+## Against `43629de`, alternately, at 150,000 offered
+
+On one machine, with no run skipped. Steal is in seconds, for the whole command. It was higher for the new build in
+every pair, perhaps because more threads want a CPU.
+
+| Scenario | Build | Steal | Committed/s | p50 ms | p99 ms | Coordinator µs | Failover ms |
+|---|---|---|---|---|---|---|---|
+| peak, 15 s | baseline | 42, 31, 25 | 133,939, 123,314, 129,356 | 55, 70, 62 | 103, 124, 104 | 46, 51, 48 | |
+| | `43629de` | 70, 40, 262 | 149,810, 149,831, 140,188 | 39, 36, 61 | 63, 58, 123 | 60, 60, 54 | |
+| peak-faults, 60 s | baseline | 47, 73, 5 | 117,290, 118,590, 128,906 | 63, 62, 53 | 181, 166, 136 | 53, 52, 48 | 1,469, 944, 981 |
+| | `43629de` | 151, 226, 89 | 148,594, 148,283, 149,694 | 40, 46, 38 | 108, 102, 70 | 60, 58, 62 | 192, 279, 196 |

@@ -49,3 +49,9 @@ before it had 99.0% and 71 to 93 ms, but other hosts, so the change has no clean
 
 In that run, p99 rose by about 5 ms for 10 s at 200 and 430 s, when large merges fall due, with 99.9%
 committed. Its worst 10 s committed 99.3%, while other tenants took 3 to 5 cores.
+
+Two runs of `43629de` also had no dip at 570 s. The first committed 99.84% with p99 75 ms; its worst 20 s had 4 to
+8 cores of steal. We started the second because the host had become quiet, and it committed 99.44% with p99 65 ms.
+It had several stalls of up to 0.5 s between 75 and 113 s, with little steal and mostly `LOG_DELAYED` and
+`VENUE_CONGESTED` refusals. No large merge was due. **Their cause is unknown.** No disk probe ran, and a build had
+left unsynced files two minutes earlier. Every 30 s after the first 120 committed 99.7% or more.

@@ -100,5 +100,5 @@ file system documents that as durable.
 
 1. A disk for each process, as a real deployment has.
 2. Several engines in the hot venue, each with its own shards and ledger. One engine saturates at
-   255,000 to 286,000 groups/s.
+   255,000 to 286,000 groups/s, and committed 298,000 on a very quiet host.
 3. A leader that needs half the CPU, so that three shards are enough.
