@@ -9,39 +9,35 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.ToLongFunction;
 
 /**
  * The outcome archives of one node: for each shard, an append-only file of groups and its index.
  * The store is thread-safe; each archive belongs to one thread.
  */
 public final class ArchiveStore implements AutoCloseable {
-  /** Just under what an {@link IndexBatch} holds in 8 MiB. */
-  private static final int MAX_BATCH_KEY_COUNT = 360_000;
-
   /** With more open shards than this, batches shrink so that their total size stays the same. */
   private static final int FULL_BATCH_SHARD_COUNT = 8;
 
-  final ArchiveWorker writer = new ArchiveWorker("archive-writer");
-  final ArchiveWorker indexer = new ArchiveWorker("archive-indexer");
-  final ArchiveWorker merger = new ArchiveWorker("archive-merger");
+  final ArchiveWorker writer;
+  final ArchiveWorker indexer;
+  final ArchiveWorker merger;
   final MergeScheduler mergeScheduler = new MergeScheduler(this::hasSpaceFor);
   final DiskFaults faults;
 
   private final LockedDirectory directory;
-  private final int maxBatchKeyCount;
-  private final ToLongFunction<GroupId> hashFunction;
+  private final ArchiveSettings settings;
   private final Map<Integer, FileArchive> openArchives = new ConcurrentHashMap<>();
 
-  ArchiveStore(
-      Path path, DiskFaults faults, int maxBatchKeyCount, ToLongFunction<GroupId> hashFunction)
-      throws IOException {
+  /** Opens or creates the store in {@code path}, which may be of any file system. */
+  public ArchiveStore(Path path, DiskFaults faults, ArchiveSettings settings) throws IOException {
     this.faults = faults;
-    this.maxBatchKeyCount = maxBatchKeyCount;
-    this.hashFunction = hashFunction;
+    this.settings = settings;
     directory = LockedDirectory.open(path, faults);
+    writer = new ArchiveWorker(settings.executorFactory().apply("archive-writer"));
+    indexer = new ArchiveWorker(settings.executorFactory().apply("archive-indexer"));
+    merger = new ArchiveWorker(settings.executorFactory().apply("archive-merger"));
     writer.repeatEverySecond(directory::refreshFreeSpace);
-    merger.repeatEverySecond(mergeScheduler::runMerges);
+    merger.repeatSteps(mergeScheduler::tryAdvanceMerge, MergeScheduler.STEP_DELAY_NS);
   }
 
   /** Opens or creates the store in {@code path}. */
@@ -51,7 +47,10 @@ public final class ArchiveStore implements AutoCloseable {
 
   /** Like {@link #open(Path)}, with {@code faults} that a scenario controls. */
   public static ArchiveStore open(Path path, DiskFaults faults) throws IOException {
-    return new ArchiveStore(path, faults, MAX_BATCH_KEY_COUNT, GroupId::computeHash);
+    return new ArchiveStore(
+        path,
+        faults,
+        new ArchiveSettings(ArchiveSettings.DEFAULT_BATCH_KEY_COUNT, GroupId::computeHash));
   }
 
   /**
@@ -61,7 +60,7 @@ public final class ArchiveStore implements AutoCloseable {
   public synchronized OutcomeArchive openArchive(int shard) {
     requireClosed(shard);
     try {
-      GroupFile file = new GroupFile(directory, shard);
+      GroupFile file = new GroupFile(directory, shard, settings.random());
       try {
         FileArchive archive = new FileArchive(shard, file, this);
         openArchives.put(shard, archive);
@@ -98,11 +97,11 @@ public final class ArchiveStore implements AutoCloseable {
   }
 
   long computeHash(GroupId id) {
-    return hashFunction.applyAsLong(id);
+    return settings.hashFunction().applyAsLong(id);
   }
 
   int getBatchKeyLimit() {
-    return maxBatchKeyCount
+    return settings.maxBatchKeyCount()
         * FULL_BATCH_SHARD_COUNT
         / Math.max(FULL_BATCH_SHARD_COUNT, openArchives.size());
   }

@@ -1,31 +1,31 @@
 package io.leglock.storage.archive;
 
+import io.leglock.storage.disk.BackgroundExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A background thread that runs tasks in order, and none after the first that fails. */
+/** Runs background tasks in order, and none after the first that fails. */
 final class ArchiveWorker implements AutoCloseable {
   /** A disk operation. */
   interface Task {
     void run() throws IOException;
   }
 
-  private final ScheduledExecutorService executor;
+  /** A part of a long disk operation. */
+  interface Step {
+    /** Returns false if there was nothing to do. */
+    boolean tryAdvance() throws IOException;
+  }
+
+  private static final long IDLE_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
+
+  private final BackgroundExecutor executor;
   private volatile @Nullable RuntimeException failure;
 
-  ArchiveWorker(String threadName) {
-    executor =
-        Executors.newSingleThreadScheduledExecutor(
-            runnable -> {
-              Thread thread = new Thread(runnable, threadName);
-              thread.setDaemon(true);
-              return thread;
-            });
+  ArchiveWorker(BackgroundExecutor executor) {
+    this.executor = executor;
   }
 
   /** Queues {@code task}. Each archive bounds what it queues. */
@@ -33,14 +33,23 @@ final class ArchiveWorker implements AutoCloseable {
     executor.execute(() -> runTask(task));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // runTask records every failure.
   void repeatEverySecond(Task task) {
-    executor.scheduleWithFixedDelay(() -> runTask(task), 1, 1, TimeUnit.SECONDS);
+    repeatSteps(
+        () -> {
+          task.run();
+          return false;
+        },
+        IDLE_DELAY_NS);
+  }
+
+  /** Repeats {@code step}: after {@code stepDelayNs} if it advanced, and otherwise after 1 s. */
+  void repeatSteps(Step step, long stepDelayNs) {
+    scheduleStep(IDLE_DELAY_NS, step, stepDelayNs);
   }
 
   /** Waits for the tasks that were submitted before the call. */
   void awaitTasks() {
-    CompletableFuture.runAsync(() -> {}, executor).join();
+    executor.awaitTasks();
   }
 
   void throwIfFailed() {
@@ -52,7 +61,13 @@ final class ArchiveWorker implements AutoCloseable {
 
   @Override
   public void close() {
-    executor.shutdown();
+    executor.close();
+  }
+
+  private void scheduleStep(long delayNs, Step step, long stepDelayNs) {
+    Task task =
+        () -> scheduleStep(step.tryAdvance() ? stepDelayNs : IDLE_DELAY_NS, step, stepDelayNs);
+    executor.executeAfter(delayNs, () -> runTask(task));
   }
 
   private void runTask(Task task) {

@@ -13,7 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.security.SecureRandom;
+import java.util.Random;
 import java.util.zip.CRC32C;
 
 /**
@@ -43,7 +43,7 @@ final class GroupFile implements Closeable {
   private final FileChannel channel;
 
   /** Opens the file of {@code shard}, creating it atomically if it is absent. */
-  GroupFile(LockedDirectory directory, int shard) throws IOException {
+  GroupFile(LockedDirectory directory, int shard, Random random) throws IOException {
     this.shard = shard;
     path = getPath(directory, shard);
     if (!Files.exists(path)) {
@@ -51,7 +51,7 @@ final class GroupFile implements Closeable {
       Files.deleteIfExists(temporary);
       Files.write(
           temporary,
-          encodeHeader(new SecureRandom().nextLong() | 1, DATA_OFFSET),
+          encodeHeader(random.nextLong() | 1, DATA_OFFSET),
           StandardOpenOption.CREATE,
           StandardOpenOption.SYNC);
       Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);

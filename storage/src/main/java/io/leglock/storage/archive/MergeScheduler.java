@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
@@ -26,7 +25,7 @@ final class MergeScheduler implements Closeable {
   private static final int MERGE_WIDTH = 4;
 
   /** Limits merges to about 70 MB/s, which leaves the disk to the write-ahead logs. */
-  private static final long STEP_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(15);
+  static final long STEP_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(15);
 
   private final LongPredicate hasSpaceFor;
   private final Set<RunSet> runSets = new CopyOnWriteArraySet<>();
@@ -49,13 +48,6 @@ final class MergeScheduler implements Closeable {
   synchronized void removeRunSet(RunSet runSet) throws IOException {
     runSets.remove(runSet);
     endMerges(merge -> merge.runSet == runSet);
-  }
-
-  /** Returns when no merge is due. */
-  void runMerges() throws IOException {
-    while (tryAdvanceMerge()) {
-      LockSupport.parkNanos(STEP_DELAY_NS);
-    }
   }
 
   /** Every run set must have been removed. */

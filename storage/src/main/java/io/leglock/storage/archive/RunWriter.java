@@ -20,6 +20,7 @@ import java.util.zip.CRC32C;
 /** Merges sorted entries into a file in {@link RunFormat}, in steps and in constant memory. */
 final class RunWriter implements Closeable {
   private static final int STEP_BYTES = 1 << 20;
+  private static final int MAX_BUFFERED_SUMMARY_COUNT = 64;
 
   private final Path path;
   private final Path temporaryPath;
@@ -27,8 +28,8 @@ final class RunWriter implements Closeable {
   private final EntryCursor[] sources;
   private final FileChannel channel;
   private final int bucketCount;
-  private final ByteBuffer entries = ByteBuffer.allocate(STEP_BYTES);
-  private final ByteBuffer summaries = ByteBuffer.allocate(64 * SUMMARY_BYTES);
+  private final ByteBuffer entries;
+  private final ByteBuffer summaries;
   private final long[][] bucketLines = new long[LINES_PER_BUCKET + 1][DATA_WORDS_PER_LINE];
   private final CRC32C bucketChecksum = new CRC32C();
   private final CRC32C summariesChecksum = new CRC32C();
@@ -46,6 +47,11 @@ final class RunWriter implements Closeable {
     this.sources = sources.toArray(EntryCursor[]::new);
     temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
     bucketCount = RunFormat.computeBucketCount(footer.entryCount());
+    entries =
+        ByteBuffer.allocate(
+            (int) Math.min(STEP_BYTES, (long) footer.entryCount() * RunFormat.ENTRY_BYTES));
+    summaries =
+        ByteBuffer.allocate(Math.min(bucketCount, MAX_BUFFERED_SUMMARY_COUNT) * SUMMARY_BYTES);
     summariesOffset = RunFormat.computeSummariesOffset(footer.entryCount());
     channel =
         FileChannel.open(temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);

@@ -2,8 +2,10 @@ package io.leglock.storage.disk;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /**
  * Recovery from a failed fsync. Linux keeps the unwritten pages readable but marks them clean, so a
@@ -23,16 +25,17 @@ public final class PageCache {
     if (startOffset >= endOffset) {
       return;
     }
-    byte[] buffer = new byte[BUFFER_BYTES];
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      for (long offset = startOffset; offset < endOffset; offset += BUFFER_BYTES) {
-        int byteCount = (int) Math.min(BUFFER_BYTES, endOffset - offset);
-        file.seek(offset);
-        file.readFully(buffer, 0, byteCount);
-        file.seek(offset);
-        file.write(buffer, 0, byteCount);
+    ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    try (FileChannel file =
+        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      for (long offset = startOffset; offset < endOffset; ) {
+        buffer.clear().limit((int) Math.min(BUFFER_BYTES, endOffset - offset));
+        if (file.read(buffer, offset) < 0) {
+          throw new EOFException(path + " has " + offset + " bytes: expected " + endOffset);
+        }
+        offset += file.write(buffer.flip(), offset);
       }
-      file.getFD().sync();
+      file.force(true);
     }
   }
 }

@@ -86,7 +86,8 @@ class ArchiveStoreTest {
     List<FinalGroup> groups = createGroups(0, 800);
     for (int start = 0; start < groups.size(); start += 400) {
       try (ArchiveStore store =
-          new ArchiveStore(directory, faults, 40, id -> id.computeHash() & 0xFF)) {
+          new ArchiveStore(
+              directory, faults, new ArchiveSettings(40, id -> id.computeHash() & 0xFF))) {
         OutcomeArchive archive = store.openArchive(0);
         appendGroups(archive, groups.subList(start, start + 400));
         finishMerges(store);
@@ -188,7 +189,8 @@ class ArchiveStoreTest {
     Path indexDirectory = directory.resolve("shard-0.index");
     for (int restart = 0; restart < 25; restart++) {
       try (ArchiveStore store =
-          new ArchiveStore(directory, faults, 20, id -> id.computeHash() & 0x3FF)) {
+          new ArchiveStore(
+              directory, faults, new ArchiveSettings(20, id -> id.computeHash() & 0x3FF))) {
         OutcomeArchive archive = store.openArchive(0);
         List<FinalGroup> groups = createGroups(expected.getSize(), 30 + random.nextInt(50));
         appendGroups(archive, groups);
@@ -217,7 +219,8 @@ class ArchiveStoreTest {
   @Test
   void mergesRunsThatTakeSeveralWriteSteps() throws IOException {
     List<FinalGroup> groups = createGroups(0, 80_000);
-    try (ArchiveStore store = new ArchiveStore(directory, faults, 20_000, GroupId::computeHash)) {
+    try (ArchiveStore store =
+        new ArchiveStore(directory, faults, new ArchiveSettings(20_000, GroupId::computeHash))) {
       OutcomeArchive archive = store.openArchive(0);
       appendGroups(archive, groups);
       finishMerges(store);
@@ -344,7 +347,8 @@ class ArchiveStoreTest {
   }
 
   private ArchiveStore openStore() throws IOException {
-    return new ArchiveStore(directory, faults, BATCH_KEY_COUNT, GroupId::computeHash);
+    return new ArchiveStore(
+        directory, faults, new ArchiveSettings(BATCH_KEY_COUNT, GroupId::computeHash));
   }
 
   private Path getGroupFile() {
@@ -360,7 +364,8 @@ class ArchiveStoreTest {
   private void storeWithoutMerging(List<FinalGroup> groups, int batchKeyCount) throws IOException {
     faults.setDiskFull(true);
     try (ArchiveStore store =
-        new ArchiveStore(directory, faults, batchKeyCount, GroupId::computeHash)) {
+        new ArchiveStore(
+            directory, faults, new ArchiveSettings(batchKeyCount, GroupId::computeHash))) {
       groups.forEach(store.openArchive(0)::append);
     }
     faults.setDiskFull(false);
@@ -370,7 +375,7 @@ class ArchiveStoreTest {
   private static void finishMerges(ArchiveStore store) throws IOException {
     store.writer.awaitTasks();
     store.indexer.awaitTasks();
-    store.mergeScheduler.runMerges();
+    while (store.mergeScheduler.tryAdvanceMerge()) {}
   }
 
   private static void assertLookupsFail(OutcomeArchive archive, List<FinalGroup> groups) {

@@ -57,7 +57,7 @@ class MergeSchedulerTest {
 
     assertRuns(firstShard, LARGE, LARGE, LARGE, LARGE, 4 * SMALL);
     assertRuns(secondShard, 4 * SMALL);
-    scheduler.runMerges();
+    runMerges();
     assertRuns(firstShard, 4 * LARGE, 4 * SMALL);
   }
 
@@ -85,7 +85,7 @@ class MergeSchedulerTest {
     freeBytes = 4L * LARGE * RunFormat.ENTRY_BYTES;
     addRuns(firstShard, 3, SMALL);
 
-    scheduler.runMerges();
+    runMerges();
 
     assertRuns(firstShard, 4 * LARGE + 2 * SMALL, SMALL, SMALL, SMALL);
   }
@@ -108,7 +108,7 @@ class MergeSchedulerTest {
   void mergesABacklogToAtMostThreeRunsOfEachSize() throws IOException {
     addRuns(firstShard, 27, SMALL);
 
-    scheduler.runMerges();
+    runMerges();
 
     assertRuns(firstShard, 16 * SMALL, 4 * SMALL, 4 * SMALL, SMALL, SMALL, SMALL);
   }
@@ -121,7 +121,7 @@ class MergeSchedulerTest {
     assertThat(scheduler.tryAdvanceMerge()).isFalse();
 
     freeBytes++;
-    scheduler.runMerges();
+    runMerges();
     assertRuns(firstShard, 4 * SMALL);
   }
 
@@ -160,6 +160,10 @@ class MergeSchedulerTest {
     assertThat(scheduler.tryAdvanceMerge()).isFalse();
     assertThat(countFiles("first")).isEqualTo(4);
     assertRuns(firstShard, LARGE, LARGE, LARGE, LARGE);
+  }
+
+  private void runMerges() throws IOException {
+    while (scheduler.tryAdvanceMerge()) {}
   }
 
   private long countFiles(String directoryName) throws IOException {

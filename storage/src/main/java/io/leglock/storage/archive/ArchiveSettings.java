@@ -1,0 +1,30 @@
+package io.leglock.storage.archive;
+
+import io.leglock.protocol.group.GroupId;
+import io.leglock.storage.disk.BackgroundExecutor;
+import io.leglock.storage.disk.BackgroundThread;
+import java.security.SecureRandom;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/**
+ * What tests and the simulation vary in an {@link ArchiveStore}.
+ *
+ * @param maxBatchKeyCount the most keys that a shard's index collects before it writes a run
+ * @param random the source of each new group file's key multiplier
+ * @param executorFactory creates the executor of a background job, given the job's name
+ */
+public record ArchiveSettings(
+    int maxBatchKeyCount,
+    ToLongFunction<GroupId> hashFunction,
+    Random random,
+    Function<String, BackgroundExecutor> executorFactory) {
+  /** Just under what an {@link IndexBatch} holds in 8 MiB. */
+  public static final int DEFAULT_BATCH_KEY_COUNT = 360_000;
+
+  /** Uses threads, and key multipliers that no client can predict. */
+  ArchiveSettings(int maxBatchKeyCount, ToLongFunction<GroupId> hashFunction) {
+    this(maxBatchKeyCount, hashFunction, new SecureRandom(), BackgroundThread::new);
+  }
+}
