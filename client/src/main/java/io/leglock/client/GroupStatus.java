@@ -21,7 +21,7 @@ public enum GroupStatus {
 
   static GroupStatus ofError(ErrorCode code) {
     return switch (code) {
-      case UNKNOWN -> UNKNOWN;
+      case UNKNOWN, SHARD_STOPPED -> UNKNOWN;
       case NOT_FOUND -> NOT_FOUND;
       default -> code.isRefusal() ? REFUSED : REJECTED;
     };

@@ -119,6 +119,13 @@ final class RaftReplica implements Replica {
   }
 
   @Override
+  public void resignLeadership() {
+    if (core.isLeader()) {
+      election.dropLeader(desiredNodes);
+    }
+  }
+
+  @Override
   public void setDesiredNodes(List<Integer> nodes) {
     desiredNodes = validateNodes(shard, nodes);
   }
@@ -137,7 +144,8 @@ final class RaftReplica implements Replica {
         core.getTerm(),
         applier.getAppliedIndex(),
         core.getCommittedMembership().voters(),
-        findWaitReason());
+        findWaitReason(),
+        /* stop= */ null);
   }
 
   /** Returns whether an append since the last call permitted a blocking sync. */

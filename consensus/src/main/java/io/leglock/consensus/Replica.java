@@ -38,6 +38,9 @@ public interface Replica {
   /** Starts a transfer, which either ends this leadership or is abandoned within 300 ms. */
   void transferLeadership(int node);
 
+  /** Ends this replica's leadership, if it has one, so that a new term begins. */
+  void resignLeadership();
+
   /** Sets the membership toward which this replica moves the group, one step at a time. */
   void setDesiredNodes(List<Integer> nodes);
 

@@ -3,6 +3,7 @@ package io.leglock.coordinator;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.GroupId;
@@ -142,6 +143,13 @@ final class ClientConnections {
     ShardReplica shard = shards.get(index);
     if (shard == null) {
       requester.sendReply(new Redirect(requester.requestId(), index, -1));
+      return null;
+    }
+    ShardStop stop = shard.getStop();
+    if (stop != null) {
+      requester.sendError(
+          ErrorCode.SHARD_STOPPED, stop.describeShard(index) + "; any of its IDs may have traded");
+      return null;
     }
     return shard;
   }

@@ -10,6 +10,7 @@ import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's replica of one shard. Any replica that has caught up serves archived outcomes, which
  * never change. Everything else goes to the {@link ShardLeader}, here or on another node.
+ *
+ * <p>A stopped replica has no {@link ShardLeader} and answers no client or venue. It still takes
+ * part in Raft and in archive transfers, through which the stop can be lifted.
  */
 final class ShardReplica implements ReplicatedStateMachine {
   private static final int FEED_PAGE_GROUPS = 1_024;
@@ -44,6 +48,9 @@ final class ShardReplica implements ReplicatedStateMachine {
   private final Replica replica;
   private @Nullable ShardLeader leader;
   private boolean caughtUp;
+  private boolean hasLeadership;
+  private @Nullable ShardStop localStop;
+  private @Nullable ShardStop stop;
 
   ShardReplica(
       int index,
@@ -58,6 +65,41 @@ final class ShardReplica implements ReplicatedStateMachine {
     this.archiveTransfer = new ArchiveTransfer(index, lane, archive);
     this.noticeBroadcaster = noticeBroadcaster;
     this.replica = host.openReplica(index, lane.topology.shards().get(index), this);
+  }
+
+  /**
+   * Stops this replica for a cause that cannot be logged, or lifts that stop if {@code localStop}
+   * is null. It is not stored. The {@link ShardLeader} must not be on the call stack.
+   */
+  void setLocalStop(@Nullable ShardStop localStop) {
+    this.localStop = localStop;
+    updateStop();
+  }
+
+  /** Returns the logged stop, else the local one, else null. */
+  @Nullable ShardStop getStop() {
+    return stop;
+  }
+
+  private void updateStop() {
+    ShardStop newStop = state.getStop() != null ? state.getStop() : localStop;
+    if (Objects.equals(stop, newStop)) {
+      return;
+    }
+    stop = newStop;
+    for (ShardStop.Cause cause : ShardStop.Cause.values()) {
+      lane.getMetrics()
+          .getGauge("shard_stopped", "shard", Integer.toString(index), "cause", cause.name())
+          .set(newStop != null && newStop.cause() == cause ? 1 : 0);
+    }
+    closeLeader();
+  }
+
+  private void closeLeader() {
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
   }
 
   void submitGroup(Requester requester, Submit submit) {
@@ -188,8 +230,14 @@ final class ShardReplica implements ReplicatedStateMachine {
     }
     ShardStatus status = replica.getStatus();
     caughtUp |= status.waitReason() == null;
+    if (stop != null) {
+      return status.withStop(stop);
+    }
     if (leader != null) {
       leader.runMaintenance();
+    } else if (hasLeadership) {
+      // A stop was lifted. A term has at most one ShardLeader, so only a new term can serve.
+      replica.resignLeadership();
     }
     return status;
   }
@@ -197,6 +245,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   @Override
   public void apply(byte[] entry) {
     state.applyBatch(CommandBatch.decode(new Decoder(entry)));
+    updateStop();
     if (leader != null) {
       leader.onBatchApplied();
     }
@@ -218,10 +267,15 @@ final class ShardReplica implements ReplicatedStateMachine {
   @Override
   public void installSnapshot(byte[] data) {
     state.restoreSnapshot(data);
+    updateStop();
   }
 
   @Override
   public void onLeadershipAcquired(int term) {
+    hasLeadership = true;
+    if (stop != null) {
+      return;
+    }
     Runnable announcer = () -> noticeBroadcaster.accept(new LeaderNotice(index, term));
     leader =
         new ShardLeader(new ShardContext(index, lane, replica, state, archive), term, announcer);
@@ -230,7 +284,7 @@ final class ShardReplica implements ReplicatedStateMachine {
 
   @Override
   public void onLeadershipLost() {
-    Objects.requireNonNull(leader).close();
-    leader = null;
+    hasLeadership = false;
+    closeLeader();
   }
 }

@@ -49,6 +49,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   final LaneContext lane;
   final ShardReplica shard;
   int term;
+  boolean hasResigned;
   boolean isWriteDue = true;
   List<Integer> caughtUpNodes = List.of();
   int deferringNode = -1;
@@ -220,6 +221,11 @@ final class ScriptedShard implements ReplicaHost, Replica {
   }
 
   @Override
+  public void resignLeadership() {
+    hasResigned = true;
+  }
+
+  @Override
   public void setDesiredNodes(List<Integer> nodes) {}
 
   @Override
@@ -229,7 +235,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
 
   @Override
   public ShardStatus getStatus() {
-    return new ShardStatus(0, 0, getLeaderNode(), term, 0, List.of(0, 1, 2), null);
+    return new ShardStatus(0, 0, getLeaderNode(), term, 0, List.of(0, 1, 2), null, null);
   }
 
   @Override

@@ -102,7 +102,12 @@ final class CoordinatorServer implements Server {
       return Optional.of("the node is shutting down");
     }
     Map<Integer, ShardStatus> statuses = new HashMap<>();
-    listShardStatuses().forEach(status -> statuses.put(status.shard(), status));
+    for (ShardStatus status : listShardStatuses()) {
+      if (status.stop() != null) {
+        return Optional.of(status.stop().describeShard(status.shard()));
+      }
+      statuses.put(status.shard(), status);
+    }
     List<ShardConfig> shards = context.configStore.getConfig().shards();
     for (int shard = 0; shard < shards.size(); shard++) {
       if (shards.get(shard).nodes().contains(context.self.name())) {
@@ -145,7 +150,9 @@ final class CoordinatorServer implements Server {
     do {
       LockSupport.parkNanos(HANDOVER_POLL_INTERVAL_NS);
       for (ShardStatus status : listShardStatuses()) {
-        if (status.leaderNode() == node && status.votingNodes().size() > 1) {
+        if (status.leaderNode() == node
+            && status.votingNodes().size() > 1
+            && status.stop() == null) {
           pendingShards.add(status.shard());
         } else if (status.leaderNode() >= 0) {
           pendingShards.remove(status.shard());

@@ -1,5 +1,6 @@
 package io.leglock.coordinator.state;
 
+import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Command extends Encodable {
   void applyTo(ShardState state, int term);
 
+  /** Returns false if a stopped shard applies this command as a no-op. */
+  default boolean appliesWhileStopped() {
+    return false;
+  }
+
   static Command decode(Decoder in) {
     int code = in.readInt();
     return switch (code) {
@@ -28,6 +34,7 @@ public sealed interface Command extends Encodable {
       case JoinBallot.CODE ->
           new JoinBallot(in.readLong(), Ballot.decode(in), in.readNullable(Verdict::decode));
       case SetHalted.CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean());
+      case SetStop.CODE -> new SetStop(in.readNullable(ShardStop::decode));
       default -> throw new MalformedDataException("unknown shard command code " + code);
     };
   }
@@ -119,6 +126,26 @@ public sealed interface Command extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.writeInt(CODE).writeLong(sequence).write(ballot).writeNullable(value);
+    }
+  }
+
+  /** Stops the shard on every replica, or lifts that stop if {@code stop} is null. */
+  record SetStop(@Nullable ShardStop stop) implements Command {
+    private static final int CODE = 7;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.setStop(stop);
+    }
+
+    @Override
+    public boolean appliesWhileStopped() {
+      return true;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeNullable(stop);
     }
   }
 

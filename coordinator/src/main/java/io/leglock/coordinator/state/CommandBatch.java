@@ -7,7 +7,7 @@ import java.util.List;
 
 /** The content of one Raft entry, proposed by the leader of {@code term}. */
 public record CommandBatch(int term, List<Command> commands) implements Encodable {
-  private static final FormatVersion FORMAT = new FormatVersion("shard log entry", 1);
+  private static final FormatVersion FORMAT = new FormatVersion("shard log entry", 1, 2);
 
   @Override
   public void encode(Encoder out) {

@@ -1,6 +1,7 @@
 package io.leglock.coordinator.state;
 
 import io.leglock.coordinator.state.OpenGroup.Phase;
+import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
@@ -32,7 +33,7 @@ public final class ShardState {
   /** The leader begins no group beyond this. */
   public static final int MAX_OPEN_GROUPS = 32_768;
 
-  private static final FormatVersion SNAPSHOT_FORMAT = new FormatVersion("shard snapshot", 2);
+  private static final FormatVersion SNAPSHOT_FORMAT = new FormatVersion("shard snapshot", 2, 3);
 
   private final OutcomeArchive archive;
   private final Metrics metrics;
@@ -41,6 +42,7 @@ public final class ShardState {
   private long[] replayEndByVenue = new long[0];
   private long nextSequence;
   private long outcomeCount;
+  private @Nullable ShardStop stop;
 
   /** The most groups that had no outcome when another began. */
   private long maxPendingCount;
@@ -58,7 +60,9 @@ public final class ShardState {
 
   public void applyBatch(CommandBatch batch) {
     for (Command command : batch.commands()) {
-      command.applyTo(this, batch.term());
+      if (stop == null || command.appliesWhileStopped()) {
+        command.applyTo(this, batch.term());
+      }
     }
   }
 
@@ -135,6 +139,14 @@ public final class ShardState {
     }
   }
 
+  void setStop(@Nullable ShardStop stop) {
+    this.stop = stop;
+  }
+
+  public @Nullable ShardStop getStop() {
+    return stop;
+  }
+
   private @Nullable OpenGroup findInPhase(long sequence, Phase phase) {
     OpenGroup open = openGroups.get(sequence);
     return open != null && open.phase == phase ? open : null;
@@ -204,22 +216,20 @@ public final class ShardState {
     haltedAccounts.stream().sorted().forEach(out::writeOptionalIndex);
     out.writeInt(replayEndByVenue.length);
     Arrays.stream(replayEndByVenue).forEach(out::writeLong);
-    return out.toByteArray();
+    return out.writeNullable(stop).toByteArray();
   }
 
   /** Returns how many outcomes the archive must hold before {@code snapshot} is restored. */
   public static long getOutcomeCount(byte[] snapshot) {
-    return readOutcomeCount(new Decoder(snapshot));
-  }
-
-  private static long readOutcomeCount(Decoder in) {
+    Decoder in = new Decoder(snapshot);
     SNAPSHOT_FORMAT.verify(in);
     return in.readLong();
   }
 
   public void restoreSnapshot(byte[] snapshot) {
     Decoder in = new Decoder(snapshot);
-    outcomeCount = readOutcomeCount(in);
+    int version = SNAPSHOT_FORMAT.verify(in);
+    outcomeCount = in.readLong();
     if (archive.getSize() < outcomeCount) {
       throw new IllegalStateException(
           "the snapshot covers "
@@ -235,5 +245,6 @@ public final class ShardState {
     haltedAccounts.clear();
     haltedAccounts.addAll(in.readList(Decoder::readOptionalIndex));
     replayEndByVenue = in.readList(Decoder::readLong).stream().mapToLong(Long::longValue).toArray();
+    stop = version >= 3 ? in.readNullable(ShardStop::decode) : null;
   }
 }

@@ -132,7 +132,9 @@ final class ListReports {
     if (clientOrderIds.isEmpty() || list.listId().length() > MAX_TEXT_LENGTH) {
       return List.of(createBusinessReject(MsgType.ORDER_LIST, list.listId(), code, detail));
     }
-    if (code == ErrorCode.UNKNOWN || (code.isRefusal() && list.isResent())) {
+    if (code == ErrorCode.UNKNOWN
+        || code == ErrorCode.SHARD_STOPPED
+        || (code.isRefusal() && list.isResent())) {
       OutgoingMessage alert =
           createListStatus(
               list.listId(),

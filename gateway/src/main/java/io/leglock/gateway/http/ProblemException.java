@@ -102,7 +102,7 @@ final class ProblemException extends RuntimeException {
       case CONFLICT -> 422;
       case OVERLOADED, RATE_LIMITED, LIMIT_EXCEEDED -> 429;
       case NO_QUORUM, VENUE_UNAVAILABLE, START_TIMEOUT, DISK_FULL, HALTED -> 503;
-      case UNKNOWN -> 504;
+      case UNKNOWN, SHARD_STOPPED -> 504;
     };
   }
 }

@@ -48,6 +48,7 @@ function describeShard(shard, replicas) {
     shard,
     term,
     leaderName: leader?.process.name,
+    stop: replicas.find((replica) => replica.stop)?.stop,
     members: [...nodes].sort((left, right) => left - right).map((node) => {
       const replica = replicas.find((candidate) => candidate.node === node);
       return {name: `C${node}`, reachable: Boolean(replica), waitReason: replica?.waitReason};
@@ -77,6 +78,9 @@ function listAlerts(processes, shards, venues) {
   const addAlert = (level, text, names) => names.length && alerts.push({level, text: `${text}: ${names.join(", ")}`});
   const listShards = (predicate) => shards.filter(predicate).map(({shard}) => shard);
   const listNames = (items) => items.map(({name}) => name);
+  for (const {shard, stop} of shards) {
+    if (stop) alerts.push({level: "error", text: `Shard ${shard} is stopped (${stop.cause}): ${stop.detail}`});
+  }
   addAlert("error", "Shards with no reachable leader", listShards((shard) => !shard.leaderName));
   addAlert("error", "Venues with overdue locks", listNames(venues.filter((venue) => venue.overdueLocks > 0)));
   for (const [error, group] of Map.groupBy(processes, (process) => process.error)) {

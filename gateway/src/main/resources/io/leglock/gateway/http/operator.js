@@ -62,7 +62,8 @@ function renderShards({coordinators, shards}) {
     });
   setContent("shards", createTable([
     ["Shard", (row) => row.shard],
-    ["Leader", (row) => createBadge(row.leaderName ? "ok" : "error", row.leaderName ?? "none")],
+    ["Leader", (row) => row.stop ? createBadge("error", "stopped")
+      : createBadge(row.leaderName ? "ok" : "error", row.leaderName ?? "none")],
     ["Replicas", (row) => createElement("span", "", ...row.members.map(createMember))],
     ["Term", (row) => row.term, "numeric"],
     ["Open groups", (row) => formatNumber(row.leaderName && row.openGroups), "numeric"],

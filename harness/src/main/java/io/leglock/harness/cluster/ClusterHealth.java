@@ -5,6 +5,7 @@ import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ProcessConfig;
 import io.leglock.server.config.ShardConfig;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,11 +55,11 @@ public record ClusterHealth(
     return null;
   }
 
-  /** Describes the first shard whose state is worse than {@code minimum}, or returns null. */
+  /** Describes the worst shard whose state is worse than {@code minimum}, or returns null. */
   @Nullable String findShardBelow(ShardHealth.State minimum) {
     return shards.stream()
         .filter(shard -> shard.state().compareTo(minimum) < 0)
-        .findFirst()
+        .min(Comparator.comparing(ShardHealth::state))
         .map(ShardHealth::describeProblems)
         .orElse(null);
   }

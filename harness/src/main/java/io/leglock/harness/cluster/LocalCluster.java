@@ -102,9 +102,30 @@ public final class LocalCluster implements AutoCloseable {
     getProcess(name).start(ownsProcesses ? watchdog : null);
   }
 
-  /** Waits until the processes can serve groups. Throws at once if one exits unexpectedly. */
+  /**
+   * Waits until the processes can serve groups. Throws at once if one exits unexpectedly, or
+   * reports a stopped shard.
+   */
   public void awaitReady(Collection<String> names) {
-    awaitCondition(names, "ready", getAdminClient()::isReady);
+    awaitCondition(
+        names,
+        "ready",
+        name -> {
+          boolean isReady = getAdminClient().isReady(name);
+          if (!isReady) {
+            requireNoStoppedShard(names);
+          }
+          return isReady;
+        });
+  }
+
+  private void requireNoStoppedShard(Collection<String> names) {
+    List<ProcessConfig> nodes =
+        names.stream().map(config::getProcess).filter(ProcessConfig::isCoordinator).toList();
+    String problem = getAdminClient().fetchHealth(nodes).findShardBelow(ShardHealth.State.WAITING);
+    if (problem != null) {
+      throw new ClusterException(problem);
+    }
   }
 
   /** Waits until the processes listen, which does not depend on other hosts. */

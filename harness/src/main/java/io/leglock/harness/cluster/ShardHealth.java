@@ -1,11 +1,13 @@
 package io.leglock.harness.cluster;
 
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.group.NameFormat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,6 +31,8 @@ public record ShardHealth(
 
   /** The states of a shard, from worst to best. */
   public enum State {
+    /** The shard has lost data, and serves nothing. */
+    STOPPED,
     /** No leader serves groups. */
     WAITING,
     /** The membership differs from the placement. */
@@ -69,12 +73,20 @@ public record ShardHealth(
                 .formatted(name));
       } else if (status == null) {
         problems.add(name + " has not opened its replica yet");
-      } else if (status.waitReason() != null) {
+      } else if (status.waitReason() != null && status.stop() == null) {
         problems.add(name + ": " + status.waitReason());
       }
     }
     State state = problems.isEmpty() ? State.HEALTHY : State.DEGRADED;
-    if (leader.filter(status -> status.waitReason() == null).isEmpty()) {
+    Optional<ShardStop> stop =
+        replicas.values().stream().map(ShardStatus::stop).filter(Objects::nonNull).findFirst();
+    if (stop.isPresent()) {
+      state = State.STOPPED;
+      problems.add(
+          0,
+          "stopped (%s): %s: see docs/runbook.md"
+              .formatted(stop.get().cause(), stop.get().detail()));
+    } else if (leader.filter(status -> status.waitReason() == null).isEmpty()) {
       state = State.WAITING;
       problems.add(0, "no leader serves groups");
     } else if (!Set.copyOf(votingNodes).equals(Set.copyOf(desiredNodes))) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderNode the leader's node index, or -1 if this replica knows none
  * @param votingNodes the committed voting membership
  * @param waitReason why this replica cannot serve and what the operator should do, or null
+ * @param stop why the shard serves nothing, or null
  */
 public record ShardStatus(
     int shard,
@@ -17,4 +18,19 @@ public record ShardStatus(
     int term,
     long appliedIndex,
     List<Integer> votingNodes,
-    @Nullable String waitReason) {}
+    @Nullable String waitReason,
+    @Nullable ShardStop stop) {
+
+  /** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
+  public ShardStatus withStop(ShardStop newStop) {
+    return new ShardStatus(
+        shard,
+        node,
+        leaderNode,
+        term,
+        appliedIndex,
+        votingNodes,
+        newStop.describeShard(shard),
+        newStop);
+  }
+}

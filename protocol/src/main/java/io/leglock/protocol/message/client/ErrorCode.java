@@ -33,14 +33,17 @@ public enum ErrorCode implements Encodable {
   /** Refused: the group exceeds a pre-trade limit of its account. */
   LIMIT_EXCEEDED,
   /** Refused: the kill switch is on. */
-  HALTED;
+  HALTED,
+  /** The shard has lost data and serves nothing. A group with this ID may have traded. */
+  SHARD_STOPPED;
 
   private static final ErrorCode[] VALUES = values();
 
   /** Returns whether a valid, authorized group was refused without being started. */
   public boolean isRefusal() {
     return switch (this) {
-      case INVALID, UNAUTHENTICATED, FORBIDDEN, NOT_FOUND, CONFLICT, UNKNOWN -> false;
+      case INVALID, UNAUTHENTICATED, FORBIDDEN, NOT_FOUND, CONFLICT, UNKNOWN, SHARD_STOPPED ->
+          false;
       default -> true;
     };
   }

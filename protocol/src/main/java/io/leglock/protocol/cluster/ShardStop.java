@@ -1,0 +1,33 @@
+package io.leglock.protocol.cluster;
+
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoder;
+
+/**
+ * Why a shard serves no client and no venue: it has lost data, so any answer could be wrong.
+ *
+ * @param detail the evidence, for operators and clients
+ */
+public record ShardStop(Cause cause, String detail) implements Encodable {
+  /** The ordinal is stored, so constants may only be added at the end. */
+  public enum Cause {
+    /** A venue knows of groups that the shard's replicas do not. */
+    BEHIND_VENUE,
+    /** Data is damaged or missing at more replicas than the others can repair. */
+    DATA_LOST
+  }
+
+  public String describeShard(int shard) {
+    return "shard " + shard + " is stopped (" + cause + "): " + detail;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.writeEnum(cause).writeString(detail);
+  }
+
+  public static ShardStop decode(Decoder in) {
+    return new ShardStop(in.readEnum(Cause.values()), in.readString());
+  }
+}
