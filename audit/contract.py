@@ -127,7 +127,8 @@ class ContractAudit:
         ):
             self._expect_equal(f"{method} {path}", (await http_client.send_request(method, path))[0], expected)
         for process in self._deployment.processes:
-            http_code, body = await HttpClient(process, "", self._deployment.tls).send_request("GET", "/metrics")
+            client = HttpClient(process, "", self._deployment.metrics_tls)
+            http_code, body = await client.send_request("GET", "/metrics")
             leaked_texts = [text for text in (*own_key, LEGS[0].symbol) if text.encode() in body]
             self._expect_equal(f"metrics of {process.name}", (http_code, leaked_texts), (200, []))
         for name in ("admin.token", "ca.key", "credentials/C0/key.pem", "credentials/C0/service.token"):

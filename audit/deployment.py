@@ -77,6 +77,9 @@ class Deployment:
             raise ValueError(f"the cluster in {directory} was created without --fix")
         has_tls = documents[0]["httpUrl"].startswith("https")
         self.tls = ssl.create_default_context(cafile=self.ca_file) if has_tls else None
+        self.metrics_tls = ssl.create_default_context(cafile=self.ca_file) if has_tls else None
+        if self.metrics_tls:
+            self.metrics_tls.load_verify_locations(directory / "venue-ca.pem")
 
     def run_command(self, *arguments: str) -> str:
         return run_command(self.home, self.directory, *arguments)

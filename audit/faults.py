@@ -80,7 +80,8 @@ class FaultInjector:
     def _send_request(self, name: str, path: str, document: Json | None = None) -> bytes:
         """Sends a POST with `document`, or a GET without one. An error status raises HTTPError."""
         process = next(process for process in self._deployment.processes if process.name == name)
-        headers = {"Authorization": f"Bearer {self._deployment.admin_token}"}
+        token_file = f"credentials/{name}/venue.token" if name in self._deployment.venue_names else "admin.token"
+        headers = {"Authorization": f"Bearer {(self._deployment.directory / token_file).read_text().strip()}"}
         body = None if document is None else json.dumps(document).encode()
         request = Request(f"http://{process.host}:{process.http_port}{path}", body, headers)
         with build_opener(ProxyHandler({})).open(request, timeout=10) as response:

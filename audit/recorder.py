@@ -40,7 +40,7 @@ async def is_port_closed(process: Process) -> bool:
 
 
 async def monitor_process(deployment: Deployment, process: Process, writer: RecordWriter, stop: Event) -> None:
-    client = HttpClient(process, "", deployment.tls)
+    client = HttpClient(process, "", deployment.metrics_tls)
     outage, last_success_s = None, time.time()
     while not stop.is_set():
         start_s = time.time()
@@ -81,7 +81,7 @@ async def monitor_cluster(deployment: Deployment, output_directory: Path, stop: 
         async with asyncio.TaskGroup() as tasks:
             for process in deployment.processes:
                 tasks.create_task(monitor_process(deployment, process, writer, stop))
-                tasks.create_task(sample_mechanisms(HttpClient(process, "", deployment.tls), max_counts, stop))
+                tasks.create_task(sample_mechanisms(HttpClient(process, "", deployment.metrics_tls), max_counts, stop))
     (output_directory / "mechanisms.json").write_text(json.dumps(max_counts))
 
 

@@ -130,15 +130,14 @@ final class ClusterCommand {
   @Command(
       name = "renew",
       description =
-          "Issues new certificates from the cluster's CA, and rewrites the hosts' directories.")
-  void renewCertificates(@Mixin ClusterOption cluster) {
+          "Issues new certificates and missing credentials, and rewrites the hosts' directories.")
+  void renewCertificates(@Mixin ClusterOption cluster) throws IOException {
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config = directory.readConfig();
-    Provisioner.issueCertificates(directory, config);
-    config.listProcesses().stream()
-        .map(process -> new Host(process.host(), process.zone()))
-        .distinct()
-        .forEach(host -> HostBundles.writeBundle(directory, config, host));
+    if (!Provisioner.issueMissingCredentials(directory, config) && config.usesTls()) {
+      Provisioner.issueCertificates(directory, config);
+    }
+    HostBundles.rewriteBundles(directory, config);
     System.err.printf(
         "Copy %s to each HOST, and restart its processes.%n",
         HostBundles.getBundlePath(directory, "HOST"));
@@ -149,6 +148,10 @@ final class ClusterCommand {
     if (!config.isLoopback()) {
       throw new IllegalArgumentException(
           "--host is missing: the cluster has hosts other than loopback");
+    }
+    if (Provisioner.issueMissingCredentials(cluster.getDirectory(), config)) {
+      System.err.println(
+          "Replaced " + cluster.getDirectory().getCaFile() + ": clients need the new file.");
     }
     System.err.println("Starting " + describeSize(config) + ".");
     CpuAffinity.avoidDiskInterrupts(cluster.getDirectory().root());

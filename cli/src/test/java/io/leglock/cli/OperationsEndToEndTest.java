@@ -8,11 +8,13 @@ import io.leglock.harness.cluster.Polling;
 import io.leglock.harness.cluster.PortAllocator;
 import io.leglock.server.ClusterHttpClient;
 import io.leglock.server.config.ClusterConfig;
+import io.leglock.server.config.ProcessConfig;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -91,39 +93,43 @@ class OperationsEndToEndTest {
         load.stopLoad();
         load.assertOutcomesUnchanged(0, 1, 2);
       }
-      checkRevocationAtGatewayWithoutNode(operator, hosts.get(0), "https://" + hostNames.get(0));
+      checkRevocationAtGatewayWithoutNode(operator, hosts.get(0));
     } finally {
       hosts.forEach(CliCluster::close);
     }
   }
 
-  private static void checkRevocationAtGatewayWithoutNode(
-      CliCluster operator, CliCluster host, String hostUrl) throws IOException {
+  private static void checkRevocationAtGatewayWithoutNode(CliCluster operator, CliCluster host)
+      throws IOException {
     String token = operator.runCommand("token create revoked --accounts A0001");
     host.killProcesses("C0");
     int port = PortAllocator.findFreePorts(1, Set.of());
-    String url = hostUrl + ":" + port;
-    ClusterHttpClient http = new ClusterHttpClient(operator.directory, true, () -> token);
+    ClusterConfig config = operator.directory.readConfig();
+    ProcessConfig target =
+        new ProcessConfig(
+            "C0", config.getProcess("C0").host(), 1, port, 0, null, false, null, Map.of());
+    ClusterHttpClient http = new ClusterHttpClient(operator.directory, config, () -> token);
     Process gateway =
         CliProcess.createBuilder(
                 List.of("gateway", "--http-port=" + port, "--dir=" + host.directory.root()))
             .start();
     try {
-      waitForFeedResponse(http, url, "cursor");
+      waitForFeedResponse(http, target, "cursor");
       operator.runCommand("token revoke revoked");
-      waitForFeedResponse(http, url, "answered 401");
+      waitForFeedResponse(http, target, "answered 401");
     } finally {
       gateway.destroyForcibly().onExit().join();
     }
   }
 
-  private static void waitForFeedResponse(ClusterHttpClient http, String url, String expectedText) {
+  private static void waitForFeedResponse(
+      ClusterHttpClient http, ProcessConfig target, String expectedText) {
     Polling.waitUntilClear(
         CliCluster.TIMEOUT,
         () -> {
           String response;
           try {
-            response = new String(http.sendQuery(url, "/v1/outcomes"), StandardCharsets.UTF_8);
+            response = new String(http.sendQuery(target, "/v1/outcomes"), StandardCharsets.UTF_8);
           } catch (IOException e) {
             response = e.getMessage();
           }

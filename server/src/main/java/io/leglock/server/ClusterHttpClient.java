@@ -1,18 +1,15 @@
 package io.leglock.server;
 
+import io.leglock.gateway.monitor.ProcessHttpClient;
+import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ClusterDirectory;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
+import io.leglock.server.config.ProcessConfig;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,40 +18,43 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
-/** Sends authenticated HTTP requests to the processes of a cluster. It is thread-safe. */
+/**
+ * Sends authenticated HTTP requests to the processes of a cluster. A venue receives only its own
+ * token, which no other process accepts. It is thread-safe.
+ */
 public final class ClusterHttpClient {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
 
-  private final HttpClient client;
-  private final Supplier<String> token;
+  private final ProcessHttpClient client;
+  private final ClusterDirectory directory;
+  private final ClusterConfig config;
+  private final Supplier<String> coordinatorToken;
 
-  /** {@code token} is called only for paths under {@code /v1}; the others need no token. */
-  public ClusterHttpClient(ClusterDirectory directory, boolean tls, Supplier<String> token) {
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY);
-    client = (tls ? builder.sslContext(createSslContext(directory.getCaFile())) : builder).build();
-    this.token = token;
+  /** {@code coordinatorToken} is called only for a coordinator's paths under {@code /v1}. */
+  public ClusterHttpClient(
+      ClusterDirectory directory, ClusterConfig config, Supplier<String> coordinatorToken) {
+    this.client = new ProcessHttpClient(config.usesTls() ? directory.getAuthorityFiles() : null);
+    this.directory = directory;
+    this.config = config;
+    this.coordinatorToken = coordinatorToken;
   }
 
-  public byte[] sendQuery(String baseUrl, String path) throws IOException {
-    return sendRequest(baseUrl, path, null, QUERY_TIMEOUT);
+  public byte[] sendQuery(ProcessConfig process, String path) throws IOException {
+    return sendRequest(process, path, null, QUERY_TIMEOUT);
   }
 
-  public byte[] sendCommand(String baseUrl, String path, String body) throws IOException {
-    return sendRequest(baseUrl, path, body, COMMAND_TIMEOUT);
+  public byte[] sendCommand(ProcessConfig process, String path, String body) throws IOException {
+    return sendRequest(process, path, body, COMMAND_TIMEOUT);
   }
 
   /** Returns the value of each Prometheus series, keyed like {@code name{label="value"}}. */
-  public Map<String, Double> fetchMetrics(String baseUrl) throws IOException {
+  public Map<String, Double> fetchMetrics(ProcessConfig process) throws IOException {
     Map<String, Double> values = new TreeMap<>();
     for (String line :
-        new String(sendQuery(baseUrl, "/metrics"), StandardCharsets.UTF_8).lines().toList()) {
+        new String(sendQuery(process, "/metrics"), StandardCharsets.UTF_8).lines().toList()) {
       int separator = line.lastIndexOf(' ');
       if (!line.startsWith("#") && separator > 0) {
         values.put(line.substring(0, separator), Double.valueOf(line.substring(separator + 1)));
@@ -63,8 +63,8 @@ public final class ClusterHttpClient {
     return values;
   }
 
-  public long fetchConfigRevision(String baseUrl) throws IOException {
-    return fetchMetrics(baseUrl).getOrDefault("leglock_config_revision", 0.0).longValue();
+  public long fetchConfigRevision(ProcessConfig process) throws IOException {
+    return fetchMetrics(process).getOrDefault("leglock_config_revision", 0.0).longValue();
   }
 
   /**
@@ -72,17 +72,21 @@ public final class ClusterHttpClient {
    *
    * @throws IOException if there is no 2xx response within {@code timeout}
    */
-  private byte[] sendRequest(String baseUrl, String path, @Nullable String body, Duration timeout)
+  private byte[] sendRequest(
+      ProcessConfig process, String path, @Nullable String body, Duration timeout)
       throws IOException {
+    String baseUrl = config.getHttpUrl(process);
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + path));
-    if (path.startsWith("/v1/")) {
-      request.header("Authorization", "Bearer " + token.get());
+    if (process.isCoordinator() && path.startsWith("/v1/")) {
+      request.header("Authorization", "Bearer " + coordinatorToken.get());
+    } else if (!process.isCoordinator() && body != null) {
+      request.header("Authorization", "Bearer " + directory.readVenueToken(process.name()));
     }
     if (body != null) {
       request.POST(HttpRequest.BodyPublishers.ofString(body));
     }
     Future<HttpResponse<byte[]>> pendingResponse =
-        client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        client.sendRequest(process.isCoordinator(), request.build());
     HttpResponse<byte[]> response;
     try {
       // HttpRequest.timeout ends with the headers, so a peer that dies later would block forever.
@@ -106,14 +110,5 @@ public final class ClusterHttpClient {
       throw new IOException(baseUrl + path + " answered " + response.statusCode() + ": " + text);
     }
     return response.body();
-  }
-
-  private static SSLContext createSslContext(Path caFile) {
-    try {
-      SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
-      return ((JdkSslContext) builder.trustManager(caFile.toFile()).build()).context();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -55,12 +55,11 @@ final class ConfigGossip implements AutoCloseable {
   private void updatePeer(ClusterConfig config, ProcessConfig peer) {
     try {
       if (http == null) {
-        http =
-            new ClusterHttpClient(context.directory, config.usesTls(), context::readServiceToken);
+        http = new ClusterHttpClient(context.directory, config, context::readServiceToken);
       }
-      String url = config.getHttpUrl(peer);
-      if (http.fetchConfigRevision(url) < config.revision()) {
-        http.sendCommand(url, ConfigStore.PUSH_PATH, YamlFiles.formatValue(config));
+
+      if (http.fetchConfigRevision(peer) < config.revision()) {
+        http.sendCommand(peer, ConfigStore.PUSH_PATH, YamlFiles.formatValue(config));
       }
       knownRevisions.put(peer.name(), config.revision());
     } catch (IOException | UncheckedIOException e) {

@@ -34,9 +34,7 @@ final class ConfigPuller implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored")
   ConfigPuller(ServerContext context) {
     store = context.configStore;
-    http =
-        new ClusterHttpClient(
-            context.directory, store.getConfig().usesTls(), context::readServiceToken);
+    http = new ClusterHttpClient(context.directory, store.getConfig(), context::readServiceToken);
     executor.scheduleWithFixedDelay(this::pullFromNextNode, 0, 1, TimeUnit.SECONDS);
   }
 
@@ -49,16 +47,16 @@ final class ConfigPuller implements AutoCloseable {
     List<ProcessConfig> nodes =
         config.coordinators().stream().filter(node -> !node.drained()).toList();
     nodeIndex = (nodeIndex + 1) % nodes.size();
-    String url = config.getHttpUrl(nodes.get(nodeIndex));
+    ProcessConfig node = nodes.get(nodeIndex);
     try {
-      if (http.fetchConfigRevision(url) > config.revision()) {
-        String text = new ObjectMapper().readValue(http.sendCommand(url, PATH, ""), String.class);
+      if (http.fetchConfigRevision(node) > config.revision()) {
+        String text = new ObjectMapper().readValue(http.sendCommand(node, PATH, ""), String.class);
         store.acceptPush(text.getBytes(StandardCharsets.UTF_8));
       }
     } catch (IOException e) {
-      LOG.debug("cannot read the config of {}: {}", url, e.getMessage());
+      LOG.debug("cannot read the config of {}: {}", node.name(), e.getMessage());
     } catch (IllegalArgumentException | UncheckedIOException e) {
-      LOG.error("cannot apply the config of {}: {}", url, e.getMessage());
+      LOG.error("cannot apply the config of {}: {}", node.name(), e.getMessage());
     }
   }
 

@@ -7,12 +7,16 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -42,17 +46,18 @@ final class DataDirectory implements AutoCloseable {
   private DataDirectory(Path path) throws IOException {
     this.path = path;
     lockChannel =
-        FileChannel.open(
+        DurableFiles.openPrivateFile(
             path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 
   /** Opens or creates the directory. It refuses data of another process, cluster or layout. */
   static DataDirectory open(Path path, ClusterConfig config, String name) throws IOException {
-    DurableFiles.createDirectories(path);
+    DurableFiles.createPrivateDirectories(path);
     DataDirectory directory = new DataDirectory(path);
     try {
       directory.acquireLock();
       directory.verifyIdentity(formatIdentity(config, name));
+      restrictToOwner(path.toRealPath());
       return directory;
     } catch (IOException | RuntimeException e) {
       directory.close();
@@ -62,7 +67,7 @@ final class DataDirectory implements AutoCloseable {
 
   /** Durably requests {@link #quarantineIfCorrupt}, so that a crash cannot leave half the data. */
   void markCorrupt(String reason) {
-    AtomicFiles.writeText(path.resolve(CORRUPTION_MARKER), reason + "\n");
+    AtomicFiles.writeSecret(path.resolve(CORRUPTION_MARKER), reason + "\n");
   }
 
   /** Moves all data into a new subdirectory, if it is marked corrupt. Nothing is deleted. */
@@ -87,6 +92,21 @@ final class DataDirectory implements AutoCloseable {
     lockChannel.close();
   }
 
+  /** Removes the access of other users that an earlier release or a restored backup left. */
+  private static void restrictToOwner(Path path) throws IOException {
+    Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
+    if (permissions.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+      Files.setPosixFilePermissions(path, permissions);
+    }
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      try (Stream<Path> entries = Files.list(path)) {
+        for (Path child : entries.filter(entry -> !entry.endsWith("lost+found")).toList()) {
+          restrictToOwner(child);
+        }
+      }
+    }
+  }
+
   /** Waits briefly, because a killed predecessor holds the lock until its memory is released. */
   private void acquireLock() throws IOException {
     long startNs = System.nanoTime();
@@ -105,7 +125,7 @@ final class DataDirectory implements AutoCloseable {
         throw new IllegalArgumentException(
             "dataDirectory " + path + " is not empty and has no identity file");
       }
-      AtomicFiles.writeText(
+      AtomicFiles.writeSecret(
           file, String.join("\n", expected) + "\n" + formatChecksum("checksum", expected) + "\n");
       return;
     }

@@ -3,6 +3,8 @@ package io.leglock.server;
 import io.leglock.client.LeglockClient;
 import io.leglock.gateway.http.HttpSettings;
 import io.leglock.gateway.http.NodeInfo;
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
@@ -90,13 +92,7 @@ final class ServerContext implements AutoCloseable {
     dataPath = directory.getDataDirectory(self);
     ClusterConfig config = configStore.getConfig();
     linkFaults = config.faultControl() ? new LinkFaults() : null;
-    tls =
-        config.usesTls()
-            ? TlsSettings.forNode(
-                directory.getCaFile(),
-                directory.getCertificateFile(self.name()),
-                directory.getKeyFile(self.name()))
-            : null;
+    tls = config.usesTls() ? directory.loadNodeTls(self.name()) : null;
   }
 
   /** Has {@link #close} close {@code resource}, before those that were added earlier. */
@@ -165,10 +161,25 @@ final class ServerContext implements AutoCloseable {
         self.name(),
         metrics,
         configStore.getConfig().toTopology().catalog(),
-        configStore::getPolicy,
+        self.isCoordinator() ? configStore::getPolicy : createVenuePolicy(),
         this::listHttpUrls,
         waitReason,
         commands);
+  }
+
+  /** Adds the venue's own token, so that nobody has to send it one that a coordinator accepts. */
+  private Supplier<AccessPolicy> createVenuePolicy() {
+    try {
+      String tokenHash = AccessPolicy.hashToken(directory.readVenueToken(self.name()));
+      return () -> {
+        Map<String, Grant> grants = new HashMap<>(configStore.getPolicy().grantsByTokenHash());
+        grants.put(tokenHash, new Grant(self.name(), List.of(), true));
+        return new AccessPolicy(grants, List.of());
+      };
+    } catch (IOException e) {
+      LOG.warn("{}", e.getMessage());
+      return configStore::getPolicy;
+    }
   }
 
   HttpSettings createHttpSettings(int port) throws IOException {
@@ -181,7 +192,7 @@ final class ServerContext implements AutoCloseable {
         endpoint,
         SslContextBuilder.forServer(certificateFile, directory.getKeyFile(self.name()).toFile())
             .build(),
-        directory.getCaFile());
+        directory.getAuthorityFiles());
   }
 
   LeglockClient connectClient() {

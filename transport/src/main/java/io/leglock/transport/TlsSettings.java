@@ -10,18 +10,25 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * TLS 1.3 credentials from PEM files. Only the cluster's CA is trusted, and a certificate's common
- * name is its process name. The handshake checks that name, so host names play no part.
+ * TLS 1.3 credentials from PEM files. Only the cluster's CAs are trusted, and a certificate's
+ * common name is its process name. The handshake checks that name, so host names play no part.
  */
 public final class TlsSettings {
   private final SslContext dialerContext;
@@ -33,16 +40,18 @@ public final class TlsSettings {
   }
 
   /** Loads the credentials of a coordinator or a venue. {@code keyFile} is unencrypted PKCS #8. */
-  public static TlsSettings forNode(Path caFile, Path certificateFile, Path keyFile) {
+  public static TlsSettings forNode(
+      AuthorityFiles authorities, Path certificateFile, Path keyFile) {
+    Path[] caFiles = {authorities.coordinatorCaFile(), authorities.venueCaFile()};
     return new TlsSettings(
         buildContext(
             SslContextBuilder.forClient().keyManager(certificateFile.toFile(), keyFile.toFile()),
-            caFile),
+            caFiles),
         // Clients have no certificate. A peer that claims a node's address must have one.
         buildContext(
             SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
                 .clientAuth(ClientAuth.OPTIONAL),
-            caFile));
+            caFiles));
   }
 
   public static TlsSettings forClient(Path caFile) {
@@ -80,16 +89,29 @@ public final class TlsSettings {
     }
   }
 
-  private static SslContext buildContext(SslContextBuilder builder, Path caFile) {
+  private static SslContext buildContext(SslContextBuilder builder, Path... caFiles) {
     try {
+      List<X509Certificate> trusted = new ArrayList<>();
+      for (Path caFile : caFiles) {
+        try (InputStream in = Files.newInputStream(caFile)) {
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(in)
+              .forEach(certificate -> trusted.add((X509Certificate) certificate));
+        }
+      }
+      if (trusted.isEmpty()) {
+        throw new CertificateException("no certificate found");
+      }
+
       return builder
           .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
           .protocols("TLSv1.3")
           .endpointIdentificationAlgorithm(null)
-          .trustManager(caFile.toFile())
+          .trustManager(trusted)
           .build();
-    } catch (SSLException e) {
-      throw new IllegalArgumentException("cannot set up TLS with caFile " + caFile, e);
+    } catch (IOException | CertificateException e) {
+      throw new IllegalArgumentException(
+          "cannot set up TLS with caFile " + Arrays.toString(caFiles) + ": " + e, e);
     }
   }
 }

@@ -26,7 +26,9 @@ final class TestAuthority {
   TlsSettings issueCredentials(String processName, Path trustedCaFile) throws Exception {
     X509Bundle bundle = new CertificateBuilder().subject("CN=" + processName).buildIssuedBy(root);
     return TlsSettings.forNode(
-        trustedCaFile, writePem(bundle.getCertificatePEM()), writePem(bundle.getPrivateKeyPEM()));
+        new AuthorityFiles(trustedCaFile, trustedCaFile),
+        writePem(bundle.getCertificatePEM()),
+        writePem(bundle.getPrivateKeyPEM()));
   }
 
   private Path writePem(String text) throws IOException {

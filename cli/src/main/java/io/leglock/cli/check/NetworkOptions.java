@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -31,7 +32,7 @@ final class NetworkOptions {
       names = "--token-file",
       paramLabel = "FILE",
       description =
-          "A secret that all senders and checkers have (default: the cluster's admin.token).")
+          "A secret that all senders and checkers have (default: the cluster's audit.token).")
   private @Nullable Path tokenFile;
 
   @Option(
@@ -53,12 +54,12 @@ final class NetworkOptions {
         cluster, () -> SslContextBuilder.forClient().trustManager(cluster.getCaFile().toFile()));
   }
 
-  /** A checker presents the certificate of any process whose key is on its host. */
+  /** A checker presents the certificate of a coordinator node whose key is on its host. */
   Credentials readCheckerCredentials(ClusterDirectory cluster) throws IOException {
     return readCredentials(
         cluster,
         () ->
-            cluster.readConfig().listProcesses().stream()
+            cluster.readConfig().coordinators().stream()
                 .map(ProcessConfig::name)
                 .filter(name -> Files.exists(cluster.getKeyFile(name)))
                 .findFirst()
@@ -71,13 +72,14 @@ final class NetworkOptions {
                     () ->
                         new IllegalArgumentException(
                             cluster.root()
-                                + " has no process key, which a checker needs for TLS")));
+                                + " has no coordinator node's key, which a checker needs for TLS")));
   }
 
   private Credentials readCredentials(ClusterDirectory cluster, Supplier<SslContextBuilder> tls)
       throws IOException {
     String token =
-        tokenFile == null ? cluster.readAdminToken() : Files.readString(tokenFile).strip();
+        Files.readString(Objects.requireNonNullElse(tokenFile, cluster.getAuditTokenFile()))
+            .strip();
     return new Credentials(
         token,
         cluster.readConfig().usesTls()

@@ -53,7 +53,7 @@ public final class HttpGateway implements AutoCloseable {
         new MonitoringRoutes(node, shardStatuses, workers).listNodeRoutes(Route.Access.ADMIN));
     routes.addAll(
         MonitoringRoutes.listOperatorRoutes(
-            new ClusterMonitor(node.httpUrls(), settings.caFile(), workers)));
+            new ClusterMonitor(node.httpUrls(), settings.authorities(), workers)));
     gateway.bindPort(settings, node, routes);
     return gateway;
   }

@@ -1,16 +1,11 @@
 package io.leglock.gateway.monitor;
 
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import java.io.UncheckedIOException;
+import io.leglock.transport.AuthorityFiles;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +16,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,16 +31,16 @@ public final class ClusterMonitor {
       String name, String role, @Nullable NodeStatus status, @Nullable String error) {}
 
   private final Supplier<Map<String, URI>> httpUrls;
-  private final @Nullable Path caFile;
+  private final ProcessHttpClient http;
   private final Executor workers;
-  private @Nullable HttpClient httpClient;
+
   private @Nullable CompletableFuture<byte[]> latestRound;
   private long latestRoundNs;
 
   public ClusterMonitor(
-      Supplier<Map<String, URI>> httpUrls, @Nullable Path caFile, Executor workers) {
+      Supplier<Map<String, URI>> httpUrls, @Nullable AuthorityFiles authorities, Executor workers) {
     this.httpUrls = httpUrls;
-    this.caFile = caFile;
+    this.http = new ProcessHttpClient(authorities);
     this.workers = workers;
   }
 
@@ -79,7 +73,7 @@ public final class ClusterMonitor {
       request.header("Authorization", "Bearer " + adminToken);
     }
     CompletableFuture<HttpResponse<byte[]>> response =
-        getHttpClient().sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        http.sendRequest(isCoordinator, request.build());
     // HttpRequest.timeout ends with the headers, so it would miss a pause during the body.
     return response
         .thenApply(ClusterMonitor::decodeResponse)
@@ -109,33 +103,5 @@ public final class ClusterMonitor {
     return cause instanceof ConnectException
         ? "cannot connect"
         : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
-  }
-
-  private synchronized HttpClient getHttpClient() {
-    if (httpClient == null) {
-      HttpClient.Builder builder =
-          HttpClient.newBuilder()
-              .version(HttpClient.Version.HTTP_1_1)
-              .proxy(HttpClient.Builder.NO_PROXY)
-              .connectTimeout(NODE_TIMEOUT)
-              .executor(workers);
-      if (caFile != null) {
-        builder.sslContext(loadTrustContext(caFile).context());
-      }
-      httpClient = builder.build();
-    }
-    return httpClient;
-  }
-
-  private static JdkSslContext loadTrustContext(Path caFile) {
-    try {
-      return (JdkSslContext)
-          SslContextBuilder.forClient()
-              .sslProvider(SslProvider.JDK)
-              .trustManager(caFile.toFile())
-              .build();
-    } catch (SSLException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -37,7 +37,7 @@ public final class AdminClient {
   AdminClient(ClusterDirectory directory, ClusterConfig config) {
     this.directory = directory;
     this.config = config;
-    http = new ClusterHttpClient(directory, config.usesTls(), this::readToken);
+    http = new ClusterHttpClient(directory, config, this::readToken);
   }
 
   public boolean isListening(String name) {
@@ -63,11 +63,11 @@ public final class AdminClient {
 
   /** Returns the value of each Prometheus series, keyed like {@code name{label="value"}}. */
   public Map<String, Double> fetchMetrics(String name) throws IOException {
-    return http.fetchMetrics(getUrl(name));
+    return http.fetchMetrics(config.getProcess(name));
   }
 
   public void injectFault(String name, FaultRequest request) throws IOException {
-    http.sendCommand(getUrl(name), FaultRequest.PATH, YamlFiles.formatValue(request));
+    http.sendCommand(config.getProcess(name), FaultRequest.PATH, YamlFiles.formatValue(request));
   }
 
   /** Sends the config to {@code processes}, and describes each one that did not apply it. */
@@ -80,7 +80,7 @@ public final class AdminClient {
 
   private Optional<String> sendConfig(String name, String text) {
     try {
-      http.sendCommand(getUrl(name), ConfigStore.PUSH_PATH, text);
+      http.sendCommand(config.getProcess(name), ConfigStore.PUSH_PATH, text);
       return Optional.empty();
     } catch (IOException e) {
       return Optional.of(name + ": " + e.getMessage());
@@ -93,7 +93,7 @@ public final class AdminClient {
       return new ProcessReport(
           true,
           status.waitReason(),
-          http.fetchConfigRevision(getUrl(name)),
+          http.fetchConfigRevision(config.getProcess(name)),
           status.shards(),
           status.metrics().stream()
               .anyMatch(sample -> sample.name().equals("kill_switches") && sample.value() > 0));
@@ -103,20 +103,17 @@ public final class AdminClient {
   }
 
   private NodeStatus fetchNodeStatus(String name) throws IOException {
-    return JSON.readValue(http.sendQuery(getUrl(name), NodeStatus.PATH), NodeStatus.class);
+    return JSON.readValue(
+        http.sendQuery(config.getProcess(name), NodeStatus.PATH), NodeStatus.class);
   }
 
   private boolean isAnswered(String name, String path) {
     try {
-      http.sendQuery(getUrl(name), path);
+      http.sendQuery(config.getProcess(name), path);
       return true;
     } catch (IOException e) {
       return false;
     }
-  }
-
-  private String getUrl(String name) {
-    return config.getHttpUrl(config.getProcess(name));
   }
 
   /** A coordinator's host has no admin token, but its service token grants the same. */

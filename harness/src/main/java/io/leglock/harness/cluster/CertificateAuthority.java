@@ -41,8 +41,9 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /**
- * A cluster's own CA. A process's certificate has the process name as its common name, which the
- * binary protocol checks, and its host as the alternative name, which HTTPS clients check.
+ * A cluster's own CAs: one for coordinator nodes and one for venues. A process's certificate has
+ * the process name as its common name, which the binary protocol checks, and its host as the
+ * alternative name, which HTTPS clients check.
  */
 final class CertificateAuthority {
   private static final Duration CA_LIFETIME = Duration.ofDays(3_650);
@@ -51,16 +52,18 @@ final class CertificateAuthority {
 
   private CertificateAuthority() {}
 
-  static void createAuthority(ClusterDirectory directory, String clusterId) {
+  static void createAuthority(ClusterDirectory directory, String clusterId, boolean isCoordinator) {
     try {
       KeyPair keys = generateKeys();
-      X500Name name = new X500Name("CN=Leglock CA " + clusterId);
+      X500Name name =
+          new X500Name((isCoordinator ? "CN=Leglock CA " : "CN=Leglock venue CA ") + clusterId);
       X509v3CertificateBuilder builder =
           createBuilder(name, name, keys.getPublic(), CA_LIFETIME)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-      writeKey(directory.getCaKeyFile(), keys.getPrivate());
-      writeCertificate(directory.getCaFile(), builder, keys.getPrivate());
+      writeKey(directory.getCaKeyFile(isCoordinator), keys.getPrivate());
+      writeCertificate(
+          directory.getAuthorityFiles().getCaFile(isCoordinator), builder, keys.getPrivate());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (GeneralSecurityException | OperatorCreationException e) {
@@ -70,11 +73,12 @@ final class CertificateAuthority {
 
   /** Writes a new key and certificate for {@code process}, replacing any earlier ones. */
   static void issueCertificate(ClusterDirectory directory, ProcessConfig process) {
+    Path caFile = directory.getAuthorityFiles().getCaFile(process.isCoordinator());
+    Path caKeyFile = directory.getCaKeyFile(process.isCoordinator());
     try {
-      X509CertificateHolder issuer = readPem(directory.getCaFile(), X509CertificateHolder.class);
+      X509CertificateHolder issuer = readPem(caFile, X509CertificateHolder.class);
       PrivateKey issuerKey =
-          new JcaPEMKeyConverter()
-              .getPrivateKey(readPem(directory.getCaKeyFile(), PrivateKeyInfo.class));
+          new JcaPEMKeyConverter().getPrivateKey(readPem(caKeyFile, PrivateKeyInfo.class));
       KeyPair keys = generateKeys();
       int hostType =
           IPAddress.isValid(process.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
@@ -103,7 +107,7 @@ final class CertificateAuthority {
       throw new UncheckedIOException(e);
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalArgumentException(
-          "cannot sign with " + directory.getCaKeyFile() + ": " + e.getMessage(), e);
+          "cannot sign with " + caKeyFile + ": " + e.getMessage(), e);
     }
   }
 

@@ -71,13 +71,38 @@ public final class Provisioner {
             shards,
             tokens,
             List.of());
-    if (config.usesTls()) {
-      CertificateAuthority.createAuthority(directory, config.clusterId());
-      issueCertificates(directory, config);
-    }
+    issueMissingCredentials(directory, config);
     // The config comes last, so a directory that has one is complete.
     directory.writeConfig(config);
     return config;
+  }
+
+  /**
+   * Writes the venue tokens, the audit token and the CAs, where they are missing. Returns whether
+   * it created the CAs, and with them new certificates.
+   */
+  public static boolean issueMissingCredentials(ClusterDirectory directory, ClusterConfig config) {
+    boolean needsAuthorities =
+        config.usesTls() && !Files.exists(directory.getAuthorityFiles().venueCaFile());
+    if (needsAuthorities) {
+      Path caKeyFile = directory.getCaKeyFile(/* isCoordinator= */ true);
+      if (Files.exists(directory.getCaFile()) && !Files.exists(caKeyFile)) {
+        throw new IllegalArgumentException(
+            caKeyFile + " is missing: run `leglock cluster renew` on the operator's host");
+      }
+      // A single CA has signed the venues' certificates, which cannot be revoked, so it is
+      // replaced.
+      CertificateAuthority.createAuthority(
+          directory, config.clusterId(), /* isCoordinator= */ true);
+      CertificateAuthority.createAuthority(
+          directory, config.clusterId(), /* isCoordinator= */ false);
+      issueCertificates(directory, config);
+    }
+    Tokens.issueIfMissing(directory.getAuditTokenFile());
+    config
+        .venues()
+        .forEach(venue -> Tokens.issueIfMissing(directory.getVenueTokenFile(venue.name())));
+    return needsAuthorities;
   }
 
   /** Writes a new key and certificate for every process that is not drained. */

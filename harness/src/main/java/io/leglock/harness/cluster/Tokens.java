@@ -6,6 +6,7 @@ import io.leglock.server.config.AtomicFiles;
 import io.leglock.server.config.ClusterDirectory;
 import io.leglock.server.config.ProcessConfig;
 import io.leglock.server.config.TokenConfig;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -28,6 +29,13 @@ public final class Tokens {
     String token = generateToken();
     AtomicFiles.writeSecret(file, token + "\n");
     return new TokenConfig(name, AccessPolicy.hashToken(token), List.of(AccountRanges.ALL), true);
+  }
+
+  /** Writes a token that has no config entry to {@code file}, unless that exists. */
+  static void issueIfMissing(Path file) {
+    if (!Files.exists(file)) {
+      AtomicFiles.writeSecret(file, generateToken() + "\n");
+    }
   }
 
   static TokenConfig issueServiceToken(ClusterDirectory directory, ProcessConfig node) {

@@ -51,10 +51,23 @@ class ProvisionerTest {
     assertThat(config.usesTls()).isTrue();
     assertThat(config.venues()).extracting(ProcessConfig::host).containsExactly("hot", "c", "c");
     assertThat(listSecrets(directory, "a"))
-        .containsOnly("credentials/C0/key.pem", "credentials/C0/service.token");
-    assertThat(listSecrets(directory, "hot")).containsOnly("credentials/V00/key.pem");
+        .containsOnly(
+            "credentials/C0/key.pem",
+            "credentials/C0/service.token",
+            "audit.token",
+            "credentials/V00/venue.token",
+            "credentials/V01/venue.token",
+            "credentials/V02/venue.token");
+    assertThat(listSecrets(directory, "hot"))
+        .containsOnly("credentials/V00/key.pem", "credentials/V00/venue.token", "audit.token");
     assertThat(listSecrets(directory, "desk")).isEmpty();
-    assertThat(listSecrets(directory, "ops")).containsOnly("admin.token");
+    assertThat(listSecrets(directory, "ops"))
+        .containsOnly(
+            "admin.token",
+            "audit.token",
+            "credentials/V00/venue.token",
+            "credentials/V01/venue.token",
+            "credentials/V02/venue.token");
     assertThat(directory.configFile()).content().doesNotContain(directory.readAdminToken());
     assertThatThrownBy(() -> Provisioner.provisionLocal(directory, new ClusterSpec()))
         .hasMessageContaining("already exists");

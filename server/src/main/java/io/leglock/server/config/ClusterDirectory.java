@@ -2,10 +2,12 @@ package io.leglock.server.config;
 
 import io.leglock.client.ClientSettings;
 import io.leglock.client.LeglockClient;
+import io.leglock.transport.AuthorityFiles;
 import io.leglock.transport.TlsSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -96,8 +98,43 @@ public record ClusterDirectory(Path root, Path configFile) {
     return root.resolve("ca.pem");
   }
 
-  public Path getCaKeyFile() {
-    return root.resolve("ca.key");
+  public AuthorityFiles getAuthorityFiles() {
+    return new AuthorityFiles(getCaFile(), root.resolve("venue-ca.pem"));
+  }
+
+  public Path getCaKeyFile(boolean isCoordinator) {
+    return root.resolve(isCoordinator ? "ca.key" : "venue-ca.key");
+  }
+
+  public TlsSettings loadNodeTls(String name) {
+    AuthorityFiles authorities = getAuthorityFiles();
+    if (!Files.exists(authorities.venueCaFile())) {
+      throw new IllegalArgumentException(describeMissingCredential(authorities.venueCaFile()));
+    }
+    return TlsSettings.forNode(authorities, getCertificateFile(name), getKeyFile(name));
+  }
+
+  /** Returns the file of the token that only the venue {@code name} accepts. */
+  public Path getVenueTokenFile(String name) {
+    return getCredentialDirectory(name).resolve("venue.token");
+  }
+
+  public String readVenueToken(String name) throws IOException {
+    try {
+      return Files.readString(getVenueTokenFile(name)).strip();
+    } catch (NoSuchFileException e) {
+      throw new IOException(describeMissingCredential(getVenueTokenFile(name)), e);
+    }
+  }
+
+  /** Returns the file of the distributed audit's secret, which no server accepts. */
+  public Path getAuditTokenFile() {
+    return root.resolve("audit.token");
+  }
+
+  private static String describeMissingCredential(Path file) {
+    return file
+        + " is missing: run `leglock cluster renew` on the operator's host, and copy hosts/HOST to each host";
   }
 
   public Path getCredentialDirectory(String name) {

@@ -1,6 +1,7 @@
 package io.leglock.storage.archive;
 
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.LockedDirectory;
 import io.leglock.storage.disk.PageCache;
 import io.leglock.storage.log.CorruptLogException;
@@ -50,7 +51,7 @@ final class GroupFile implements Closeable {
       Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
       Files.deleteIfExists(temporary);
       Files.write(
-          temporary,
+          DurableFiles.createPrivateFile(temporary),
           encodeHeader(random.nextLong() | 1, DATA_OFFSET),
           StandardOpenOption.CREATE,
           StandardOpenOption.SYNC);

@@ -93,7 +93,7 @@ final class RunSet implements Closeable {
             keyMultiplier,
             getPrefix().groupCount(),
             prefix);
-    DurableFiles.createDirectories(directory);
+    DurableFiles.createPrivateDirectories(directory);
     try (RunWriter writer =
         createWriter(footer, List.of(new EntryCursor(List.of(entries).iterator())))) {
       while (!writer.isComplete()) {

@@ -5,6 +5,7 @@ import static io.leglock.storage.archive.RunFormat.LINES_PER_BUCKET;
 import static io.leglock.storage.archive.RunFormat.LINE_BYTES;
 import static io.leglock.storage.archive.RunFormat.SUMMARY_BYTES;
 
+import io.leglock.storage.disk.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -54,7 +55,8 @@ final class RunWriter implements Closeable {
         ByteBuffer.allocate(Math.min(bucketCount, MAX_BUFFERED_SUMMARY_COUNT) * SUMMARY_BYTES);
     summariesOffset = RunFormat.computeSummariesOffset(footer.entryCount());
     channel =
-        FileChannel.open(temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        DurableFiles.openPrivateFile(
+            temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
   }
 
   /** Writes and syncs up to 1 MiB of entries, and the footer once the sources have ended. */

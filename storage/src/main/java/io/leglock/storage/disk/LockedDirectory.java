@@ -34,7 +34,8 @@ public final class LockedDirectory implements Closeable {
     fileStore = Files.getFileStore(path);
     usableBytes = fileStore.getUsableSpace();
     lockFile =
-        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        DurableFiles.openPrivateFile(
+            path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lockFile.tryLock() == null) {
       lockFile.close();
       throw new IOException("directory " + path + " is in use by another process");
@@ -43,7 +44,7 @@ public final class LockedDirectory implements Closeable {
 
   /** Durably creates {@code directory} if it is absent, and locks it. */
   public static LockedDirectory open(Path directory, DiskFaults faults) throws IOException {
-    DurableFiles.createDirectories(directory.toAbsolutePath());
+    DurableFiles.createPrivateDirectories(directory.toAbsolutePath());
     Path path = directory.toRealPath();
     if (!LOCKED_PATHS.add(path)) {
       throw new IOException("directory " + path + " is in use by this process");

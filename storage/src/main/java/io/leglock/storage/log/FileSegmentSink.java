@@ -1,6 +1,7 @@
 package io.leglock.storage.log;
 
 import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.LockedDirectory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -34,7 +35,7 @@ final class FileSegmentSink implements SegmentSink, Closeable {
   @Override
   public void createSegment(long segment, byte[] header) throws IOException {
     Files.write(
-        spareFile,
+        DurableFiles.createPrivateFile(spareFile),
         header,
         StandardOpenOption.CREATE,
         StandardOpenOption.WRITE,
