@@ -40,7 +40,7 @@ final class ClusterRequest extends Request {
   }
 
   @Override
-  ClientRequest createMessage(long attemptId, NodeLink link) {
+  ClientRequest createMessage(long attemptId, NodeLink link, long nowNs) {
     ClientRequest message = messageFactory.apply(attemptId);
     hasSideEffects = message instanceof HaltRequest;
     return message;

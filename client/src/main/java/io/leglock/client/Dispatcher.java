@@ -187,7 +187,7 @@ final class Dispatcher {
         retryCount.incrementAndGet();
       }
       link.isRequested = true;
-      network.send(link.address, request.startAttempt(link));
+      network.send(link.address, request.startAttempt(link, nowNs));
       requests.setTimer(request, nowNs + ATTEMPT_TIMEOUT_NS);
     }
   }

@@ -58,7 +58,7 @@ abstract class Request {
    */
   abstract int resolveShard(Topology topology);
 
-  abstract ClientRequest createMessage(long attemptId, NodeLink link);
+  abstract ClientRequest createMessage(long attemptId, NodeLink link, long nowNs);
 
   abstract void reportReply(ClientReply reply, long nowNs);
 
@@ -93,10 +93,11 @@ abstract class Request {
     }
   }
 
-  final ClientRequest startAttempt(NodeLink link) {
+  final ClientRequest startAttempt(NodeLink link, long nowNs) {
     attemptCount++;
+    ClientRequest message = createMessage(getAttemptId(), link, nowNs);
     sentLink = link;
-    return createMessage(getAttemptId(), link);
+    return message;
   }
 
   /** Stops waiting for the current attempt, if there is one. Its answer can still arrive. */

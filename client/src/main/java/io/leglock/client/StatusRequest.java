@@ -45,7 +45,7 @@ final class StatusRequest extends Request {
   }
 
   @Override
-  ClientRequest createMessage(long attemptId, NodeLink link) {
+  ClientRequest createMessage(long attemptId, NodeLink link, long nowNs) {
     return new StatusQuery(attemptId, id);
   }
 

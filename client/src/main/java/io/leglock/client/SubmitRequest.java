@@ -14,6 +14,9 @@ import java.time.Duration;
 final class SubmitRequest extends Request {
   private static final long MAX_START_TIMEOUT_NS = ClientSettings.MAX_TIMEOUT.toNanos();
 
+  /** How long a request that may have started retries refusals before it asks for an abort. */
+  private static final long MAX_REFUSAL_RETRY_NS = ClientSettings.DEFAULT_START_TIMEOUT.toNanos();
+
   private final Group group;
   private final long startTimeoutNs;
   private final long createdNs;
@@ -49,8 +52,11 @@ final class SubmitRequest extends Request {
   }
 
   @Override
-  ClientRequest createMessage(long attemptId, NodeLink link) {
-    return new Submit(attemptId, group, link.clock.toNodeDeadlineNs(getStartDeadlineNs()));
+  ClientRequest createMessage(long attemptId, NodeLink link, long nowNs) {
+    boolean needsOutcome =
+        mayHaveStarted() && nowNs - createdNs >= Math.min(startTimeoutNs, MAX_REFUSAL_RETRY_NS);
+    return new Submit(
+        attemptId, group, link.clock.toNodeDeadlineNs(getStartDeadlineNs()), needsOutcome);
   }
 
   @Override

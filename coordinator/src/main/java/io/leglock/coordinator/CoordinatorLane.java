@@ -135,6 +135,9 @@ public final class CoordinatorLane implements Actor {
       nextMaintenanceNs = nowNs + MAINTENANCE_INTERVAL_NS;
       runMaintenance();
     }
+    while (!context.localMessages.isEmpty()) {
+      onMessage(context.getSelf(), context.localMessages.remove(), nowNs);
+    }
     long deadlineNs = nextMaintenanceNs;
     for (ShardReplica shard : shards.values()) {
       deadlineNs = Math.min(deadlineNs, shard.poll());

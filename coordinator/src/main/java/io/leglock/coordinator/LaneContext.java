@@ -4,8 +4,10 @@ import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
+import java.util.ArrayDeque;
 
 /**
  * What all shards on a lane share: its I/O, its configuration and the time of the current event.
@@ -20,6 +22,9 @@ public final class LaneContext {
   AccessPolicy policy;
   long nowNs;
   boolean shuttingDown;
+
+  /** Messages between the shards of this lane, which its next poll delivers. */
+  final ArrayDeque<ShardMessage> localMessages = new ArrayDeque<>();
 
   LaneContext(
       Address self,
@@ -53,6 +58,20 @@ public final class LaneContext {
 
   public Network getNetwork() {
     return network;
+  }
+
+  /** Sends {@code message} to the replica of its shard on {@code node}, which may be this lane. */
+  public void sendToReplica(int node, ShardMessage message) {
+    Address receiver = topology.getReplicaAddress(message.shard(), node);
+    if (receiver.equals(self)) {
+      localMessages.add(message);
+    } else {
+      network.send(receiver, message);
+    }
+  }
+
+  Address getSelf() {
+    return self;
   }
 
   public Metrics getMetrics() {

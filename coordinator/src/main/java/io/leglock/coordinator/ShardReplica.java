@@ -15,13 +15,14 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.ShardMessage;
-import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.protocol.message.replica.ArchiveRequest;
+import io.leglock.protocol.message.replica.RatePermitReply;
+import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.replica.Relay;
 import io.leglock.storage.archive.OutcomeArchive;
 import java.util.List;
@@ -37,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  * part in Raft and in archive transfers, through which the stop can be lifted.
  */
 final class ShardReplica implements ReplicatedStateMachine {
-  private static final int FEED_PAGE_GROUPS = 1_024;
 
   private final int index;
   private final LaneContext lane;
@@ -129,16 +129,16 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   void readFeed(Requester requester, Grant grant, long position) {
-    if (!caughtUp && getLeaderOrRedirect(requester) == null) {
+    if (caughtUp && !FeedPages.isLastPage(archive, position)) {
+      FeedPages.sendPage(requester, grant, archive, position);
       return;
     }
-    List<FinalGroup> groups = archive.read(position, FEED_PAGE_GROUPS);
-    long nextPosition = position + groups.size();
-    List<FinalGroup> visibleGroups =
-        groups.stream().filter(entry -> grant.allowsAccount(entry.group().id().account())).toList();
-    requester.sendReply(
-        new FeedPage(
-            requester.requestId(), nextPosition, nextPosition >= archive.getSize(), visibleGroups));
+    // Only a leader with a quorum knows that no later outcome has been reported.
+    ShardLeader localLeader = getLeaderOrRedirect(requester);
+    if (localLeader != null) {
+      localLeader.readLinearizably(
+          requester, () -> FeedPages.sendPage(requester, grant, archive, position));
+    }
   }
 
   void setHalted(Requester requester, HaltRequest request) {
@@ -173,6 +173,10 @@ final class ShardReplica implements ReplicatedStateMachine {
       } else if (leader != null) {
         leader.onVenueMessage(relay.venue(), sender, relay.body());
       }
+    } else if (message instanceof RatePermitRequest request && leader != null) {
+      leader.onRatePermitRequest(sender, request);
+    } else if (message instanceof RatePermitReply reply && leader != null) {
+      leader.onRatePermitReply(reply);
     } else if (message instanceof ArchiveRequest request) {
       archiveTransfer.onRequest(sender, request);
     } else if (message instanceof ArchivePage page) {

@@ -199,6 +199,8 @@ class AdmissionTest {
                 new AccountLimits(new AccountRange(2, 2), 20, 299_749, Long.MAX_VALUE),
                 new AccountLimits(new AccountRange(3, 3), 20, 299_750, 2))
             .electLeader();
+    // A new leader counts each account's earlier rate permits as spent.
+    script.lane.nowNs += 1_000 * ScriptedShard.MILLISECOND_NS;
     for (int account = 1; account <= 4; account++) {
       script.submitGroup(createGroup(account, "a"));
     }

@@ -126,7 +126,11 @@ final class ScriptedShard implements ReplicaHost, Replica {
   }
 
   void submitGroup(Group group) {
-    shard.submitGroup(createRequester(), new Submit(1, group, lane.nowNs + 1_000 * MILLISECOND_NS));
+    shard.submitGroup(
+        createRequester(), new Submit(1, group, lane.nowNs + 1_000 * MILLISECOND_NS, false));
+    while (!lane.localMessages.isEmpty()) {
+      shard.onNodeMessage(lane.getSelf(), lane.localMessages.remove());
+    }
   }
 
   void receiveFrom(int venue, ShardMessage message) {

@@ -59,7 +59,7 @@ final class Admission {
   private final VenueLinks venueLinks;
   private final VenueAdmission venueAdmission;
   private final LeaderMetrics metrics;
-  private final PreTradeLimits preTradeLimits;
+  private final RatePermits ratePermits;
   private final AbortThrottle abortThrottle = new AbortThrottle();
   private final StartQueue<Attempt> startQueue = new StartQueue<>();
   private final FairShare fairShare = new FairShare();
@@ -73,6 +73,7 @@ final class Admission {
       CommandLog log,
       Attempts attempts,
       VenueLinks venueLinks,
+      RatePermits ratePermits,
       LeaderMetrics metrics) {
     this.context = context;
     this.lane = context.lane();
@@ -81,17 +82,22 @@ final class Admission {
     this.venueLinks = venueLinks;
     this.venueAdmission = new VenueAdmission(venueLinks);
     this.metrics = metrics;
-    this.preTradeLimits = new PreTradeLimits(lane);
+    this.ratePermits = ratePermits;
   }
 
   void submitGroup(Requester requester, Submit submit) {
+    submitGroup(requester, submit, ratePermits.isLimited(submit.group().id().account()));
+  }
+
+  private void submitGroup(Requester requester, Submit submit, boolean needsPermit) {
     Attempt known = attempts.findById(submit.group().id());
     if (known == null) {
-      admitNewGroup(requester, submit);
+      admitNewGroup(requester, submit, needsPermit);
     } else if (!known.group.equals(submit.group())) {
       answerDifferentLegs(requester, known);
     } else if (known.requesters.size() < MAX_REQUESTERS_PER_GROUP) {
       known.requesters.add(requester);
+      known.needsOutcome |= submit.needsOutcome();
     } else {
       requester.sendError(
           ErrorCode.UNKNOWN, MAX_REQUESTERS_PER_GROUP + " requests already wait for this group");
@@ -132,7 +138,7 @@ final class Admission {
   }
 
   /** Checks the group before it has any state, so that a refusal costs only its reply. */
-  private void admitNewGroup(Requester requester, Submit submit) {
+  private void admitNewGroup(Requester requester, Submit submit, boolean needsPermit) {
     if (suspended) {
       redirectRequester(requester);
       return;
@@ -147,24 +153,41 @@ final class Admission {
     boolean mustWait = startQueue.isTickFull() || log.isDelayed() || awaitsLogon || awaitsBudget;
     Refusal loadRefusal = checkShardLoad(submit.group().id().account(), mustWait);
     Refusal refusal = findRefusal(submit.group(), submit.startDeadlineNs(), loadRefusal);
-    if (refusal == null && !awaitsBudget) {
+    if (refusal == null && !awaitsBudget && !needsPermit) {
       refusal = checkVenues(submit.group());
     }
-    if (refusal != null) {
+    if (refusal != null && !submit.needsOutcome()) {
       refuseRequest(requester, refusal);
       return;
     }
     Attempt attempt = new Attempt(submit.group(), venueLinks);
     attempt.startDeadlineNs = submit.startDeadlineNs();
     attempt.requesters.add(requester);
+    attempt.needsOutcome = submit.needsOutcome();
     attempts.add(attempt);
-    if (mustWait) {
+    if (refusal != null) {
+      refuseAttempt(attempt, refusal);
+    } else if (needsPermit) {
+      ratePermits.requestPermit(
+          submit.group().id().account(), result -> onPermitResult(attempt, submit, result));
+    } else if (mustWait) {
       attempt.admittedNs = lane.getNowNs();
       metrics.countQueuedGroup();
       startQueue.addGroup(attempt);
     } else {
       proposeBegin(attempt);
     }
+  }
+
+  private void onPermitResult(Attempt attempt, Submit submit, @Nullable Refusal refusal) {
+    if (refusal != null) {
+      refuseAttempt(attempt, refusal);
+      return;
+    }
+    // The attempt has kept the ID out of the archive, but every other check may now fail.
+    attempts.remove(attempt);
+    attempt.requesters.forEach(
+        requester -> submitGroup(requester, submit, /* needsPermit= */ false));
   }
 
   /** Returns null if a new group of {@code account} may start, or wait if {@code mustWait}. */
@@ -205,13 +228,28 @@ final class Admission {
     }
     if (refusal == null) {
       proposeBegin(attempt);
-      return true;
-    }
-    attempts.remove(attempt);
-    for (Requester requester : attempt.requesters) {
-      refuseRequest(requester, refusal);
+    } else {
+      refuseAttempt(attempt, refusal);
     }
     return true;
+  }
+
+  /**
+   * Refuses an attempt that was never proposed. For a client that needs an outcome it logs an abort
+   * instead, which also stops any earlier request that is still on its way.
+   */
+  private void refuseAttempt(Attempt attempt, Refusal refusal) {
+    boolean canLog =
+        attempts.size() <= ShardState.MAX_OPEN_GROUPS
+            && lane.hasDiskSpace()
+            && !context.archive().isBacklogged();
+    if (attempt.needsOutcome && canLog) {
+      attempt.isRefused = true;
+      appendBegin(attempt);
+    } else {
+      attempts.remove(attempt);
+      attempt.requesters.forEach(requester -> refuseRequest(requester, refusal));
+    }
   }
 
   private void refuseRequest(Requester requester, Refusal refusal) {
@@ -232,11 +270,15 @@ final class Admission {
     abortThrottle.onAdmitted(attempt.group.id().account(), lane.getNowNs());
     startQueue.countStart();
     fairShare.onAdmitted();
-    preTradeLimits.chargeRate(attempt.group.id().account());
+
     for (VenueLink link : attempt.links) {
       link.setAsideGroupBudget();
     }
     attempt.budgetedMask = attempt.getFullMask();
+    appendBegin(attempt);
+  }
+
+  private void appendBegin(Attempt attempt) {
     attempt.admittedNs = lane.getNowNs();
     attempt.proposal = Proposal.BEGIN;
     log.append(new Command.Begin(Encoded.of(attempt.group)));
@@ -260,7 +302,7 @@ final class Admission {
     if (loadRefusal != null) {
       return loadRefusal;
     }
-    Refusal refusal = preTradeLimits.checkGroup(group);
+    Refusal refusal = PreTradeLimits.checkGroup(group, lane.getPolicy().getLimits(account));
     if (refusal != null) {
       return refusal;
     }

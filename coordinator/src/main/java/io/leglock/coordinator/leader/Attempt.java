@@ -33,6 +33,7 @@ final class Attempt {
   final List<Requester> requesters = new ArrayList<>(1);
   final List<Fill> fills = new ArrayList<>();
   Proposal proposal = Proposal.NONE;
+  boolean needsOutcome;
   long admittedNs;
   long startDeadlineNs;
   long leaseDeadlineNs;
@@ -52,6 +53,9 @@ final class Attempt {
 
   /** The participant of that leg, if {@code conflictShare} is positive. */
   int contendedParticipant;
+
+  /** Set for a group that begins only so that its refusal becomes an outcome. */
+  boolean isRefused;
 
   private @Nullable OpenGroup open;
 

@@ -1,72 +1,48 @@
 package io.leglock.coordinator.leader;
 
-import io.leglock.coordinator.LaneContext;
 import io.leglock.protocol.access.AccountLimits;
+import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Prices;
 import io.leglock.protocol.message.client.ErrorCode;
-import java.util.concurrent.TimeUnit;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Checks all legs of a new group against the limits of its account. */
+/** Checks the size of a group against the limits of its account. */
 final class PreTradeLimits {
-  private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
+  private PreTradeLimits() {}
 
-  private final LaneContext lane;
-
-  /** The generic cell rate algorithm's theoretical arrival time, for each rate-limited account. */
-  private final Long2LongHashMap arrivalNsByAccount = new Long2LongHashMap(0);
-
-  PreTradeLimits(LaneContext lane) {
-    this.lane = lane;
-  }
-
-  @Nullable Refusal checkGroup(Group group) {
-    int account = group.id().account();
-    AccountLimits limits = lane.getPolicy().getLimits(account);
+  /** Checks a new group at its limit prices. */
+  static @Nullable Refusal checkGroup(Group group, AccountLimits limits) {
     long notionalTicks = 0;
     for (int index = 0; index < group.legs().size(); index++) {
       Leg leg = group.legs().get(index);
       if (leg.quantity() > limits.maxLegQuantity()) {
         return new Refusal(
             ErrorCode.LIMIT_EXCEEDED,
-            "legs["
-                + index
-                + "].quantity "
-                + leg.quantity()
-                + " exceeds the account's limit of "
-                + limits.maxLegQuantity());
+            "legs[%d].quantity %d exceeds the account's limit of %d"
+                .formatted(index, leg.quantity(), limits.maxLegQuantity()));
       }
       notionalTicks += leg.quantity() * leg.limitTicks();
     }
     if (notionalTicks > limits.maxGroupNotionalTicks()) {
       return new Refusal(
           ErrorCode.LIMIT_EXCEEDED,
-          "notional "
-              + Prices.toDecimal(notionalTicks)
-              + " exceeds the account's limit of "
-              + Prices.toDecimal(limits.maxGroupNotionalTicks()));
-    }
-    if (limits.maxGroupsPerSecond() == 0
-        || arrivalNsByAccount.get(account) - lane.getNowNs() >= SECOND_NS) {
-      return new Refusal(
-          ErrorCode.RATE_LIMITED,
-          "the account exceeds its limit of " + limits.maxGroupsPerSecond() + " groups per second");
+          "notional %s exceeds the account's limit of %s"
+              .formatted(
+                  Prices.toDecimal(notionalTicks),
+                  Prices.toDecimal(limits.maxGroupNotionalTicks())));
     }
     return null;
   }
 
-  /** Charges an admitted group. IDs hash evenly, so each shard enforces an equal part of a rate. */
-  void chargeRate(int account) {
-    long intervalNs =
-        SECOND_NS
-            * lane.getTopology().shards().size()
-            / lane.getPolicy().getLimits(account).maxGroupsPerSecond();
-    if (intervalNs > 0) {
-      arrivalNsByAccount.put(
-          account, Math.max(arrivalNsByAccount.get(account), lane.getNowNs()) + intervalNs);
+  /** Checks what would really execute. The limit price of a sell does not bound that. */
+  static boolean allowsFills(List<Fill> fills, AccountLimits limits) {
+    long notionalTicks = 0;
+    for (Fill fill : fills) {
+      notionalTicks += fill.quantity() * fill.priceTicks();
     }
+    return notionalTicks <= limits.maxGroupNotionalTicks();
   }
 }

@@ -27,6 +27,8 @@ import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.commit.Vote;
+import io.leglock.protocol.message.replica.RatePermitReply;
+import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.session.ReplayRequest;
 import java.util.concurrent.TimeUnit;
 
@@ -45,6 +47,8 @@ public final class ShardLeader implements GroupListener {
   private final CommandLog log;
   private final VenueLinks venueLinks;
   private final LeaderMetrics metrics;
+  private final RateCounter rateCounter;
+  private final RatePermits ratePermits;
   private final Admission admission;
   private final Voting voting;
   private final Settlement settlement;
@@ -63,7 +67,9 @@ public final class ShardLeader implements GroupListener {
     this.log = new CommandLog(context, term);
     this.venueLinks = new VenueLinks(context, term);
     this.metrics = new LeaderMetrics(lane.getMetrics(), context.shard());
-    this.admission = new Admission(context, log, attempts, venueLinks, metrics);
+    this.rateCounter = new RateCounter(lane);
+    this.ratePermits = new RatePermits(context, term);
+    this.admission = new Admission(context, log, attempts, venueLinks, ratePermits, metrics);
     this.voting = new Voting(context, log, attempts);
     this.settlement = new Settlement(context, log, attempts);
     this.recovery = new RecoveryResponder(context, log, attempts, voting, settlement);
@@ -173,6 +179,19 @@ public final class ShardLeader implements GroupListener {
     }
   }
 
+  public void onRatePermitRequest(Address sender, RatePermitRequest request) {
+    rateCounter.onRequest(sender, request);
+  }
+
+  public void onRatePermitReply(RatePermitReply reply) {
+    ratePermits.onReply(reply);
+  }
+
+  /** Runs {@code read} once this replica provably has every outcome reported before this call. */
+  public void readLinearizably(Requester requester, Runnable read) {
+    statusReader.readLinearizably(requester, read);
+  }
+
   public void readStatus(Requester requester, GroupId id) {
     statusReader.readStatus(requester, id);
   }
@@ -191,6 +210,7 @@ public final class ShardLeader implements GroupListener {
     if (lane.getNowNs() >= nextTickNs || isHeartbeatDue) {
       nextTickNs = lane.getNowNs() + TIMER_TICK_NS;
       nextHeartbeatNs = venueLinks.poll(settlement::addOpenGroups);
+      ratePermits.poll();
       admission.poll();
       voting.poll();
       settlement.poll();

@@ -20,16 +20,25 @@ final class StatusReader {
   }
 
   void readStatus(Requester requester, GroupId id) {
+    readLinearizably(requester, () -> sendStatus(requester, id));
+  }
+
+  void readLinearizably(Requester requester, Runnable read) {
     if (pendingReadCount >= MAX_PENDING_READS) {
-      requester.sendError(ErrorCode.OVERLOADED, MAX_PENDING_READS + " status reads are waiting");
+      requester.sendError(ErrorCode.OVERLOADED, MAX_PENDING_READS + " reads are waiting");
       return;
     }
     pendingReadCount++;
-    context.replica().readLinearizably(() -> sendStatus(requester, id));
+    context
+        .replica()
+        .readLinearizably(
+            () -> {
+              pendingReadCount--;
+              read.run();
+            });
   }
 
   private void sendStatus(Requester requester, GroupId id) {
-    pendingReadCount--;
     FinalGroup archived = context.archive().find(id);
     Attempt attempt = attempts.findById(id);
     if (archived != null) {

@@ -4,6 +4,7 @@ import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.Attempt.Proposal;
 import io.leglock.coordinator.state.Command;
+import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
@@ -58,8 +59,10 @@ final class Voting {
   }
 
   private void startLease(Attempt attempt) {
-    if (lane.getNowNs() > attempt.startDeadlineNs) {
-      abortIfUndecided(attempt, AbortReason.of(AbortCode.START_TIMEOUT));
+    boolean isLate = lane.getNowNs() > attempt.startDeadlineNs;
+    if (isLate || attempt.isRefused) {
+      abortIfUndecided(
+          attempt, AbortReason.of(isLate ? AbortCode.START_TIMEOUT : AbortCode.NOT_ADMITTED));
       return;
     }
     // No lock is older than the first RESERVE, so a lease that starts here ends before every TTL.
@@ -85,15 +88,24 @@ final class Voting {
       attempt.yesVoteMask |= 1 << participant;
       attempt.fills.addAll(vote.fills());
       if (attempt.yesVoteMask == attempt.getFullMask()) {
-        attempt.proposal = Proposal.COMMIT;
-        attempt.fills.sort(BY_LEG);
-        log.append(
-            new Command.DecideCommit(
-                attempt.getSequence(), Encoded.of(Outcome.ofCommit(attempt.fills))));
+        decideCommit(attempt);
       } else if (attempt.yesVoteMask == attempt.reservedMask) {
         reserves.sendDeferredReserve(attempt);
       }
     }
+  }
+
+  private void decideCommit(Attempt attempt) {
+    AccountLimits limits = lane.getPolicy().getLimits(attempt.group.id().account());
+    if (!PreTradeLimits.allowsFills(attempt.fills, limits)) {
+      abortIfUndecided(attempt, AbortReason.of(AbortCode.LIMIT_EXCEEDED));
+      return;
+    }
+    attempt.proposal = Proposal.COMMIT;
+    attempt.fills.sort(BY_LEG);
+    log.append(
+        new Command.DecideCommit(
+            attempt.getSequence(), Encoded.of(Outcome.ofCommit(attempt.fills))));
   }
 
   /**

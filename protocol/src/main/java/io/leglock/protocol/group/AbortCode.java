@@ -23,7 +23,11 @@ public enum AbortCode implements Encodable {
   /** The leader that began the group logged no decision for it. */
   LEADER_CHANGED,
   /** The venues aborted the group after a lock's TTL ended. */
-  LOCK_EXPIRED;
+  LOCK_EXPIRED,
+  /** The shard refused the retry of a request whose earlier attempt went unanswered. */
+  NOT_ADMITTED,
+  /** The fills would have exceeded the account's notional limit. */
+  LIMIT_EXCEEDED;
 
   private static final AbortCode[] VALUES = values();
 

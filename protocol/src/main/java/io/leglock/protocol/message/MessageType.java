@@ -31,6 +31,8 @@ import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.protocol.message.replica.ArchiveRequest;
 import io.leglock.protocol.message.replica.ConsensusMessage;
+import io.leglock.protocol.message.replica.RatePermitReply;
+import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.replica.Relay;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
@@ -75,7 +77,9 @@ public enum MessageType {
   LEADER_NOTICE(LeaderNotice::decode),
   SESSION_MESSAGE(SessionMessage::decode),
   RELAY(Relay::decode),
-  PEER_HEARTBEAT(PeerHeartbeat::decode);
+  PEER_HEARTBEAT(PeerHeartbeat::decode),
+  RATE_PERMIT_REQUEST(RatePermitRequest::decode),
+  RATE_PERMIT_REPLY(RatePermitReply::decode);
 
   private static final MessageType[] VALUES = values();
 

@@ -10,8 +10,11 @@ import io.leglock.protocol.message.MessageType;
  *
  * @param startDeadlineNs on the receiving node's clock, so that time in socket buffers counts. Past
  *     it a new ID is refused, and a known ID is still answered.
+ * @param needsOutcome an earlier attempt may have started the group, so a refusal would settle
+ *     nothing. The shard logs an abort instead.
  */
-public record Submit(long requestId, Group group, long startDeadlineNs) implements ClientRequest {
+public record Submit(long requestId, Group group, long startDeadlineNs, boolean needsOutcome)
+    implements ClientRequest {
 
   @Override
   public MessageType getType() {
@@ -20,10 +23,10 @@ public record Submit(long requestId, Group group, long startDeadlineNs) implemen
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).write(group).writeLong(startDeadlineNs);
+    out.writeLong(requestId).write(group).writeLong(startDeadlineNs).writeBoolean(needsOutcome);
   }
 
   public static Submit decode(Decoder in) {
-    return new Submit(in.readLong(), Group.decode(in), in.readLong());
+    return new Submit(in.readLong(), Group.decode(in), in.readLong(), in.readBoolean());
   }
 }
