@@ -59,3 +59,16 @@ group that was reserved after the fault, since only a working leader can produce
 - On a CPU-starved cluster the audit reported two groups whose locks stayed in doubt for 4 s with no
   fault to excuse them. Of 58 ballots in that run, 25 were preempted. Starvation is not a recorded
   fault, and we kept it that way.
+
+## Histories that passed and should not have
+
+The first rules judged only answers that came after a reported outcome, and trusted their input to be
+whole. Planted histories showed the gap: PENDING then NOT_FOUND, PENDING 9 s after execution, a
+committed ID refused, a venue's ledger left out, and a leg locked for ever all exited with 0.
+
+| Question | Options | Choice |
+|---|---|---|
+| How is a truncated export detected? | A trailer line breaks readers that expect one line for each leg, and its absence looks like a ledger from another tool. Line numbers miss a cut tail. | The first line of each venue declares every ledger's size, at the cost of a second pass in the export. |
+| And a ledger from another source? | "Every venue of a started group has an event" is false, because RELEASE can overtake RESERVE. | Only a ledger that is empty or ends over 2 s early counts. |
+| How is a replaced disk audited? | Adding its events reports every replayed execution as a duplicate. Merging without duplicates hides an execution that the new disk never regained. | Both the merged and the current view must pass. |
+| How long may a restart excuse a lock? | Until `/ready`, so that a slow recovery excuses itself. Until the launch, which no JVM meets. | Until `/ready`, but at most 10 s after the launch. |

@@ -53,7 +53,9 @@ public final class Checker {
           memory.acquire(permitCount);
           try {
             GroupScanner.scanGroups(
-                store.readPartition(partition), group -> auditor.auditGroup(group, fork));
+                store.readPartition(partition),
+                group -> auditor.auditGroup(group, fork),
+                fork.coverage()::addDeclaredSize);
           } finally {
             memory.release(permitCount);
           }

@@ -32,6 +32,7 @@ public final class GeneratedRun {
       new AuditSettings(
           50,
           0,
+          AuditSettings.DEFAULT_MAX_RESTART_MS,
           RunBuilder.toMicros(1_000),
           RunBuilder.toMicros(4_000),
           List.of(List.of("C0", "C1", "C2")),

@@ -4,6 +4,7 @@ import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.model.Fault;
 import io.leglock.checker.model.GroupKey;
 import io.leglock.checker.model.LegFill;
+import io.leglock.checker.model.Names;
 import io.leglock.checker.model.OrderLeg;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.Rule;
@@ -94,6 +95,12 @@ public final class RunBuilder {
     return this;
   }
 
+  /** Moves the events of {@code venue} so far to its first replaced disk. */
+  RunBuilder replaceDisk(int venue, int startMs, int endMs) {
+    events.replaceAll(event -> event.venue() == venue ? event.withReplacedDisk(1) : event);
+    return addFault(Fault.Kind.DISK_LOSS, Names.formatVenue(venue), startMs, endMs);
+  }
+
   RunBuilder addEvents(VenueEvent.Type type, int atMs) {
     return addEvent(0, type, atMs).addEvent(1, type, atMs);
   }
@@ -120,7 +127,14 @@ public final class RunBuilder {
   AuditResult runAudit() {
     AuditSettings settings =
         new AuditSettings(
-            50, toleranceMs, ORIGIN_MICROS, toMicros(60_000), List.of(replicas), List.of(), faults);
+            50,
+            toleranceMs,
+            AuditSettings.DEFAULT_MAX_RESTART_MS,
+            ORIGIN_MICROS,
+            toMicros(60_000),
+            List.of(replicas),
+            List.of(),
+            faults);
     AuditInput input =
         partitioner -> {
           requests.forEach(partitioner::addRequest);

@@ -99,7 +99,10 @@ class SafetyRulesTest {
       case REFUSED_BUT_STARTED -> createReserved(REFUSED).addEvents(RELEASED, 20);
       case STARTED_WITHOUT_QUORUM -> createExecuted(UNKNOWN).addFault(KILL, "C0 C1", -10, 1_000);
       case READ_WITHOUT_QUORUM ->
-          createExecuted(UNKNOWN).addFault(PAUSE, "C0 C1", 50, 1_000).addStatus(0, 100, NOT_FOUND);
+          createExecuted(UNKNOWN).addFault(PAUSE, "C0 C1", 50, 1_000).addStatus(0, 100, PENDING);
+      case START_LOST -> createExecuted(UNKNOWN).addStatus(1, 100, NOT_FOUND);
+      case STALE_PENDING -> createExecuted(UNKNOWN).addStatus(1, 2_071, PENDING);
+      case RESUBMISSION_REFUSED -> createExecuted(UNKNOWN).addSubmit(100, REFUSED);
     };
   }
 
@@ -111,6 +114,88 @@ class SafetyRulesTest {
     assertThat(violations.countsByRule()).isEqualTo(Map.of(rule, 1L));
     assertThat(violations.countsByPromise()).isEqualTo(Map.of(rule.getPromise(), 1L));
     assertThat(violations.examples().get(0).group()).endsWith("/basket-1");
+  }
+
+  @Test
+  void excusesPendingAndRefusalOnlyDuringAFaultOfTheGroupAndItsRecovery() {
+    Supplier<RunBuilder> run =
+        () -> createExecuted(UNKNOWN).addStatus(1, 9_000, PENDING).addSubmit(9_000, REFUSED);
+    assertThat(run.get().addFault(KILL, "C0", 25, 7_000).findBrokenRules()).isEmpty();
+    assertThat(run.get().addFault(KILL, "V01", 25, 7_000).findBrokenRules())
+        .containsExactly(Rule.RESUBMISSION_REFUSED);
+    assertThat(
+            run.get()
+                .addFault(KILL, "C0", 25, 6_999)
+                .addFault(KILL, "V02", 25, 9_500)
+                .findBrokenRules())
+        .containsExactly(Rule.STALE_PENDING, Rule.RESUBMISSION_REFUSED);
+    assertThat(createExecuted(UNKNOWN).addStatus(1, 2_070, PENDING).findBrokenRules()).isEmpty();
+  }
+
+  @Test
+  void treatsPendingAsEvidenceThatTheGroupBegan() {
+    assertThat(
+            createExecuted(COMMITTED)
+                .addSubmit(-200, REFUSED)
+                .addStatus(1, -100, PENDING)
+                .findBrokenRules())
+        .containsExactly(Rule.REFUSED_BUT_STARTED);
+    assertThat(
+            createExecuted(UNKNOWN)
+                .setToleranceMs(500)
+                .addStatus(1, 1, PENDING)
+                .addStatus(1, 32, NOT_FOUND)
+                .findBrokenRules())
+        .containsExactly(Rule.START_LOST);
+  }
+
+  @Test
+  void auditsReplacedDisks() {
+    assertThat(
+            createReserved(COMMITTED)
+                .addEvent(1, EXPIRED, 10)
+                .replaceDisk(1, 12, 15)
+                .addEvents(EXECUTED, 20)
+                .findBrokenRules())
+        .containsExactly(Rule.EXECUTION_WITH_RELEASE);
+    assertThat(
+            createReserved(ABORTED)
+                .addEvent(0, RELEASED, 20)
+                .addEvent(1, EXECUTED, 20)
+                .replaceDisk(1, 40, 50)
+                .findBrokenRules())
+        .contains(Rule.ABORT_EXECUTED);
+    assertThat(
+            createReserved(ABORTED)
+                .addEvent(0, RELEASED, 20)
+                .addEvent(1, EXPIRED, 3_000)
+                .replaceDisk(1, 4_000, 5_000)
+                .findBrokenRules())
+        .containsExactly(Rule.LATE_LOCK);
+    assertThat(
+            createReserved(COMMITTED)
+                .replaceDisk(1, 6, 8)
+                .addEvent(1, RESERVED, 10)
+                .addEvents(EXECUTED, 20)
+                .findBrokenRules())
+        .containsExactly(Rule.DUPLICATE_RESERVATION);
+  }
+
+  @Test
+  void requiresEachExecutionOnceOnTheCurrentDisk() {
+    Supplier<RunBuilder> replaced = () -> createExecuted(COMMITTED).replaceDisk(1, 40, 50);
+    assertThat(replaced.get().addEvent(1, EXECUTED, 60).findBrokenRules()).isEmpty();
+    assertThat(replaced.get().addEvent(1, RESERVED, 5).addEvent(1, EXECUTED, 60).findBrokenRules())
+        .isEmpty();
+    assertThat(replaced.get().findBrokenRules()).contains(Rule.PARTIAL_EXECUTION);
+    assertThat(replaced.get().addEvent(1, EXECUTED, 55).addEvent(1, EXECUTED, 60).findBrokenRules())
+        .containsExactly(Rule.DUPLICATE_EXECUTION);
+    assertThat(
+            createReserved(ABORTED)
+                .replaceDisk(1, 10, 50)
+                .addEvent(0, RELEASED, 20)
+                .findBrokenRules())
+        .isEmpty();
   }
 
   @Test
@@ -156,6 +241,7 @@ class SafetyRulesTest {
                 createExecuted(COMMITTED)
                     .addSubmit(100, COMMITTED)
                     .addSubmit(200, REFUSED)
+                    .addFault(PAUSE, "C0", 150, 300)
                     .addStatus(1, 300, UNKNOWN),
                 createExecuted(COMMITTED)
                     .addSubmit(-100, REFUSED)

@@ -40,7 +40,7 @@ final class DemoCommand implements Callable<Integer> {
               .runScenario();
       System.out.println(report.formatSummary());
       runPassed.complete(report.isPassed());
-      return report.isPassed() ? 0 : 1;
+      return report.getExitCode();
     } catch (IOException | InterruptedException | RuntimeException e) {
       if (canceled) {
         return 1;

@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "run",
     description = "Starts a cluster, applies a scenario's load and faults, and audits the result.",
-    footer = "Exits with 1 on a violation, and with 2 if the run could not be completed.")
+    footer =
+        "Exits with 1 on a violation, and with 2 if the run or its audit could not be completed.")
 final class RunCommand implements Callable<Integer> {
   @Mixin private ScenarioOptions scenario = new ScenarioOptions();
 
@@ -41,6 +42,6 @@ final class RunCommand implements Callable<Integer> {
             .setKeepData(keepData)
             .runScenario();
     System.out.println(report.formatSummary());
-    return report.isPassed() ? 0 : 1;
+    return report.getExitCode();
   }
 }

@@ -6,6 +6,7 @@ import io.leglock.checker.format.FaultFile;
 import io.leglock.checker.format.JsonDocument;
 import io.leglock.checker.model.Fault;
 import io.leglock.checker.model.Rule;
+import io.leglock.harness.audit.ClusterAudit;
 import io.leglock.harness.cluster.ClusterSpec;
 import io.leglock.harness.cluster.Provisioner;
 import io.leglock.participant.ledger.EntryType;
@@ -109,6 +110,16 @@ class CheckCommandTest {
           new Input(formatRequest("SUBMIT", 1_100, "UNKNOWN"), formatEvent(0, "REJECTED", 1_110));
       case READ_WITHOUT_QUORUM ->
           new Input(UNKNOWN + formatRequest("STATUS", 1_100, "PENDING"), LEDGER);
+      case START_LOST ->
+          new Input(
+              UNKNOWN
+                  + formatRequest("STATUS", 50, "PENDING")
+                  + formatRequest("STATUS", 90, "NOT_FOUND"),
+              LEDGER);
+      case STALE_PENDING ->
+          new Input(UNKNOWN + formatRequest("STATUS", 9_000_000, "PENDING"), LEDGER);
+      case RESUBMISSION_REFUSED ->
+          new Input(COMMITTED + formatRequest("RESUBMIT", 50, "REFUSED"), LEDGER);
     };
   }
 
@@ -198,7 +209,8 @@ class CheckCommandTest {
     for (ProcessConfig venue : provisionCluster(false).venues()) {
       writeLedger(
           new ClusterDirectory(directory).getDataDirectory(venue).resolve("ledger"),
-          venue.getIndex());
+          venue.getIndex(),
+          EntryType.EXECUTED);
     }
 
     assertThat(runCommand("ledger export --dir $D")).as("%s", err).isZero();
@@ -216,6 +228,89 @@ class CheckCommandTest {
     assertThat(runCommand("check --dir $D --history $D/history --output $D/direct")).isZero();
     assertThat(directory.resolve("direct/report.json"))
         .hasSameTextualContentAs(directory.resolve("exported/report.json"));
+  }
+
+  @Test
+  void exitsWithTwoOnAMissingOrTruncatedLedger() throws IOException {
+    String aborted = formatRequest("SUBMIT", 10, "ABORTED");
+    writeInput(new Input(aborted, formatEvent(0, "RESERVED", 20) + formatEvent(0, "RELEASED", 30)));
+    assertIncomplete("--ledger $D/ledger", "the ledger of V01 is missing");
+
+    String laterLock =
+        formatEvent(0, "RESERVED", 5_000_020) + formatEvent(0, "RELEASED", 5_000_030);
+    writeInput(
+        new Input(
+            COMMITTED
+                + formatRequest("SUBMIT", 5_000_010, "UNKNOWN").replace("basket-1", "basket-2"),
+            LEDGER + laterLock.replace("basket-1", "basket-2")));
+    assertIncomplete("--ledger $D/ledger", "the ledger of V01 ends 4999 ms before");
+  }
+
+  @Test
+  void exitsWithTwoOnATruncatedExportOrAMissingLedgerDirectory() throws IOException {
+    provisionCluster(false);
+    List<Path> ledgers = ClusterAudit.listLedgers(new ClusterDirectory(directory));
+    writeLedger(ledgers.get(0), 0, EntryType.RELEASED);
+    writeInput(new Input(UNKNOWN, ""));
+    assertIncomplete("--dir $D", "V01/ledger or its first segment is missing");
+
+    writeLedger(ledgers.get(1), 1, EntryType.EXECUTED);
+    assertThat(runCommand("ledger export --dir $D")).isZero();
+    writeInput(new Input(UNKNOWN, String.join("\n", out.toString().lines().limit(2).toList())));
+    assertIncomplete("--ledger $D/ledger", "the ledger of V01 has 0 of its 2 exported lines");
+  }
+
+  @Test
+  void exitsWithTwoIfALegStaysLockedAtAVenueThatNeverReturns() throws IOException {
+    writeInput(new Input(COMMITTED, RESERVED + FIRST_EXECUTION));
+    writeVenueKill(Fault.NEVER, Fault.NEVER);
+    assertIncomplete("--ledger $D/ledger --faults $D/faults", "1 locks are still open");
+  }
+
+  @Test
+  void auditsTheLedgerOfAReplacedDisk() throws IOException {
+    provisionCluster(false);
+    List<Path> ledgers = ClusterAudit.listLedgers(new ClusterDirectory(directory));
+    writeLedger(ledgers.get(0), 0, EntryType.EXECUTED);
+    writeLedger(ledgers.get(1), 1, EntryType.EXECUTED);
+    writeLedger(directory.resolve("data/V01.replaced-ledger-1"), 1, EntryType.EXPIRED);
+    writeInput(new Input(COMMITTED, ""));
+    assertThat(runCommand("check --dir $D --history $D/history")).isEqualTo(1);
+    assertThat(err.toString()).contains("EXECUTION_WITH_RELEASE", "on replaced disk 1");
+  }
+
+  @Test
+  void boundsTheRestartThatExcusesALock() throws IOException {
+    writeInput(
+        new Input(COMMITTED, RESERVED + FIRST_EXECUTION + formatEvent(1, "EXECUTED", 13_000_001)));
+    writeVenueKill(1_000_000, 13_000_000);
+    String command = "check --ledger $D/ledger --history $D/history --faults $D/faults";
+    assertThat(runCommand(command)).isEqualTo(1);
+    assertThat(err.toString()).contains("LATE_LOCK");
+    assertThat(runCommand(command + " --max-restart-ms 10001")).isZero();
+    assertThat(err.toString())
+        .containsPattern("P3 +0 violations, 1 excused locks, .* at most 1300\\d");
+  }
+
+  private void writeVenueKill(long healMicros, long endMicros) throws IOException {
+    FaultFile.write(
+        directory.resolve("faults"),
+        List.of(
+            new Fault(
+                Fault.Kind.KILL,
+                List.of("V01"),
+                List.of(),
+                false,
+                25,
+                25,
+                healMicros,
+                endMicros,
+                "")));
+  }
+
+  private void assertIncomplete(String options, String expectedMessage) {
+    assertThat(runCommand("check --history $D/history " + options)).as("%s", err).isEqualTo(2);
+    assertThat(err.toString()).contains("incomplete", expectedMessage);
   }
 
   @Test
@@ -246,7 +341,8 @@ class CheckCommandTest {
         .hasSameTextualContentAs(directory.resolve("local/report.json"));
   }
 
-  private static void writeLedger(Path ledgerDirectory, int venue) throws IOException {
+  private static void writeLedger(Path ledgerDirectory, int venue, EntryType finalEntry)
+      throws IOException {
     Semaphore synced = new Semaphore(0);
     try (FileLog log = FileLog.open(ledgerDirectory, synced::release)) {
       LedgerWriter writer = new LedgerWriter(venue, log, () -> 20, () -> 99);
@@ -261,7 +357,7 @@ class CheckCommandTest {
           0,
           5,
           new LockTerms(order, List.of(new Fill(venue, 10, 10_001)), List.of(0, 1)));
-      writer.appendKey(EntryType.EXECUTED, 0, 5);
+      writer.appendKey(finalEntry, 0, 5);
       writer.flush();
       while (log.getDurablePosition() < log.getAppendedPosition()) {
         synced.acquireUninterruptibly();

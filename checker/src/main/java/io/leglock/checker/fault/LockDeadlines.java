@@ -34,7 +34,7 @@ public final class LockDeadlines {
         Epoch.divideTime(
             settings.faults(),
             fault -> fault.startMicros() - toleranceMicros,
-            fault -> fault.endMicros() + toleranceMicros);
+            fault -> settings.computeExcusedEndMicros(fault) + toleranceMicros);
     for (Fault fault : settings.faults()) {
       if (fault.kind().restartsProcess()) {
         fault
@@ -62,7 +62,7 @@ public final class LockDeadlines {
     for (Fault fault : listRestarts(lock.venue())) {
       if (fault.kind() == Fault.Kind.DISK_LOSS
           && overlapsInterval(fault, lock.startMicros(), lock.endMicros())) {
-        contactMicros = Math.max(contactMicros, fault.endMicros());
+        contactMicros = Math.max(contactMicros, settings.computeExcusedEndMicros(fault));
       }
     }
     for (int index = 0;

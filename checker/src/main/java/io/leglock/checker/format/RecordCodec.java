@@ -1,6 +1,7 @@
 package io.leglock.checker.format;
 
 import io.leglock.checker.model.GroupKey;
+import io.leglock.checker.model.LedgerSize;
 import io.leglock.checker.model.LegFill;
 import io.leglock.checker.model.OrderLeg;
 import io.leglock.checker.model.RecordSink;
@@ -18,6 +19,11 @@ public final class RecordCodec {
   private static final int NEW_LEGS_FLAG = 1;
   private static final int NEW_FILLS_FLAG = 2;
   private static final int SAME_FILLS_FLAG = 4;
+  private static final int REPLACED_DISK_FLAG = 8;
+
+  /** No group has this key, because an ID is printable. */
+  private static final GroupKey LEDGER_SIZE_KEY = new GroupKey(0, "\0");
+
   private static final Request.Kind[] KINDS = Request.Kind.values();
   private static final Request.Result[] RESULTS = Request.Result.values();
   private static final VenueEvent.Type[] TYPES = VenueEvent.Type.values();
@@ -50,6 +56,7 @@ public final class RecordCodec {
     List<LegFill> fills = List.of();
     for (VenueEvent event : events) {
       int flags = event.legs().equals(legs) ? 0 : NEW_LEGS_FLAG;
+      flags |= event.replacedDisk() == 0 ? 0 : REPLACED_DISK_FLAG;
       if (!event.fills().isEmpty()) {
         flags |= event.fills().equals(fills) ? SAME_FILLS_FLAG : NEW_FILLS_FLAG;
       }
@@ -57,6 +64,9 @@ public final class RecordCodec {
           .putVarint(flags)
           .putSignedVarint(event.hostMicros() - previousMicros);
       previousMicros = event.hostMicros();
+      if ((flags & REPLACED_DISK_FLAG) != 0) {
+        out.putVarint(event.replacedDisk());
+      }
       if ((flags & NEW_LEGS_FLAG) != 0) {
         legs = event.legs();
         out.putVarint(legs.size());
@@ -71,12 +81,19 @@ public final class RecordCodec {
     }
   }
 
+  public static void writeLedgerSize(LedgerSize size, ByteWriter out) {
+    KeyCodec.writeKey(LEDGER_SIZE_KEY, out);
+    out.putVarint(size.venue() + 1L).putVarint(size.lineCount());
+  }
+
   /** Decodes the record that fills {@code in}. */
   public static void readRecord(ByteReader in, RecordSink sink) {
     GroupKey key = KeyCodec.readKey(in);
     int tag = in.readInt();
     if (tag == REQUEST_TAG) {
       sink.addRequest(readRequest(key, in));
+    } else if (key.equals(LEDGER_SIZE_KEY)) {
+      sink.addLedgerSize(new LedgerSize(tag - 1, in.readVarint()));
     } else {
       readEvents(key, tag - 1, in, sink);
     }
@@ -129,6 +146,7 @@ public final class RecordCodec {
       VenueEvent.Type type = in.readEnum(TYPES);
       int flags = in.readInt();
       hostMicros += in.readSignedVarint();
+      int replacedDisk = (flags & REPLACED_DISK_FLAG) == 0 ? 0 : in.readInt();
       if ((flags & NEW_LEGS_FLAG) != 0) {
         int legCount = in.readCount();
         legs = new ArrayList<>(legCount);
@@ -142,7 +160,15 @@ public final class RecordCodec {
       boolean hasFills = (flags & (NEW_FILLS_FLAG | SAME_FILLS_FLAG)) != 0;
       sink.addEvent(
           new VenueEvent(
-              key, type, venue, shard, sequence, legs, hasFills ? fills : List.of(), hostMicros));
+              key,
+              type,
+              venue,
+              shard,
+              sequence,
+              legs,
+              hasFills ? fills : List.of(),
+              hostMicros,
+              replacedDisk));
     }
   }
 

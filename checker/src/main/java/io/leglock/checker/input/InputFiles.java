@@ -23,9 +23,7 @@ public final class InputFiles {
   public static List<AuditInput> openLedgers(Path path) throws IOException {
     List<AuditInput> inputs = new ArrayList<>();
     for (Path file : listFiles(path, List.of(".jsonl"))) {
-      inputs.addAll(
-          JsonLinesRange.splitFile(
-              file, RANGE_BYTES, (line, sink) -> sink.addEvent(JsonRecords.parseEvent(line))));
+      inputs.addAll(JsonLinesRange.splitFile(file, RANGE_BYTES, JsonRecords::parseLedgerLine));
     }
     return inputs;
   }

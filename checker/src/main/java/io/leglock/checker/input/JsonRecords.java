@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leglock.checker.model.GroupKey;
+import io.leglock.checker.model.LedgerSize;
 import io.leglock.checker.model.LegFill;
 import io.leglock.checker.model.Names;
 import io.leglock.checker.model.OrderLeg;
+import io.leglock.checker.model.RecordSink;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.VenueEvent;
 import java.util.ArrayList;
@@ -24,7 +26,14 @@ final class JsonRecords {
 
   private JsonRecords() {}
 
-  static VenueEvent parseEvent(JsonFields line) {
+  static void parseLedgerLine(JsonFields line, RecordSink sink) {
+    sink.addEvent(parseEvent(line));
+    for (JsonFields size : line.readObjects("ledgerSizes")) {
+      sink.addLedgerSize(new LedgerSize(size.readName("venue", 'V'), size.readLong("lineCount")));
+    }
+  }
+
+  private static VenueEvent parseEvent(JsonFields line) {
     OrderLeg leg = parseLeg(line, (int) line.readInteger("legIndex", MAX_LEG_INDEX), 0);
     List<LegFill> fills = new ArrayList<>();
     parseFills(line, leg.index(), fills);
@@ -36,7 +45,8 @@ final class JsonRecords {
         line.hasField("sequence") ? line.readLong("sequence") : -1,
         List.of(leg),
         fills,
-        line.readLong("hostMicros"));
+        line.readLong("hostMicros"),
+        line.readOptionalInt("replacedDisk", 0));
   }
 
   static Request parseRequest(JsonFields line) {

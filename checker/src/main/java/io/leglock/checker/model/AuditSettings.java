@@ -6,6 +6,7 @@ import java.util.List;
  * What an audit needs to know about a run besides its ledgers and histories.
  *
  * @param clockToleranceMs the most by which two host clocks differ: 0 on one host
+ * @param maxRestartMs for how long after {@link Fault#healMicros} a fault can still excuse a delay
  * @param measuredStartMicros statistics cover the groups first scheduled from this time until
  *     {@code measuredEndMicros}. The promises are checked for every group.
  * @param shardReplicas for each shard, the names of the nodes that host it
@@ -13,13 +14,19 @@ import java.util.List;
 public record AuditSettings(
     int lockTtlMs,
     int clockToleranceMs,
+    int maxRestartMs,
     long measuredStartMicros,
     long measuredEndMicros,
     List<List<String>> shardReplicas,
     List<Split> splits,
     List<Fault> faults) {
 
+  public static final int DEFAULT_MAX_RESTART_MS = 10_000;
+
   public AuditSettings {
+    if (maxRestartMs < 0) {
+      throw new IllegalArgumentException("maxRestartMs " + maxRestartMs + " is negative");
+    }
     if (lockTtlMs < 1) {
       throw new IllegalArgumentException("lockTtlMs " + lockTtlMs + " must be at least 1");
     }
@@ -39,6 +46,12 @@ public record AuditSettings(
 
   /** Returns the settings of a run on one host, with no fault, that is measured in full. */
   public static AuditSettings ofFaultlessRun(int lockTtlMs) {
-    return new AuditSettings(lockTtlMs, 0, 0, Fault.NEVER, List.of(), List.of(), List.of());
+    return new AuditSettings(
+        lockTtlMs, 0, DEFAULT_MAX_RESTART_MS, 0, Fault.NEVER, List.of(), List.of(), List.of());
+  }
+
+  /** Returns until when {@code fault} excuses a delay. A slow recovery does not excuse itself. */
+  public long computeExcusedEndMicros(Fault fault) {
+    return Math.min(fault.endMicros(), fault.healMicros() + maxRestartMs * 1000L);
   }
 }

@@ -28,8 +28,8 @@ public record GroupRecords(GroupKey key, List<Request> requests, List<VenueEvent
    * Returns when a venue or a client first saw that the group had begun, or {@link Fault#NEVER}.
    */
   public long findFirstEvidenceMicros() {
-    Request outcome = findFirstOutcome();
-    long micros = outcome == null ? Fault.NEVER : outcome.answeredMicros();
+    Request answer = findEarliestRequest(Request::showsStart, Request::answeredMicros);
+    long micros = answer == null ? Fault.NEVER : answer.answeredMicros();
     for (VenueEvent event : events) {
       micros = Math.min(micros, event.hostMicros());
     }

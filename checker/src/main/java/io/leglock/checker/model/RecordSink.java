@@ -5,4 +5,6 @@ public interface RecordSink {
   void addRequest(Request request);
 
   void addEvent(VenueEvent event);
+
+  void addLedgerSize(LedgerSize size);
 }

@@ -55,6 +55,11 @@ public record Request(
     return result == Result.COMMITTED || result == Result.ABORTED;
   }
 
+  /** Returns whether the answer proves that the group had begun. */
+  public boolean showsStart() {
+    return hasOutcome() || result == Result.PENDING;
+  }
+
   /** Returns whether this request may be the one that started the group. */
   public boolean mayHaveStartedGroup() {
     return isSubmission() && result != Result.REFUSED && result != Result.CONFLICT;

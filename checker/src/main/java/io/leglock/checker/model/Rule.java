@@ -23,7 +23,10 @@ public enum Rule {
   STATUS_REGRESSED(Promise.P4),
   REFUSED_BUT_STARTED(Promise.P5),
   STARTED_WITHOUT_QUORUM(Promise.P5),
-  READ_WITHOUT_QUORUM(Promise.P5);
+  READ_WITHOUT_QUORUM(Promise.P5),
+  START_LOST(Promise.P4),
+  STALE_PENDING(Promise.P3),
+  RESUBMISSION_REFUSED(Promise.P2);
 
   /** Atomicity, durability, termination, monotonic status and behavior without a quorum. */
   public enum Promise {

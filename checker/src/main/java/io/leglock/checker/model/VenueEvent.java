@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param shard -1 if unknown
  * @param sequence the shard's number for the attempt, or -1 if unknown
+ * @param replacedDisk 0 on the venue's current disk, and n on the nth disk that was replaced
  */
 public record VenueEvent(
     GroupKey key,
@@ -16,7 +17,20 @@ public record VenueEvent(
     long sequence,
     List<OrderLeg> legs,
     List<LegFill> fills,
-    long hostMicros) {
+    long hostMicros,
+    int replacedDisk) {
+  /** Creates an event of the venue's current disk. */
+  public VenueEvent(
+      GroupKey key,
+      Type type,
+      int venue,
+      int shard,
+      long sequence,
+      List<OrderLeg> legs,
+      List<LegFill> fills,
+      long hostMicros) {
+    this(key, type, venue, shard, sequence, legs, fills, hostMicros, 0);
+  }
 
   /** The state that the legs entered. */
   public enum Type {
@@ -32,8 +46,20 @@ public record VenueEvent(
     }
   }
 
+  public VenueEvent withReplacedDisk(int disk) {
+    return disk == replacedDisk
+        ? this
+        : new VenueEvent(key, type, venue, shard, sequence, legs, fills, hostMicros, disk);
+  }
+
   @Override
   public String toString() {
-    return "%s at %d: %s%s".formatted(type, hostMicros, legs, fills.isEmpty() ? "" : " " + fills);
+    return "%s at %d%s: %s%s"
+        .formatted(
+            type,
+            hostMicros,
+            replacedDisk == 0 ? "" : " on replaced disk " + replacedDisk,
+            legs,
+            fills.isEmpty() ? "" : " " + fills);
   }
 }

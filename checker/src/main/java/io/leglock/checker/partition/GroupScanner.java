@@ -5,6 +5,7 @@ import io.leglock.checker.format.KeyCodec;
 import io.leglock.checker.format.RecordCodec;
 import io.leglock.checker.model.GroupKey;
 import io.leglock.checker.model.GroupRecords;
+import io.leglock.checker.model.LedgerSize;
 import io.leglock.checker.model.RecordSink;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.VenueEvent;
@@ -18,11 +19,16 @@ public final class GroupScanner implements RecordSink {
   /** The groups whose hashes collide: nearly always one. */
   private final List<GroupRecords> groups = new ArrayList<>();
 
-  private GroupScanner() {}
+  private final Consumer<LedgerSize> sizeConsumer;
 
-  public static void scanGroups(byte[] partition, Consumer<GroupRecords> consumer) {
+  private GroupScanner(Consumer<LedgerSize> sizeConsumer) {
+    this.sizeConsumer = sizeConsumer;
+  }
+
+  public static void scanGroups(
+      byte[] partition, Consumer<GroupRecords> consumer, Consumer<LedgerSize> sizeConsumer) {
     long[] entries = sortByHash(partition);
-    GroupScanner scanner = new GroupScanner();
+    GroupScanner scanner = new GroupScanner(sizeConsumer);
     for (int index = 0; index < entries.length; index++) {
       int offset = (int) entries[index];
       RecordCodec.readRecord(
@@ -42,6 +48,11 @@ public final class GroupScanner implements RecordSink {
   @Override
   public void addEvent(VenueEvent event) {
     getGroup(event.key()).events().add(event);
+  }
+
+  @Override
+  public void addLedgerSize(LedgerSize size) {
+    sizeConsumer.accept(size);
   }
 
   /**

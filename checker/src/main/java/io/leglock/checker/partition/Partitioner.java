@@ -5,6 +5,7 @@ import io.leglock.checker.format.ByteWriter;
 import io.leglock.checker.format.KeyCodec;
 import io.leglock.checker.format.RecordCodec;
 import io.leglock.checker.model.GroupKey;
+import io.leglock.checker.model.LedgerSize;
 import io.leglock.checker.model.RecordSink;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.VenueEvent;
@@ -85,6 +86,13 @@ public final class Partitioner implements RecordSink {
       writeOpenLocks();
     }
     openLocks.put(event.key(), events);
+  }
+
+  @Override
+  public void addLedgerSize(LedgerSize size) {
+    record.clear();
+    RecordCodec.writeLedgerSize(size, record);
+    addRecord(record.getBytes(), 0, record.getLength());
   }
 
   /** Adds a block of length-prefixed records without decoding them. */

@@ -1,6 +1,7 @@
 package io.leglock.checker.result;
 
 import io.leglock.checker.model.AuditSettings;
+import io.leglock.checker.model.VenueLock;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.HdrHistogram.Histogram;
  * @param talliesBySize by the largest power of two that is not above the largest leg's quantity
  * @param lockMicros how long each lock that ended was held
  * @param overrunMicros by how long locks outlived the TTL, for those that did
+ * @param excusedMicros how long each excused lock that ended was held
  */
 public record AuditResult(
     Violations violations,
@@ -28,6 +30,8 @@ public record AuditResult(
     Map<Long, Tally> talliesBySize,
     Histogram lockMicros,
     Histogram overrunMicros,
+    Histogram excusedMicros,
+    LedgerCoverage coverage,
     FailoverTimes failoverTimes) {
 
   /** The figures of all groups, or of one split. */
@@ -58,6 +62,25 @@ public record AuditResult(
     value.setPlain(value.getPlain() + increment);
   }
 
+  public void addExcusedLock(VenueLock lock) {
+    addCount(Count.EXCUSED_LOCKS, 1);
+    if (!lock.isOpen()) {
+      excusedMicros.recordValue(lock.endMicros() - lock.startMicros());
+    }
+  }
+
+  /** Describes what the input lacks for a verdict. An audit with any such gap does not pass. */
+  public List<String> listGaps() {
+    List<String> gaps = coverage.listGaps();
+    long openCount = getCount(Count.EXCUSED_LOCKS) - excusedMicros.getTotalCount();
+    if (openCount > 0) {
+      gaps.add(
+          openCount
+              + " locks are still open under a fault that never ended, so their groups may be partly executed");
+    }
+    return gaps;
+  }
+
   /** Throws unless both a history and a ledger contributed, so that missing input cannot pass. */
   public AuditResult requireEvidence() {
     if (getCount(Count.SUBMISSIONS) == 0 || getCount(Count.LEDGER_LINES) == 0) {
@@ -83,6 +106,8 @@ public record AuditResult(
     fork.talliesBySize.forEach((key, tally) -> talliesBySize.merge(key, tally, Tally::merge));
     lockMicros.add(fork.lockMicros);
     overrunMicros.add(fork.overrunMicros);
+    excusedMicros.add(fork.excusedMicros);
+    coverage.merge(fork.coverage);
     failoverTimes.merge(fork.failoverTimes);
   }
 
@@ -109,6 +134,8 @@ public record AuditResult(
         new HashMap<>(),
         new Histogram(3),
         new Histogram(3),
+        new Histogram(3),
+        new LedgerCoverage(new HashMap<>()),
         FailoverTimes.createEmpty(settings));
   }
 }

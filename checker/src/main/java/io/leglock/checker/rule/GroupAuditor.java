@@ -1,5 +1,6 @@
 package io.leglock.checker.rule;
 
+import io.leglock.checker.fault.FaultPeriods;
 import io.leglock.checker.fault.LockDeadlines;
 import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.model.GroupRecords;
@@ -17,6 +18,8 @@ public final class GroupAuditor {
   private final OutcomeRules outcomes;
   private final TerminationRules termination;
   private final QuorumRules quorum;
+  private final StartedGroupRules startedGroups;
+  private final CoverageRecorder coverage;
   private final StatisticsRecorder statistics;
 
   public GroupAuditor(AuditSettings settings) {
@@ -26,26 +29,48 @@ public final class GroupAuditor {
     outcomes = new OutcomeRules(settings);
     termination = new TerminationRules(deadlines);
     quorum = new QuorumRules(settings);
+    FaultPeriods faults = new FaultPeriods(settings);
+    startedGroups = new StartedGroupRules(settings, deadlines, faults);
+    coverage = new CoverageRecorder(faults);
     statistics = new StatisticsRecorder(settings);
   }
 
-  /** Adds the violations and statistics of {@code group} to {@code result}. */
-  public void auditGroup(GroupRecords group, AuditResult result) {
-    int shard = group.findShard();
+  /** Adds the violations and statistics of {@code records} to {@code result}. */
+  public void auditGroup(GroupRecords records, AuditResult result) {
+    int shard = records.findShard();
     if (shardCount > 0 && shard >= shardCount) {
       throw new IllegalArgumentException(
           "group %s has shard %d, but shardReplicas has %d entries"
-              .formatted(group.key(), shard, shardCount));
+              .formatted(records.key(), shard, shardCount));
     }
     Findings findings = new Findings();
+    GroupRecords group = records;
+    if (DiskViews.hasReplacedDisk(records)) {
+      checkAllDisks(DiskViews.mergeAllDisks(records), shard, findings);
+      group = DiskViews.selectCurrentDisks(records);
+    }
     List<VenueLock> locks = VenueLock.listLocks(group.events());
     List<OrderLeg> legs = atomicity.checkGroup(group, locks, findings);
     outcomes.checkGroup(group, legs, findings);
-    result.addCount(Count.EXCUSED_LOCKS, termination.checkGroup(group, legs, locks, findings));
+    startedGroups.checkGroup(group, shard, legs, findings);
+    for (VenueLock lock : termination.checkGroup(group, legs, locks, findings)) {
+      result.addExcusedLock(lock);
+    }
     result.addCount(Count.REQUESTS_WITHOUT_QUORUM, quorum.checkGroup(group, shard, findings));
     if (!findings.isEmpty()) {
-      result.violations().addGroup(group, findings.getDetails());
+      result.violations().addGroup(records, findings.getDetails());
     }
+    coverage.recordGroup(records, shard, legs, locks, result.coverage());
     statistics.recordGroup(group, shard, locks, result);
+  }
+
+  private void checkAllDisks(GroupRecords group, int shard, Findings findings) {
+    List<VenueLock> locks = VenueLock.listLocks(group.events());
+    List<OrderLeg> legs = atomicity.checkGroup(group, locks, findings);
+    outcomes.checkGroup(group, legs, findings);
+    quorum.checkGroup(group, shard, findings);
+    // A lock that is open only on a replaced disk ended with that disk.
+    termination.checkGroup(
+        group, legs, locks.stream().filter(lock -> !lock.isOpen()).toList(), findings);
   }
 }

@@ -7,6 +7,7 @@ import io.leglock.checker.model.OrderLeg;
 import io.leglock.checker.model.Rule;
 import io.leglock.checker.model.VenueEvent;
 import io.leglock.checker.model.VenueLock;
+import java.util.ArrayList;
 import java.util.List;
 
 /** P3: every lock ends within TTL + 2 s, or within 2 s of the contact that its venue needs. */
@@ -17,11 +18,11 @@ final class TerminationRules {
     this.deadlines = deadlines;
   }
 
-  /** Returns the number of late locks that the recorded faults excuse. */
-  int checkGroup(
+  /** Returns the late locks that the recorded faults excuse. */
+  List<VenueLock> checkGroup(
       GroupRecords group, List<OrderLeg> legs, List<VenueLock> locks, Findings findings) {
     long startMicros = VenueLock.findFirstStartMicros(locks);
-    int excusedCount = 0;
+    List<VenueLock> excusedLocks = new ArrayList<>();
     for (VenueLock lock : locks) {
       if (lock.endMicros() <= deadlines.computeNormalDeadline(startMicros)) {
         continue;
@@ -29,7 +30,7 @@ final class TerminationRules {
       long deadlineMicros = deadlines.computeExtendedDeadline(group, legs, lock, startMicros);
       String subject = "the lock at " + Names.formatVenue(lock.venue());
       if (lock.endMicros() <= deadlineMicros) {
-        excusedCount++;
+        excusedLocks.add(lock);
       } else if (lock.isOpen()) {
         findings.add(Rule.OPEN_LOCK, subject + " has no final event");
         if (group.events().stream().anyMatch(event -> event.type() == VenueEvent.Type.EXECUTED)) {
@@ -45,6 +46,6 @@ final class TerminationRules {
                     (deadlineMicros - startMicros) / 1000));
       }
     }
-    return excusedCount;
+    return excusedLocks;
   }
 }

@@ -85,7 +85,8 @@ class PartitioningTest {
     List<Integer> eventCounts = new ArrayList<>();
     GroupScanner.scanGroups(
         Arrays.copyOf(partition.getBytes(), partition.getLength()),
-        group -> eventCounts.add(group.events().size()));
+        group -> eventCounts.add(group.events().size()),
+        size -> {});
     assertThat(eventCounts).containsExactly(2, 1);
   }
 }

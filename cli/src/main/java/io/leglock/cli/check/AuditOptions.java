@@ -41,6 +41,13 @@ final class AuditOptions {
   private int clockToleranceMs;
 
   @Option(
+      names = "--max-restart-ms",
+      paramLabel = "MS",
+      description =
+          "For how long after its repair began a fault can excuse a delay (default: ${DEFAULT-VALUE}).")
+  private int maxRestartMs = AuditSettings.DEFAULT_MAX_RESTART_MS;
+
+  @Option(
       names = "--measured-start-micros",
       paramLabel = "TIME",
       description = "Unix time at which the statistics start (default: the first group).")
@@ -86,6 +93,7 @@ final class AuditOptions {
         Objects.requireNonNullElse(
             lockTtlMs, config == null ? DEFAULT_LOCK_TTL_MS : config.lockTtlMs()),
         clockToleranceMs,
+        maxRestartMs,
         measuredStartMicros,
         measuredEndMicros,
         config == null ? List.of() : ClusterAudit.listShardReplicas(config.toTopology()),

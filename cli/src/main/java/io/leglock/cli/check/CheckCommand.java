@@ -2,9 +2,11 @@ package io.leglock.cli.check;
 
 import io.leglock.checker.Checker;
 import io.leglock.checker.model.AuditSettings;
+import io.leglock.harness.audit.ClusterAudit;
 import io.leglock.server.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,6 +42,11 @@ public final class CheckCommand implements Callable<Integer> {
     inputs.requireBothKinds(cluster);
     AuditSettings settings = audit.readSettings(cluster);
     return report.publishReport(
-        settings, Checker.audit(inputs.openInputs(cluster), settings, audit.getResources()), null);
+        settings,
+        Checker.audit(
+            inputs.openInputs(cluster == null ? List.of() : ClusterAudit.listLedgers(cluster)),
+            settings,
+            audit.getResources()),
+        null);
   }
 }

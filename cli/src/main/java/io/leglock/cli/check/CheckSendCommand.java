@@ -2,6 +2,7 @@ package io.leglock.cli.check;
 
 import io.leglock.checker.remote.RecordSender;
 import io.leglock.cli.ClusterOption;
+import io.leglock.harness.audit.ClusterAudit;
 import io.leglock.server.config.ClusterDirectory;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -29,7 +30,8 @@ final class CheckSendCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterDirectory directory = cluster.getDirectory();
     new RecordSender(network.listCheckers(), name, network.readSenderCredentials(directory))
-        .sendInputs(inputs.openInputs(directory), network.getTimeout());
+        .sendInputs(
+            inputs.openInputs(ClusterAudit.listLocalLedgers(directory)), network.getTimeout());
     return 0;
   }
 }

@@ -3,7 +3,6 @@ package io.leglock.cli.check;
 import io.leglock.checker.input.InputFiles;
 import io.leglock.checker.partition.AuditInput;
 import io.leglock.harness.audit.ClusterAudit;
-import io.leglock.harness.audit.LedgerSegment;
 import io.leglock.server.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,7 +34,8 @@ final class InputOptions {
     }
   }
 
-  List<AuditInput> openInputs(@Nullable ClusterDirectory cluster) throws IOException {
+  /** Reads {@code ledgerDirectories} unless {@code --ledger} was given. */
+  List<AuditInput> openInputs(List<Path> ledgerDirectories) throws IOException {
     List<AuditInput> inputs = new ArrayList<>();
     for (Path history : histories) {
       inputs.addAll(InputFiles.openHistories(history));
@@ -43,8 +43,8 @@ final class InputOptions {
     for (Path ledger : ledgers) {
       inputs.addAll(InputFiles.openLedgers(ledger));
     }
-    if (ledgers.isEmpty() && cluster != null) {
-      inputs.addAll(LedgerSegment.listSegments(ClusterAudit.listLocalLedgers(cluster)));
+    if (ledgers.isEmpty()) {
+      inputs.addAll(ClusterAudit.openLedgers(ledgerDirectories));
     }
     return inputs;
   }

@@ -37,6 +37,6 @@ final class ReportOptions {
     if (outputDirectory != null) {
       report.write(outputDirectory);
     }
-    return report.isPassed() ? 0 : 1;
+    return report.getExitCode();
   }
 }

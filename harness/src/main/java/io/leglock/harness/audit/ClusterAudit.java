@@ -26,8 +26,45 @@ public final class ClusterAudit {
       Path temporaryDirectory)
       throws IOException {
     List<AuditInput> inputs = new ArrayList<>(InputFiles.openHistories(historyDirectory));
-    inputs.addAll(LedgerSegment.listSegments(ledgerDirectories));
+    inputs.addAll(openLedgers(ledgerDirectories));
     return Checker.audit(inputs, settings, Resources.createDefault(temporaryDirectory));
+  }
+
+  /** Opens each ledger and those of the disks that it replaced. Throws if one lacks its start. */
+  public static List<AuditInput> openLedgers(List<Path> ledgerDirectories) throws IOException {
+    List<AuditInput> inputs = new ArrayList<>();
+    for (Path current : ledgerDirectories) {
+      inputs.addAll(openLedger(current, 0));
+      for (int disk = 1; Files.exists(getReplacedLedger(current, disk)); disk++) {
+        inputs.addAll(openLedger(getReplacedLedger(current, disk), disk));
+      }
+    }
+    return inputs;
+  }
+
+  /**
+   * Returns where the ledger of a venue's replaced {@code disk} is kept: beside its data directory.
+   */
+  public static Path getReplacedLedger(Path ledgerDirectory, int disk) {
+    return Path.of(ledgerDirectory.toAbsolutePath().getParent() + ".replaced-ledger-" + disk);
+  }
+
+  private static List<AuditInput> openLedger(Path directory, int replacedDisk) throws IOException {
+    List<LedgerSegment> segments =
+        Files.isDirectory(directory) ? LedgerSegment.listSegments(List.of(directory)) : List.of();
+    if (segments.isEmpty() || segments.get(0).number() != 0) {
+      throw new IOException(
+          "the audit is incomplete: the ledger " + directory + " or its first segment is missing");
+    }
+    return segments.stream()
+        .<AuditInput>map(
+            segment ->
+                partitioner ->
+                    segment.readEvents(
+                        event ->
+                            partitioner.addEvent(
+                                Conversions.toVenueEvent(event).withReplacedDisk(replacedDisk))))
+        .toList();
   }
 
   /** Returns the names of the nodes that host each shard. */
@@ -37,11 +74,15 @@ public final class ClusterAudit {
         .toList();
   }
 
-  /** Returns the ledger directories that exist on this host. */
-  public static List<Path> listLocalLedgers(ClusterDirectory cluster) {
+  /** Returns the ledger directory of every venue. */
+  public static List<Path> listLedgers(ClusterDirectory cluster) {
     return cluster.readConfig().venues().stream()
         .map(venue -> cluster.getDataDirectory(venue).resolve("ledger"))
-        .filter(Files::isDirectory)
         .toList();
+  }
+
+  /** Returns the ledger directories that exist on this host. */
+  public static List<Path> listLocalLedgers(ClusterDirectory cluster) {
+    return listLedgers(cluster).stream().filter(Files::isDirectory).toList();
   }
 }

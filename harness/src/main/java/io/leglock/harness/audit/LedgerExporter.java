@@ -10,31 +10,64 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
-/** Writes ledgers as JSON Lines, with one line for each leg and event. */
+/**
+ * Writes ledgers as JSON Lines, with one line for each leg and event. The first line of each venue
+ * declares the size of every ledger, so that the checker detects a truncated copy.
+ */
 public final class LedgerExporter {
-  private LedgerExporter() {}
+  private final JsonGenerator json;
+  private final Map<Integer, Long> lineCountsByVenue = new TreeMap<>();
+  private final Set<Integer> startedVenues = new HashSet<>();
 
-  public static void exportLedgers(List<Path> ledgerDirectories, Writer out) throws IOException {
-    JsonGenerator json = new JsonFactory().setRootValueSeparator(null).createGenerator(out);
-    for (LedgerSegment segment : LedgerSegment.listSegments(ledgerDirectories)) {
-      segment.readEvents(
-          event -> {
-            try {
-              for (IndexedLeg leg : event.order().legs()) {
-                writeLine(event, leg, json);
-              }
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-          });
-    }
-    json.flush();
+  private LedgerExporter(JsonGenerator json) {
+    this.json = json;
   }
 
-  private static void writeLine(LedgerEvent event, IndexedLeg leg, JsonGenerator json)
-      throws IOException {
+  /** A running venue can append between the two passes, so a declared size is a lower bound. */
+  public static void exportLedgers(List<Path> ledgerDirectories, Writer out) throws IOException {
+    LedgerExporter exporter =
+        new LedgerExporter(new JsonFactory().setRootValueSeparator(null).createGenerator(out));
+    List<LedgerSegment> segments = LedgerSegment.listSegments(ledgerDirectories);
+    for (LedgerSegment segment : segments) {
+      segment.readEvents(
+          event ->
+              exporter.lineCountsByVenue.merge(
+                  event.venue(), (long) event.order().legs().size(), Long::sum));
+    }
+    for (LedgerSegment segment : segments) {
+      segment.readEvents(exporter::writeEvent);
+    }
+    exporter.json.flush();
+  }
+
+  private void writeEvent(LedgerEvent event) {
+    try {
+      for (IndexedLeg leg : event.order().legs()) {
+        writeLine(event, leg);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void writeLedgerSizes() throws IOException {
+    json.writeArrayFieldStart("ledgerSizes");
+    for (Map.Entry<Integer, Long> size : lineCountsByVenue.entrySet()) {
+      json.writeStartObject();
+      json.writeStringField("venue", NameFormat.VENUE.format(size.getKey()));
+      json.writeNumberField("lineCount", size.getValue());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private void writeLine(LedgerEvent event, IndexedLeg leg) throws IOException {
     json.writeStartObject();
     json.writeStringField("venue", NameFormat.VENUE.format(event.venue()));
     json.writeStringField("account", NameFormat.ACCOUNT.format(event.order().id().account()));
@@ -58,6 +91,9 @@ public final class LedgerExporter {
     json.writeNumberField("hostMicros", event.hostMicros());
     json.writeNumberField("shard", event.shard());
     json.writeNumberField("sequence", event.sequence());
+    if (startedVenues.add(event.venue())) {
+      writeLedgerSizes();
+    }
     json.writeEndObject();
     json.writeRaw('\n');
   }

@@ -1,7 +1,5 @@
 package io.leglock.harness.audit;
 
-import io.leglock.checker.partition.AuditInput;
-import io.leglock.checker.partition.Partitioner;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.protocol.codec.MalformedDataException;
@@ -16,7 +14,7 @@ import java.util.function.Consumer;
 /**
  * One segment of a venue's ledger. It starts with a checkpoint, so segments are read in parallel.
  */
-public record LedgerSegment(Path directory, long number) implements AuditInput {
+public record LedgerSegment(Path directory, long number) {
   /** Returns the segments of each directory in order. */
   public static List<LedgerSegment> listSegments(List<Path> ledgerDirectories) throws IOException {
     List<LedgerSegment> segments = new ArrayList<>();
@@ -38,10 +36,5 @@ public record LedgerSegment(Path directory, long number) implements AuditInput {
     } catch (CorruptLogException | MalformedDataException e) {
       throw new IOException("segment " + number + " of " + directory + ": " + e.getMessage(), e);
     }
-  }
-
-  @Override
-  public void readInto(Partitioner partitioner) throws IOException {
-    readEvents(event -> partitioner.addEvent(Conversions.toVenueEvent(event)));
   }
 }

@@ -1,5 +1,6 @@
 package io.leglock.harness.fault;
 
+import io.leglock.harness.audit.ClusterAudit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,8 +20,18 @@ final class DiskDamage {
   static void saveCopy(Path dataDirectory) throws IOException {
     Path copy = getCopyDirectory(dataDirectory);
     IoUtil.delete(copy.toFile(), false);
-    for (Path path : listPaths(dataDirectory)) {
-      Files.copy(path, copy.resolve(dataDirectory.relativize(path)));
+    copyTree(dataDirectory, copy);
+  }
+
+  /** Keeps a venue's ledger for the audit, before its disk is replaced or damaged. */
+  static void keepLedger(Path dataDirectory) throws IOException {
+    Path ledger = dataDirectory.resolve("ledger");
+    int disk = 1;
+    while (Files.exists(ClusterAudit.getReplacedLedger(ledger, disk))) {
+      disk++;
+    }
+    if (Files.exists(ledger)) {
+      copyTree(ledger, ClusterAudit.getReplacedLedger(ledger, disk));
     }
   }
 
@@ -54,6 +65,12 @@ final class DiskDamage {
     content[offset] = (byte) ~content[offset];
     Files.write(segment, content);
     return dataDirectory.relativize(segment) + " at offset " + offset;
+  }
+
+  private static void copyTree(Path source, Path target) throws IOException {
+    for (Path path : listPaths(source)) {
+      Files.copy(path, target.resolve(source.relativize(path)));
+    }
   }
 
   private static Path getCopyDirectory(Path dataDirectory) {

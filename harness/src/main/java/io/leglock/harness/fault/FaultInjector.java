@@ -89,8 +89,9 @@ final class FaultInjector {
     long endMicros = Fault.NEVER;
     try {
       sleepFor(fault.durationNs());
+      damageDisks(fault, random);
       healMicros = clock.getHostMicros();
-      undoFault(fault, random);
+      undoFault(fault);
       endMicros = clock.getHostMicros();
     } finally {
       records.add(fault.toRecord(startMicros, activeMicros, healMicros, endMicros));
@@ -123,9 +124,9 @@ final class FaultInjector {
     }
   }
 
-  private void undoFault(ResolvedFault fault, SplittableRandom random) throws IOException {
+  private void undoFault(ResolvedFault fault) throws IOException {
     switch (fault.action()) {
-      case KILL -> restartTargets(fault, random);
+      case KILL -> restartTargets(fault);
       case PAUSE, COPY_DISK -> fault.targets().forEach(cluster::resume);
       case PARTITION -> sendRequest(fault, FaultRequest.blockLinks(List.of(), List.of()));
       case SLOW_DISK -> sendRequest(fault, FaultRequest.delayFsync(0));
@@ -135,18 +136,25 @@ final class FaultInjector {
     }
   }
 
-  private void restartTargets(ResolvedFault fault, SplittableRandom random) throws IOException {
+  private void damageDisks(ResolvedFault fault, SplittableRandom random) throws IOException {
+    Disk disk = fault.action() == Action.KILL ? fault.spec().disk() : Disk.INTACT;
     for (String name : fault.targets()) {
       Path directory = cluster.getDataDirectory(name);
-      switch (fault.spec().disk()) {
+      if (disk != Disk.INTACT) {
+        DiskDamage.keepLedger(directory);
+      }
+      switch (disk) {
         case INTACT -> {}
         case OLD -> DiskDamage.restoreCopy(directory);
         case EMPTY -> cluster.killAndEraseDisk(name);
         case CORRUPT ->
             printProgress("corrupted " + name + "/" + DiskDamage.corruptLog(directory, random));
       }
-      cluster.start(name);
     }
+  }
+
+  private void restartTargets(ResolvedFault fault) {
+    fault.targets().forEach(cluster::start);
     cluster.awaitReady(fault.targets());
     printProgress("ready again: " + ResolvedFault.formatNames(fault.targets()));
   }

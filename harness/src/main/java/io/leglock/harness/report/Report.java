@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +42,11 @@ public final class Report {
 
   public boolean isPassed() {
     return json.path("passed").asBoolean();
+  }
+
+  /** Returns 0 if the audit passed, 1 on a violation, and otherwise 2: it is incomplete. */
+  public int getExitCode() {
+    return isPassed() ? 0 : violations.countsByPromise().isEmpty() ? 2 : 1;
   }
 
   public ObjectNode getJson() {
@@ -76,18 +82,20 @@ public final class Report {
     appendAllFields(text, "latency ms", json.path("commitLatencyMs"));
     appendAllFields(text, "aborts", json.path("abortsByReason"));
     appendAllFields(text, "refusals", json.path("refusalsByCode"));
-    appendFields(
-        text,
-        "venues",
-        json,
-        "maxLockMs",
-        "excusedLocks",
-        "throttleRejects",
-        "duplicateReservations");
+    appendFields(text, "venues", json, "maxLockMs", "throttleRejects", "duplicateReservations");
+
     if (!json.path("faults").isEmpty()) {
       appendFields(text, "faults", json, "maxFailoverMs");
     }
     appendAllFields(text, "violations", json.path("violations"));
+    text.append(
+        "%-11s %s violations, %s excused locks, held for p50 %s ms and at most %s ms\n"
+            .formatted(
+                "P3",
+                json.at("/violations/P3"),
+                json.path("excusedLocks"),
+                json.at("/locks/excusedMs/p50"),
+                json.at("/locks/excusedMs/max")));
     appendAllFields(text, "by rule", json.path("violationsByRule"));
     violations.examples().stream()
         .limit(MAX_SUMMARY_EXAMPLES)
@@ -102,11 +110,12 @@ public final class Report {
                           example.detail()));
               example.records().forEach(record -> text.append("    ").append(record).append('\n'));
             });
+    json.path("incomplete").forEach(gap -> text.append("incomplete: " + gap.asText() + "\n"));
     return text.append(
             String.format(
                 Locale.ROOT,
                 "%s: %,d groups audited against P1 to P5",
-                isPassed() ? "PASS" : "FAIL",
+                List.of("PASS", "FAIL", "INCOMPLETE").get(getExitCode()),
                 json.at("/audited/groups").asLong()))
         .toString();
   }

@@ -56,11 +56,14 @@ final class ReportJson {
             .objectNode()
             .put("formatVersion", 1)
             .put("title", title)
-            .put("passed", result.violations().countsByPromise().isEmpty())
+            .put(
+                "passed",
+                result.violations().countsByPromise().isEmpty() && result.listGaps().isEmpty())
             .put("measuredStartMicros", originMicros)
             .put("measuredSeconds", measuredSeconds)
             .put("lockTtlMs", settings.lockTtlMs())
-            .put("clockToleranceMs", settings.clockToleranceMs());
+            .put("clockToleranceMs", settings.clockToleranceMs())
+            .put("maxRestartMs", settings.maxRestartMs());
     putTotals(json, result.allGroups().tally());
     json.put("throttleRejects", measurements == null ? null : measurements.throttleRejects());
     json.put(
@@ -111,6 +114,7 @@ final class ReportJson {
     putPercentiles(locks.putObject("heldMs"), result.lockMicros()::getValueAtPercentile)
         .put("mean", Math.rint(result.lockMicros().getMean()) / 1e3);
     putPercentiles(locks.putObject("pastTtlMs"), result.overrunMicros()::getValueAtPercentile);
+    putPercentiles(locks.putObject("excusedMs"), result.excusedMicros()::getValueAtPercentile);
   }
 
   private void putViolations(ObjectNode json) {
@@ -123,6 +127,7 @@ final class ReportJson {
       promises.put(promise.name(), violations.countsByPromise().getOrDefault(promise, 0L));
     }
     json.set("violationsByRule", JsonDocument.MAPPER.valueToTree(violations.countsByRule()));
+    result.listGaps().forEach(json.putArray("incomplete")::add);
     ArrayNode examples = json.putArray("violationExamples");
     for (Violation example : violations.examples()) {
       examples

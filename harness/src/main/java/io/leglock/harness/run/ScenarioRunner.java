@@ -97,10 +97,14 @@ public final class ScenarioRunner {
   private Report auditRun(
       LocalCluster cluster, RunDirectory directory, RunClock clock, Measurements measurements)
       throws IOException {
+    // A process that shares its core with others starts that many times slower.
+    int processesPerCore =
+        Math.max(1, cluster.listNames().size() / Runtime.getRuntime().availableProcessors());
     AuditSettings settings =
         new AuditSettings(
             scenario.cluster().lockTtlMs(),
             0,
+            AuditSettings.DEFAULT_MAX_RESTART_MS * processesPerCore,
             clock.originMicros(),
             clock.originMicros() + RunClock.toNanos(scenario.durationSeconds()) / 1_000,
             ClusterAudit.listShardReplicas(cluster.getConfig().toTopology()),

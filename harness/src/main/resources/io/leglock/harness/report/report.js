@@ -37,13 +37,19 @@ function createHeader() {
       `${formatNumber(report.audited.groups)} groups audited`;
   return createHtml('header', {},
       createHtml('div', {}, createHtml('h1', {}, report.title), createHtml('p', {class: 'muted'}, subtitle)),
-      createHtml('div', {class: `verdict ${report.passed ? 'pass' : 'fail'}`}, report.passed ? 'PASS' : 'FAIL'));
+      createHtml('div', {class: `verdict ${report.passed ? 'pass' : 'fail'}`}, getVerdict()));
+}
+
+function getVerdict() {
+  return report.passed ? 'PASS' : report.violationExamples.length ? 'FAIL' : 'INCOMPLETE';
 }
 
 function createPromises() {
   return createHtml('div', {class: 'figures'}, ...Object.entries(report.violations).map(([promise, count]) =>
     createFigure(`${promise} ${PROMISE_NAMES[promise]}`,
-        formatNumber(count, count === 1 ? ' violation' : ' violations'), '', count ? 'fail' : 'pass')));
+        formatNumber(count, count === 1 ? ' violation' : ' violations'),
+        promise === 'P3' ? `${formatNumber(report.excusedLocks)} excused locks, up to ${formatNumber(report.locks.excusedMs.max, ' ms')}` : '',
+        count ? 'fail' : 'pass')));
 }
 
 function createKeyFigures() {
@@ -59,7 +65,9 @@ function createKeyFigures() {
 }
 
 function createViolations() {
-  return report.passed ? '' : createCard('Violation examples', ...report.violationExamples.map((example) =>
+  return report.passed ? '' : createCard('Findings',
+      ...report.incomplete.map((gap) => createHtml('p', {}, `Incomplete: ${gap}`)),
+      ...report.violationExamples.map((example) =>
     createHtml('details', {},
         createHtml('summary', {}, createHtml('b', {class: 'fail'}, `${example.promise} ${example.rule}`),
             ` in ${example.group}: ${example.detail}`),
@@ -133,7 +141,7 @@ function createTables() {
       createBreakdown('Splits', 'Groups', report.splits, (split) => split.name));
 }
 
-document.title = `${report.passed ? 'PASS' : 'FAIL'}: ${report.title}`;
+document.title = `${getVerdict()}: ${report.title}`;
 document.querySelector('main').append(
     createHeader(), createPromises(), createViolations(), createKeyFigures(), createTimeline(),
     createTable('Faults', ['Fault', 'Start, s', 'Duration, ms', 'Every shard commits again after, ms'], faults.map((fault) => [

@@ -112,6 +112,7 @@ class ReportTest {
         new AuditSettings(
             50,
             0,
+            AuditSettings.DEFAULT_MAX_RESTART_MS,
             toMicros(0),
             toMicros(2_000),
             Collections.nCopies(2, List.of("C0", "C1", "C2")),
