@@ -26,7 +26,7 @@ import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.storage.archive.MemoryArchive;
+import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.log.MemoryLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -86,7 +86,8 @@ final class ScriptedShard implements ReplicaHost, Replica {
             log,
             new Metrics());
     lane.nowNs = 1_000 * MILLISECOND_NS;
-    shard = new ShardReplica(0, lane, this, new MemoryArchive(), notice -> {});
+    shard =
+        new ShardReplica(0, lane, this, ArchiveStore.createInMemory().openArchive(0), notice -> {});
   }
 
   static Group createGroup(int account, String id) {

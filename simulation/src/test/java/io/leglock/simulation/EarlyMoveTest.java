@@ -22,7 +22,7 @@ class EarlyMoveTest {
     Scheduler scheduler = new Scheduler();
     RunContext context =
         new RunContext(scheduler, new SeededRandom(1), new Trace(scheduler, null), new Metrics());
-    ClusterShape shape = new ClusterShape(6, 3, 1, 1, 2, 50, ConsensusSettings.DEFAULT);
+    ClusterShape shape = new ClusterShape(6, 3, 1, 1, 2, 50, ConsensusSettings.DEFAULT, 50, -1);
     Cluster cluster =
         new Cluster(
             context,

@@ -17,7 +17,8 @@ import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Ballot;
-import io.leglock.storage.archive.MemoryArchive;
+import io.leglock.storage.archive.ArchiveStore;
+import io.leglock.storage.archive.OutcomeArchive;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +26,7 @@ class ShardStateTest {
   private static final Encoded<Outcome> FILLS =
       Encoded.of(Outcome.ofCommit(List.of(new Fill(0, 1, 1), new Fill(1, 1, 1))));
 
-  private final MemoryArchive archive = new MemoryArchive();
+  private final OutcomeArchive archive = ArchiveStore.createInMemory().openArchive(0);
   private final ShardState state = new ShardState(archive, new Metrics());
 
   @Test
@@ -73,7 +74,8 @@ class ShardStateTest {
         1,
         createBegin("a", 0, 1),
         new Command.DecideAbort(0, AbortReason.of(AbortCode.START_TIMEOUT)));
-    ShardState restored = new ShardState(new MemoryArchive(), new Metrics());
+    ShardState restored =
+        new ShardState(ArchiveStore.createInMemory().openArchive(0), new Metrics());
     assertThatThrownBy(() -> restored.restoreSnapshot(state.encodeSnapshot()))
         .hasMessageContaining("covers 1 outcomes, but the archive has 0");
   }

@@ -2,10 +2,10 @@ package io.leglock.storage.log;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import io.leglock.protocol.codec.Encoder;
-import java.io.ByteArrayInputStream;
+import io.leglock.storage.memory.MemoryDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,22 +55,9 @@ public final class SegmentFuzzer {
     }
   }
 
-  private static SegmentSource createSource(byte[] file) {
-    return new SegmentSource() {
-      @Override
-      public List<Long> listSegments() {
-        return List.of(0L);
-      }
-
-      @Override
-      public InputStream openSegment(long segment, long offset) {
-        return new ByteArrayInputStream(file, (int) offset, file.length);
-      }
-
-      @Override
-      public String getFileName(long segment) {
-        return "segment-" + segment;
-      }
-    };
+  private static SegmentDirectory createSource(byte[] file) throws IOException {
+    SegmentDirectory source = new SegmentDirectory(new MemoryDisk().getRoot());
+    Files.write(source.getPath(0), file);
+    return source;
   }
 }

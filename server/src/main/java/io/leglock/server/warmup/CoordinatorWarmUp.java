@@ -21,6 +21,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.storage.archive.ArchiveStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -156,7 +157,7 @@ public final class CoordinatorWarmUp {
                 SETTINGS,
                 network,
                 cluster.createLog(),
-                shard -> cluster.createArchive(),
+                ArchiveStore.createInMemory()::openArchive,
                 random,
                 metrics,
                 cluster.getNowNs()));

@@ -9,8 +9,6 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.storage.archive.MemoryArchive;
-import io.leglock.storage.archive.OutcomeArchive;
 import io.leglock.storage.log.DurableLog;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.venue.SimulatedVenue;
@@ -35,7 +33,6 @@ final class MemoryCluster {
 
   private final Map<Address, Actor> actors = new LinkedHashMap<>();
   private final List<MemoryLog> logs = new ArrayList<>();
-  private final List<MemoryArchive> archives = new ArrayList<>();
   private final Deque<Runnable> deliveries = new ArrayDeque<>();
   private final Encoder encoder = new Encoder();
   private @Nullable Address isolatedAddress;
@@ -43,12 +40,6 @@ final class MemoryCluster {
 
   long getNowNs() {
     return nowNs;
-  }
-
-  OutcomeArchive createArchive() {
-    MemoryArchive archive = new MemoryArchive();
-    archives.add(archive);
-    return archive;
   }
 
   DurableLog createLog() {
@@ -98,7 +89,6 @@ final class MemoryCluster {
     }
     actors.values().forEach(actor -> actor.poll(nowNs));
     logs.forEach(MemoryLog::completeSync);
-    archives.forEach(MemoryArchive::completeSync);
   }
 
   /**

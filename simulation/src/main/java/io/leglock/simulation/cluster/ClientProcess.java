@@ -61,11 +61,11 @@ final class ClientProcess extends SimulatedProcess {
 
   @Override
   protected List<EventLoop> createLoops() {
-    return List.of(new EventLoop(this, address, actor, List.of()));
+    return List.of(new EventLoop(this, address, actor, () -> null));
   }
 
   @Override
-  protected void crashDisk() {
+  protected void crashDisk(boolean isPowerLoss) {
     throw new UnsupportedOperationException(this + " cannot crash");
   }
 

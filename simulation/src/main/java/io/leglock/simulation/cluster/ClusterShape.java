@@ -10,7 +10,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The size and settings of a run's cluster. Limits are tiny, so that a short run reaches them. */
+/**
+ * The size and settings of a run's cluster. Limits are tiny, so that a short run reaches them.
+ *
+ * @param idHashMask the bits of an ID's hash that the index uses, so that hashes can collide
+ */
 public record ClusterShape(
     int nodeCount,
     int replicaCount,
@@ -18,7 +22,9 @@ public record ClusterShape(
     int shardCount,
     int venueCount,
     int lockTtlMs,
-    ConsensusSettings consensus) {
+    ConsensusSettings consensus,
+    int indexBatchKeyCount,
+    long idHashMask) {
   static final int CLIENT_COUNT = 2;
   static final int SYMBOL_COUNT = 2;
   static final int ACCOUNT_COUNT = 4;
@@ -37,7 +43,9 @@ public record ClusterShape(
         new ConsensusSettings(
             random.nextLogUniform(500, 50_000),
             (int) random.nextLogUniform(1, 300),
-            random.nextLogUniform(200, 50_000)));
+            random.nextLogUniform(200, 50_000)),
+        (int) random.nextLogUniform(8, 50),
+        random.pickElement(List.of(-1L, 0xFFL)));
   }
 
   /** Returns a membership for one shard. */

@@ -9,18 +9,20 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.simulation.runtime.EventLoop;
-import io.leglock.storage.archive.MemoryArchive;
+import io.leglock.storage.archive.ArchiveSettings;
+import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.OutcomeArchive;
 import io.leglock.storage.log.MemoryLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A coordinator node: a production {@link CoordinatorLane} for each lane, on simulated disks. */
 public final class CoordinatorProcess extends NodeProcess {
@@ -31,29 +33,11 @@ public final class CoordinatorProcess extends NodeProcess {
               new Grant("simulation", List.of(AccountRange.ALL), true)),
           List.of());
 
-  private record DiskImage(List<MemoryLog> logs, List<MemoryArchive> archives) {
-    static DiskImage createEmpty(ClusterShape shape) {
-      return new DiskImage(
-          Stream.generate(MemoryLog::new).limit(shape.laneCount()).toList(),
-          Stream.generate(MemoryArchive::new).limit(shape.shardCount()).toList());
-    }
-
-    DiskImage mapFiles(
-        Function<MemoryLog, MemoryLog> logMapper,
-        Function<MemoryArchive, MemoryArchive> archiveMapper) {
-      return new DiskImage(
-          logs.stream().map(logMapper).toList(), archives.stream().map(archiveMapper).toList());
-    }
-  }
-
   private final List<CoordinatorLane> lanes = new ArrayList<>();
-  private DiskImage disk;
-  private DiskImage backup;
+  private final Map<Integer, OutcomeArchive> archives = new TreeMap<>();
 
   CoordinatorProcess(Cluster cluster, int node) {
     super(cluster, NameFormat.COORDINATOR, node);
-    disk = DiskImage.createEmpty(cluster.getShape());
-    backup = DiskImage.createEmpty(cluster.getShape());
   }
 
   /** Returns what {@code cluster status} would show for this node's replica of {@code shard}. */
@@ -64,33 +48,14 @@ public final class CoordinatorProcess extends NodeProcess {
         .findFirst();
   }
 
+  /** Returns 0 unless the archive of {@code shard} is open. */
   public long getArchiveSize(int shard) {
-    return disk.archives().get(shard).getSize();
+    OutcomeArchive archive = archives.get(shard);
+    return archive == null ? 0 : archive.getSize();
   }
 
   public void beginShutdown() {
     submitToLanes(CoordinatorLane::beginShutdown);
-  }
-
-  @Override
-  public void takeBackup() {
-    backup = disk.mapFiles(MemoryLog::copy, MemoryArchive::copy);
-  }
-
-  @Override
-  public void discardBackup() {
-    backup = DiskImage.createEmpty(cluster.getShape());
-  }
-
-  @Override
-  public void restoreBackup() {
-    disk = backup.mapFiles(MemoryLog::copy, MemoryArchive::copy);
-  }
-
-  @Override
-  public void setDiskFull(boolean isDiskFull) {
-    disk.logs().forEach(log -> log.setDiskFull(isDiskFull));
-    disk.archives().forEach(archive -> archive.setBacklogged(isDiskFull));
   }
 
   @Override
@@ -100,25 +65,22 @@ public final class CoordinatorProcess extends NodeProcess {
 
   @Override
   protected List<EventLoop> createLoops() {
-    return IntStream.range(0, disk.logs().size()).mapToObj(this::createLoop).toList();
+    ArchiveStore store = openStore();
+    return IntStream.range(0, cluster.getShape().laneCount())
+        .mapToObj(laneIndex -> createLoop(laneIndex, store))
+        .toList();
   }
 
   @Override
-  protected void crashDisk() {
+  void onStopped() {
     lanes.clear();
-    disk =
-        disk.mapFiles(
-            log -> log.crash(context.random()), archive -> archive.crash(context.random()));
+    archives.clear();
   }
 
-  private EventLoop createLoop(int laneIndex) {
+  private EventLoop createLoop(int laneIndex, ArchiveStore store) {
     Address address = Address.ofCoordinator(getIndex(), laneIndex);
     ClusterShape shape = cluster.getShape();
-    MemoryLog log = disk.logs().get(laneIndex);
-    List<EventLoop.Disk> disks = new ArrayList<>(List.of(log::startSync));
-    for (int shard = laneIndex; shard < shape.shardCount(); shard += shape.laneCount()) {
-      disks.add(disk.archives().get(shard)::startSync);
-    }
+    MemoryLog log = openLog("log-" + laneIndex);
     CoordinatorLane lane =
         new CoordinatorLane(
             address,
@@ -127,22 +89,36 @@ public final class CoordinatorProcess extends NodeProcess {
             new ShardSettings(shape.lockTtlMs(), shape.consensus()),
             cluster.getNetwork().createLink(address),
             log,
-            this::openArchive,
+            shard -> archives.computeIfAbsent(shard, unused -> openArchive(shard, store)),
             new Random(context.random().nextLong()),
             context.metrics(),
             getClock().getNowNs());
     lanes.add(lane);
-    return new EventLoop(this, address, lane, disks);
+    return new EventLoop(this, address, lane, log::startSync);
   }
 
-  private OutcomeArchive openArchive(int shard) {
-    MemoryArchive archive = disk.archives().get(shard);
-    archive.setAppendListener(
-        group -> {
+  private ArchiveStore openStore() {
+    ClusterShape shape = cluster.getShape();
+    ArchiveSettings settings =
+        new ArchiveSettings(
+            shape.indexBatchKeyCount(),
+            id -> id.computeHash() & shape.idHashMask(),
+            context.random(),
+            name -> createExecutor());
+    try {
+      return new ArchiveStore(getDisk().getRoot().resolve("archive"), diskFaults, settings);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private OutcomeArchive openArchive(int shard, ArchiveStore store) {
+    return AppendObserver.observeAppends(
+        store.openArchive(shard),
+        (group, position) -> {
           context.trace().printLine(() -> this + " archives " + group);
-          cluster.getHistory().onArchived(shard, archive.getSize(), group);
+          cluster.getHistory().onArchived(shard, position, group);
         });
-    return archive;
   }
 
   private void submitToLanes(Consumer<CoordinatorLane> action) {

@@ -1,13 +1,30 @@
 package io.leglock.simulation.cluster;
 
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.simulation.runtime.SeededRandom;
+import io.leglock.simulation.runtime.SimulatedExecutor;
 import io.leglock.simulation.runtime.SimulatedProcess;
+import io.leglock.storage.disk.BackgroundExecutor;
+import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.log.MemoryLog;
+import io.leglock.storage.memory.MemoryDisk;
+import java.util.ArrayList;
+import java.util.List;
 
-/** A coordinator or venue process, whose disk can be replaced by an old or empty one. */
+/** A coordinator or venue process, with its disk and a backup of it. */
 public abstract class NodeProcess extends SimulatedProcess {
+  private static final int MAX_CRASH_OPERATION_COUNT = 20;
+
   final Cluster cluster;
+  final DiskFaults diskFaults = new DiskFaults();
 
   private final int index;
+
+  /** For each thread that writes to the disk, the action that runs all its pending writes. */
+  private final List<Runnable> writers = new ArrayList<>();
+
+  private MemoryDisk disk = new MemoryDisk();
+  private MemoryDisk backup = new MemoryDisk();
 
   NodeProcess(Cluster cluster, NameFormat nameFormat, int index) {
     super(cluster.getContext(), nameFormat.format(index));
@@ -19,16 +36,60 @@ public abstract class NodeProcess extends SimulatedProcess {
     return index;
   }
 
-  /** Keeps a copy of what is durable now. Before the first call, the backup is an empty disk. */
-  public abstract void takeBackup();
+  public final MemoryDisk getDisk() {
+    return disk;
+  }
 
-  public abstract void discardBackup();
+  /** Keeps a copy of what is durable now. Before the first call, the backup is an empty disk. */
+  public final void takeBackup() {
+    backup = disk.copySynced();
+  }
+
+  public final void discardBackup() {
+    backup = new MemoryDisk();
+  }
 
   /** Replaces the disk of this stopped process with its backup. */
-  public abstract void restoreBackup();
+  public void restoreBackup() {
+    disk = backup.copySynced();
+  }
 
-  public abstract void setDiskFull(boolean isDiskFull);
+  public final void setDiskFull(boolean isDiskFull) {
+    diskFaults.setDiskFull(isDiskFull);
+  }
 
   /** Passes the cluster's current topology to the running actors. */
   abstract void reloadTopology();
+
+  /** Called after a crash, when {@link #getDisk} has what the next start will find. */
+  abstract void onStopped();
+
+  final MemoryLog openLog(String directoryName) {
+    MemoryLog log = new MemoryLog(disk, directoryName, diskFaults);
+    writers.add(
+        () -> {
+          log.completeWrites(context.random().nextInt(log.getPendingWriteCount() + 1));
+          log.completeSync();
+        });
+    return log;
+  }
+
+  final BackgroundExecutor createExecutor() {
+    BackgroundExecutor executor = new SimulatedExecutor(this);
+    writers.add(executor::awaitTasks);
+    return executor;
+  }
+
+  @Override
+  protected final void crashDisk(boolean isPowerLoss) {
+    SeededRandom random = context.random();
+    disk.failAfter((int) random.nextLogUniform(1, MAX_CRASH_OPERATION_COUNT) - 1);
+    random.pickElements(writers, writers.size()).forEach(Runnable::run);
+    writers.clear();
+    if (disk.hasFailed()) {
+      context.metrics().countEvent("crash_during_write");
+    }
+    disk = isPowerLoss ? disk.copyAfterPowerLoss(random) : disk.reopenAfterKill();
+    onStopped();
+  }
 }

@@ -8,9 +8,12 @@ import io.leglock.protocol.group.NameFormat;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.simulation.runtime.SeededRandom;
+import io.leglock.storage.log.LogReader;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.venue.SimulatedVenue;
 import io.leglock.venue.VenueSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,11 +30,11 @@ public final class VenueProcess extends NodeProcess {
           .withLatency(VenueSettings.Latency.NONE)
           .withBooks(new VenueSettings.Books(2_000, 30, 100, 5, 0.1));
 
+  private static final String LEDGER_DIRECTORY = "ledger";
+
   private final ParticipantSettings participantSettings;
   private final List<LedgerEvent> durableEvents = new ArrayList<>();
   private VenueSettings settings = HEALTHY_SETTINGS;
-  private MemoryLog log = new MemoryLog();
-  private MemoryLog backup = new MemoryLog();
   private @Nullable SimulatedVenue venue;
 
   VenueProcess(Cluster cluster, int index) {
@@ -62,26 +65,11 @@ public final class VenueProcess extends NodeProcess {
   }
 
   @Override
-  public void takeBackup() {
-    backup = log.copy();
-  }
-
-  @Override
-  public void discardBackup() {
-    backup = new MemoryLog();
-  }
-
-  @Override
   public void restoreBackup() {
-    log = backup.copy();
+    super.restoreBackup();
     durableEvents.clear();
     durableEvents.addAll(readLedger());
     cluster.getLedgerInvariants().onDiskReplaced(getIndex(), durableEvents);
-  }
-
-  @Override
-  public void setDiskFull(boolean isDiskFull) {
-    log.setDiskFull(isDiskFull);
   }
 
   @Override
@@ -92,6 +80,7 @@ public final class VenueProcess extends NodeProcess {
   @Override
   protected List<EventLoop> createLoops() {
     Address address = Address.ofVenue(getIndex());
+    MemoryLog log = openLog(LEDGER_DIRECTORY);
     // Each start writes a checkpoint first, so a new reader needs none of the earlier records.
     log.setDurableRecordListener(new LedgerReader(this::onDurableEvent)::readRecord);
     venue =
@@ -106,13 +95,12 @@ public final class VenueProcess extends NodeProcess {
             context.metrics(),
             () -> context.scheduler().getNowNs() / Scheduler.MICROSECOND_NS,
             getClock().getNowNs());
-    return List.of(new EventLoop(this, address, venue, List.of(log::startSync)));
+    return List.of(new EventLoop(this, address, venue, log::startSync));
   }
 
   @Override
-  protected void crashDisk() {
+  void onStopped() {
     venue = null;
-    log = log.crash(context.random());
     // A torn write can survive whole, without its sync having completed.
     List<LedgerEvent> recovered = readLedger();
     recovered.subList(durableEvents.size(), recovered.size()).forEach(this::onDurableEvent);
@@ -121,8 +109,10 @@ public final class VenueProcess extends NodeProcess {
 
   private List<LedgerEvent> readLedger() {
     List<LedgerEvent> events = new ArrayList<>();
-    LedgerReader reader = new LedgerReader(events::add);
-    log.listSegments().forEach(segment -> log.readSegment(segment, reader::readRecord));
+    Path directory = getDisk().getRoot().resolve(LEDGER_DIRECTORY);
+    if (Files.exists(directory)) {
+      LogReader.readRecords(directory, new LedgerReader(events::add)::readRecord);
+    }
     return events;
   }
 

@@ -40,10 +40,12 @@ public final class History {
   /** Checks that all replicas archive the same outcome at {@code position}, forever. */
   public void onArchived(int shard, long position, FinalGroup archived) {
     List<FinalGroup> archive = archivesByShard.computeIfAbsent(shard, unused -> new ArrayList<>());
+    GroupHistory group = getGroup(archived.group().id());
     if (position == archive.size()) {
+      checkGroup(
+          group.outcome == null, Invariant.SINGLE_ATTEMPT, group, "archived at two positions");
       archive.add(archived);
     }
-    GroupHistory group = getGroup(archived.group().id());
     checkGroup(
         archive.get((int) position).equals(archived),
         Invariant.DURABILITY,

@@ -1,13 +1,10 @@
 package io.leglock.simulation.runtime;
 
 import static io.leglock.simulation.runtime.Scheduler.MICROSECOND_NS;
-import static io.leglock.simulation.runtime.Scheduler.MILLISECOND_NS;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import java.util.ArrayDeque;
-import java.util.BitSet;
-import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +26,17 @@ public final class EventLoop {
   private final SimulatedProcess process;
   private final Scheduler scheduler;
   private final SeededRandom random;
-  private final List<Disk> disks;
-  private final BitSet syncingDisks = new BitSet();
+  private final Disk disk;
   private final ArrayDeque<LongConsumer> tasks = new ArrayDeque<>();
   private long nextRunNs = NEVER;
+  private boolean isSyncing;
   private boolean isStopped;
 
-  public EventLoop(SimulatedProcess process, Address address, Actor actor, List<Disk> disks) {
+  public EventLoop(SimulatedProcess process, Address address, Actor actor, Disk disk) {
     this.process = process;
     this.address = address;
     this.actor = actor;
-    this.disks = disks;
+    this.disk = disk;
     scheduler = process.context.scheduler();
     random = process.context.random();
   }
@@ -57,10 +54,6 @@ public final class EventLoop {
 
   void stopLoop() {
     isStopped = true;
-  }
-
-  boolean isDiskIdle() {
-    return syncingDisks.isEmpty();
   }
 
   private void scheduleRun(long delayNs) {
@@ -93,34 +86,20 @@ public final class EventLoop {
     if (deadlineNs != Actor.NO_DEADLINE) {
       scheduleRun(Math.max(MIN_POLL_INTERVAL_NS, process.getClock().toDelayNs(deadlineNs)));
     }
-    for (int diskIndex = 0; diskIndex < disks.size(); diskIndex++) {
-      startSync(diskIndex);
-    }
+    startSync();
   }
 
-  private void startSync(int diskIndex) {
-    Runnable completion = syncingDisks.get(diskIndex) ? null : disks.get(diskIndex).startSync();
+  private void startSync() {
+    Runnable completion = isSyncing ? null : disk.startSync();
     if (completion != null) {
-      syncingDisks.set(diskIndex);
-      scheduleCompletion(diskIndex, completion);
+      isSyncing = true;
+      process.scheduleDiskOperation(
+          () -> {
+            completion.run();
+            isSyncing = false;
+            startSync();
+            wakeUp();
+          });
     }
-  }
-
-  private void scheduleCompletion(int diskIndex, Runnable completion) {
-    scheduler.scheduleAfter(
-        process.getSyncDelayNs() + random.nextLong(100 * MICROSECOND_NS, 3 * MILLISECOND_NS),
-        () -> {
-          if (isStopped) {
-            return;
-          }
-          if (process.isDiskStalled()) {
-            scheduleCompletion(diskIndex, completion);
-            return;
-          }
-          process.runProductCode(completion);
-          syncingDisks.clear(diskIndex);
-          startSync(diskIndex);
-          wakeUp();
-        });
   }
 }

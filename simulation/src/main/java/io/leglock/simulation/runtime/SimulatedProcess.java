@@ -1,5 +1,7 @@
 package io.leglock.simulation.runtime;
 
+import static io.leglock.simulation.runtime.Scheduler.MICROSECOND_NS;
+import static io.leglock.simulation.runtime.Scheduler.MILLISECOND_NS;
 import static io.leglock.simulation.runtime.Scheduler.SECOND_NS;
 
 import java.util.ArrayList;
@@ -24,6 +26,8 @@ public abstract class SimulatedProcess {
   private long pauseEndNs;
   private long diskStallEndNs;
   private long syncDelayNs;
+  private int stopCount;
+  private int pendingDiskOperationCount;
   private boolean isHostUp = true;
 
   protected SimulatedProcess(RunContext context, String name) {
@@ -36,8 +40,8 @@ public abstract class SimulatedProcess {
   /** Creates the actors from what is on disk, in lane order. */
   protected abstract List<EventLoop> createLoops();
 
-  /** Drops or tears the unsynced writes. */
-  protected abstract void crashDisk();
+  /** Interrupts the pending writes. A power loss also drops or tears the unsynced ones. */
+  protected abstract void crashDisk(boolean isPowerLoss);
 
   /** Starts the process unless it is running. */
   public final void startProcess() {
@@ -79,7 +83,7 @@ public abstract class SimulatedProcess {
    * Returns whether the process has run since {@code timeNs} and synced all it had flushed then.
    */
   public final boolean hasSyncedThrough(long timeNs) {
-    return isRunning() && startNs < timeNs && loops.stream().allMatch(EventLoop::isDiskIdle);
+    return isRunning() && startNs < timeNs && pendingDiskOperationCount == 0;
   }
 
   public final void wakeLoops() {
@@ -103,7 +107,38 @@ public abstract class SimulatedProcess {
     loops.forEach(EventLoop::stopLoop);
     loops.clear();
     pauseEndNs = 0;
-    runProductCode(this::crashDisk);
+    runProductCode(() -> crashDisk(!isHostUp));
+    stopCount++;
+    pendingDiskOperationCount = 0;
+  }
+
+  /** Runs {@code action} after {@code delayNs}, unless the process stops first. */
+  final void scheduleUnlessStopped(long delayNs, Runnable action) {
+    int expectedStopCount = stopCount;
+    context
+        .scheduler()
+        .scheduleAfter(
+            delayNs,
+            () -> {
+              if (stopCount == expectedStopCount) {
+                runProductCode(action);
+              }
+            });
+  }
+
+  /** Runs {@code operation} after the disk's latency, and after any stall. */
+  final void scheduleDiskOperation(Runnable operation) {
+    pendingDiskOperationCount++;
+    scheduleUnlessStopped(
+        syncDelayNs + context.random().nextLong(100 * MICROSECOND_NS, 3 * MILLISECOND_NS),
+        () -> {
+          pendingDiskOperationCount--;
+          if (context.scheduler().getNowNs() < diskStallEndNs) {
+            scheduleDiskOperation(operation);
+          } else {
+            operation.run();
+          }
+        });
   }
 
   final void runProductCode(Runnable action) {
@@ -126,13 +161,5 @@ public abstract class SimulatedProcess {
 
   final long getPauseEndNs() {
     return pauseEndNs;
-  }
-
-  final long getSyncDelayNs() {
-    return syncDelayNs;
-  }
-
-  final boolean isDiskStalled() {
-    return context.scheduler().getNowNs() < diskStallEndNs;
   }
 }

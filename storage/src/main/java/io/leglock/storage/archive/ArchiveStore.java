@@ -3,10 +3,13 @@ package io.leglock.storage.archive;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.LockedDirectory;
+import io.leglock.storage.memory.InlineExecutor;
+import io.leglock.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -51,6 +54,21 @@ public final class ArchiveStore implements AutoCloseable {
         path,
         faults,
         new ArchiveSettings(ArchiveSettings.DEFAULT_BATCH_KEY_COUNT, GroupId::computeHash));
+  }
+
+  /** Returns an empty store that uses no disk or thread, so it need not be closed. */
+  public static ArchiveStore createInMemory() {
+    ArchiveSettings settings =
+        new ArchiveSettings(
+            ArchiveSettings.DEFAULT_BATCH_KEY_COUNT,
+            GroupId::computeHash,
+            new Random(0),
+            name -> new InlineExecutor());
+    try {
+      return new ArchiveStore(new MemoryDisk().getRoot(), new DiskFaults(), settings);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**

@@ -7,8 +7,9 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collections;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** A directory that one owner writes, and the free space of its file system. */
@@ -18,8 +19,12 @@ public final class LockedDirectory implements Closeable {
 
   private static final long SPACE_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Closing any descriptor of a file drops the process's POSIX lock, so none is opened twice. */
-  private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+  /**
+   * Closing any descriptor of a file drops the process's POSIX lock, so none is opened twice. The
+   * references are weak, because an in-memory disk is discarded without being closed.
+   */
+  private static final Set<Path> LOCKED_PATHS =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   private final Path path;
   private final FileStore fileStore;

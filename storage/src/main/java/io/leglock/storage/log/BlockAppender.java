@@ -27,22 +27,21 @@ import org.slf4j.LoggerFactory;
 final class BlockAppender implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlockAppender.class);
   private static final int BLOCK_BYTES = 4096;
-  private static final int BUFFER_BYTES = 1 << 20;
   private static final int MIN_PREALLOCATION_BYTES = 32 << 10;
   private static final int MAX_PREALLOCATION_BYTES = 512 << 10;
   private static final int LARGE_WRITE_BYTES = 64 << 10;
   private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
 
   /** Between calls it holds the bytes from {@code blockOffset} to the end of the data. */
-  private final ByteBuffer buffer =
-      ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+  private final ByteBuffer buffer;
 
   private boolean isDirect;
   private @Nullable FileChannel channel;
   private long blockOffset;
   private long fileBytes;
 
-  BlockAppender(long fileSystemBlockBytes) {
+  BlockAppender(long fileSystemBlockBytes, int bufferBytes) {
+    buffer = ByteBuffer.allocateDirect(bufferBytes + BLOCK_BYTES - 1).alignedSlice(BLOCK_BYTES);
     isDirect = BLOCK_BYTES % fileSystemBlockBytes == 0;
   }
 
@@ -85,7 +84,7 @@ final class BlockAppender implements Closeable {
     if (mayPreallocate && blockOffset + buffer.position() > fileBytes) {
       long zeroBytes =
           Math.min(Math.max(fileBytes, MIN_PREALLOCATION_BYTES), MAX_PREALLOCATION_BYTES);
-      for (; zeroBytes > 0; zeroBytes -= BLOCK_BYTES) {
+      for (; zeroBytes > 0 && buffer.hasRemaining(); zeroBytes -= BLOCK_BYTES) {
         buffer.put(ZERO_BLOCK);
       }
     }

@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
 public final class FileLog extends SegmentedLog {
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final int WRITE_BUFFER_BYTES = 1 << 20;
   private static final int MAX_CALLER_SYNC_BYTES = 4096;
   private static final int MAX_BLOCKING_FLUSH_BYTES = 64 << 10;
 
@@ -38,7 +39,7 @@ public final class FileLog extends SegmentedLog {
   private boolean isCallerSyncDue;
 
   private FileLog(LockedDirectory directory, FileSegmentSink sink, Runnable wakeUp) {
-    super(new SegmentDirectory(directory.getPath()), sink);
+    super(sink);
     this.directory = directory;
     this.sink = sink;
     this.wakeUp = wakeUp;
@@ -61,7 +62,9 @@ public final class FileLog extends SegmentedLog {
   public static FileLog open(Path path, Runnable wakeUp, DiskFaults faults) throws IOException {
     LockedDirectory directory = LockedDirectory.open(path, faults);
     try {
-      FileLog log = new FileLog(directory, new FileSegmentSink(directory, faults), wakeUp);
+      FileLog log =
+          new FileLog(
+              directory, new FileSegmentSink(directory, faults, WRITE_BUFFER_BYTES), wakeUp);
       log.writerThread.start();
       return log;
     } catch (IOException | RuntimeException e) {
@@ -97,11 +100,6 @@ public final class FileLog extends SegmentedLog {
     } else {
       flush();
     }
-  }
-
-  @Override
-  public boolean hasSpaceForNewWork() {
-    return directory.hasSpaceFor(0) && super.hasSpaceForNewWork();
   }
 
   /** Waits until the flushed records are synced, and unlocks the directory. */

@@ -13,27 +13,33 @@ import java.nio.file.StandardOpenOption;
 
 /**
  * Writes segment files. One deleted segment is kept as the spare file from which the next segment
- * is made, so a log in a steady state neither allocates nor frees blocks.
+ * is made, so a log in a steady state neither allocates nor frees blocks. Each effect is durable
+ * when its call returns.
  */
-final class FileSegmentSink implements SegmentSink, Closeable {
-  private final LockedDirectory directory;
-  private final SegmentDirectory segments;
+final class FileSegmentSink implements Closeable {
+  final LockedDirectory directory;
+  final SegmentDirectory segments;
+
   private final DiskFaults faults;
   private final Path spareFile;
   private final BlockAppender appender;
 
-  FileSegmentSink(LockedDirectory directory, DiskFaults faults) throws IOException {
+  FileSegmentSink(LockedDirectory directory, DiskFaults faults, int bufferBytes)
+      throws IOException {
     this.directory = directory;
     this.faults = faults;
     segments = new SegmentDirectory(directory.getPath());
     spareFile = directory.getPath().resolve("spare");
-    appender = new BlockAppender(directory.getBlockBytes());
+    appender = new BlockAppender(directory.getBlockBytes(), bufferBytes);
     // After a partial restore, the spare file could hold frames of a segment number yet to come.
     Files.deleteIfExists(spareFile);
   }
 
-  @Override
-  public void createSegment(long segment, byte[] header) throws IOException {
+  /**
+   * Atomically creates {@code segment} with {@code header} and directs appends to it. The bytes
+   * after the header may be those of a deleted segment.
+   */
+  void createSegment(long segment, byte[] header) throws IOException {
     Files.write(
         DurableFiles.createPrivateFile(spareFile),
         header,
@@ -45,8 +51,8 @@ final class FileSegmentSink implements SegmentSink, Closeable {
     appender.openFile(segments.getPath(segment), header.length);
   }
 
-  @Override
-  public void resumeSegment(long segment, long byteCount) throws IOException {
+  /** Truncates {@code segment} to {@code byteCount} and directs appends to it. */
+  void resumeSegment(long segment, long byteCount) throws IOException {
     try (FileChannel file = FileChannel.open(segments.getPath(segment), StandardOpenOption.WRITE)) {
       file.truncate(byteCount).force(true);
     }
@@ -54,14 +60,13 @@ final class FileSegmentSink implements SegmentSink, Closeable {
     appender.openFile(segments.getPath(segment), byteCount);
   }
 
-  @Override
-  public void appendBytes(byte[] bytes, int byteCount) throws IOException {
+  /** Appends a prefix of {@code bytes}. A crash during the call keeps any subset of its sectors. */
+  void appendBytes(byte[] bytes, int byteCount) throws IOException {
     faults.applyToWrite();
     appender.appendBytes(bytes, byteCount);
   }
 
-  @Override
-  public void deleteSegment(long segment) throws IOException {
+  void deleteSegment(long segment) throws IOException {
     Files.move(segments.getPath(segment), spareFile, StandardCopyOption.ATOMIC_MOVE);
     directory.syncEntries();
   }

@@ -16,13 +16,13 @@ import java.util.function.Consumer;
  * is valid only during the call that receives it.
  */
 public final class LogReader {
-  private final SegmentSource source;
+  private final SegmentDirectory source;
 
   public LogReader(Path directory) {
     this(new SegmentDirectory(directory));
   }
 
-  LogReader(SegmentSource source) {
+  LogReader(SegmentDirectory source) {
     this.source = source;
   }
 

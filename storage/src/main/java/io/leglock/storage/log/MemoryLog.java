@@ -1,33 +1,46 @@
 package io.leglock.storage.log;
 
 import io.leglock.protocol.codec.Decoder;
+import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.LockedDirectory;
+import io.leglock.storage.memory.MemoryDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A deterministic log for tests and simulation, with the format and recovery code of {@link
- * FileLog}. Flushed records become durable only when the caller completes a sync.
+ * A deterministic log for tests and simulation, with the files of a {@link FileLog} on a {@link
+ * MemoryDisk}. Flushed records become durable only when the caller completes a sync.
  */
 public final class MemoryLog extends SegmentedLog {
-  private final MemorySegments segments;
+  private static final int WRITE_BUFFER_BYTES = 8 << 10;
+
+  private final MemoryDisk disk;
+  private final String directoryName;
+  private final DiskFaults faults;
+  private Consumer<Decoder> durableRecordListener = record -> {};
   private int pendingWriteCount;
-  private boolean isDiskFull;
   private long blockingFlushCount;
 
   public MemoryLog() {
-    this(new MemorySegments());
+    this(new MemoryDisk(), "log", new DiskFaults());
   }
 
-  MemoryLog(MemorySegments segments) {
-    super(segments, segments);
-    this.segments = segments;
+  /** Opens or creates the log in {@code directoryName}, as {@link FileLog#open} does. */
+  public MemoryLog(MemoryDisk disk, String directoryName, DiskFaults faults) {
+    super(openSink(disk.getRoot().resolve(directoryName), faults));
+    this.disk = disk;
+    this.directoryName = directoryName;
+    this.faults = faults;
   }
 
   /** Passes {@code listener} each record that a later sync makes durable. */
   public void setDurableRecordListener(Consumer<Decoder> listener) {
-    segments.setDurableRecordListener(listener);
+    durableRecordListener = listener;
   }
 
   /** Returns the action that makes what is flushed now durable, or null if nothing is pending. */
@@ -64,16 +77,23 @@ public final class MemoryLog extends SegmentedLog {
     int remainingCount = pendingWriteCount - writeCount;
     try {
       while (pendingWriteCount > remainingCount) {
-        pendingWriteCount -= commitWrites(pendingWriteCount - remainingCount);
+        List<LogWrite> writes = listQueuedWrites();
+        int syncedCount = commitWrites(pendingWriteCount - remainingCount);
+        pendingWriteCount -= syncedCount;
+        for (LogWrite write : writes.subList(0, syncedCount)) {
+          SegmentFormat.readRecords(
+              write.records(), 0, write.records().length, durableRecordListener);
+        }
       }
     } catch (IOException e) {
+      pendingWriteCount = 0;
       recordFailure(e);
     }
   }
 
   /** Returns an independent log, opened on a copy of what is durable now: an old disk. */
   public MemoryLog copy() {
-    return new MemoryLog(segments.copyFiles());
+    return new MemoryLog(disk.copySynced(), directoryName, new DiskFaults());
   }
 
   /** Returns the log that a restart opens after a crash that drops every unsynced write. */
@@ -85,18 +105,15 @@ public final class MemoryLog extends SegmentedLog {
   /** Like {@link #crash()}, but some pending writes complete and the next one is torn. */
   public MemoryLog crash(Random random) {
     completeWrites(random.nextInt(pendingWriteCount + 1));
-    segments.schedulePowerLoss(random.nextBoolean() ? 0 : random.nextInt(4), random);
+    // One operation is the write of the next frame, without its sync.
+    disk.failAfter(random.nextBoolean() ? 1 : random.nextInt(12));
     completeSync();
-    return crash();
+    close();
+    return new MemoryLog(disk.copyAfterPowerLoss(random), directoryName, new DiskFaults());
   }
 
   public void setDiskFull(boolean isDiskFull) {
-    this.isDiskFull = isDiskFull;
-  }
-
-  @Override
-  public boolean hasSpaceForNewWork() {
-    return !isDiskFull && super.hasSpaceForNewWork();
+    faults.setDiskFull(isDiskFull);
   }
 
   @Override
@@ -107,5 +124,13 @@ public final class MemoryLog extends SegmentedLog {
   @Override
   void onWriteQueued() {
     pendingWriteCount++;
+  }
+
+  private static FileSegmentSink openSink(Path path, DiskFaults faults) {
+    try {
+      return new FileSegmentSink(LockedDirectory.open(path, faults), faults, WRITE_BUFFER_BYTES);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

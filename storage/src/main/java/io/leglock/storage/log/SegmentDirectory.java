@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Names and reads the segment files in {@code directory}. */
-record SegmentDirectory(Path directory) implements SegmentSource {
+record SegmentDirectory(Path directory) {
   private static final int DIGIT_COUNT = 12;
   private static final Pattern FILE_NAME = Pattern.compile("[0-9]{" + DIGIT_COUNT + "}\\.log");
   private static final int READ_BUFFER_BYTES = 64 << 10;
@@ -22,8 +22,8 @@ record SegmentDirectory(Path directory) implements SegmentSource {
     return directory.resolve(String.format(Locale.ROOT, "%0" + DIGIT_COUNT + "d.log", segment));
   }
 
-  @Override
-  public List<Long> listSegments() throws IOException {
+  /** Returns the segment numbers in ascending order. */
+  List<Long> listSegments() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files
           .map(file -> file.getFileName().toString())
@@ -34,14 +34,13 @@ record SegmentDirectory(Path directory) implements SegmentSource {
     }
   }
 
-  @Override
-  public InputStream openSegment(long segment, long offset) throws IOException {
+  InputStream openSegment(long segment, long offset) throws IOException {
     FileChannel channel = FileChannel.open(getPath(segment)).position(offset);
-    return new BufferedInputStream(Channels.newInputStream(channel), READ_BUFFER_BYTES);
+    int bufferBytes = (int) Math.min(READ_BUFFER_BYTES, channel.size() + 1);
+    return new BufferedInputStream(Channels.newInputStream(channel), bufferBytes);
   }
 
-  @Override
-  public String getFileName(long segment) {
+  String getFileName(long segment) {
     return getPath(segment).toString();
   }
 }

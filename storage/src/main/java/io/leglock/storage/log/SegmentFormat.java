@@ -78,11 +78,11 @@ final class SegmentFormat {
   }
 
   /** Splits the payload of a valid {@code frame} into its length-prefixed records. */
-  static void readRecords(byte[] frame, int frameBytes, Consumer<Decoder> recordConsumer) {
-    Decoder payload = new Decoder(frame, FRAME_HEADER_BYTES, frameBytes - FRAME_HEADER_BYTES);
+  static void readRecords(byte[] bytes, int start, int end, Consumer<Decoder> recordConsumer) {
+    Decoder payload = new Decoder(bytes, start, end - start);
     while (payload.hasRemaining()) {
       int recordBytes = payload.readInt();
-      recordConsumer.accept(new Decoder(frame, payload.skipBytes(recordBytes), recordBytes));
+      recordConsumer.accept(new Decoder(bytes, payload.skipBytes(recordBytes), recordBytes));
     }
   }
 

@@ -23,7 +23,7 @@ final class SegmentReader {
 
   private static final int BUFFER_BYTES = 32 << 10;
 
-  private final SegmentSource source;
+  private final SegmentDirectory source;
   private final long segment;
   private final @Nullable Consumer<Decoder> recordConsumer;
   private byte[] frame = new byte[FRAME_HEADER_BYTES];
@@ -31,7 +31,7 @@ final class SegmentReader {
   private boolean isEnded;
 
   /** With a null {@code recordConsumer}, the reader only verifies the frames. */
-  SegmentReader(SegmentSource source, long segment, @Nullable Consumer<Decoder> recordConsumer) {
+  SegmentReader(SegmentDirectory source, long segment, @Nullable Consumer<Decoder> recordConsumer) {
     this.source = source;
     this.segment = segment;
     this.recordConsumer = recordConsumer;
@@ -65,7 +65,7 @@ final class SegmentReader {
           return;
         }
         if (recordConsumer != null) {
-          SegmentFormat.readRecords(frame, frameBytes, recordConsumer);
+          SegmentFormat.readRecords(frame, FRAME_HEADER_BYTES, frameBytes, recordConsumer);
         }
         offset += frameBytes;
         isEnded = SegmentFormat.isEndFrame(frame);

@@ -10,23 +10,24 @@ import java.util.List;
 final class SegmentWriter {
   private static final byte[] BLANK_FRAME_HEADER = new byte[FRAME_HEADER_BYTES];
 
-  private final SegmentSink sink;
+  private final FileSegmentSink sink;
   private final Encoder frame = new Encoder().writeRaw(BLANK_FRAME_HEADER, 0, FRAME_HEADER_BYTES);
   private long firstSegment;
   private long lastSegment;
   private long offset;
   private boolean isSealed = true;
 
-  SegmentWriter(SegmentSource source, SegmentSink sink) throws IOException {
+  SegmentWriter(FileSegmentSink sink) throws IOException {
     this.sink = sink;
-    List<Long> segments = new LogReader(source).listSegments();
+    List<Long> segments = new LogReader(sink.segments).listSegments();
     if (segments.isEmpty()) {
       createSegment(0);
       return;
     }
     firstSegment = segments.get(0);
     lastSegment = segments.get(segments.size() - 1);
-    SegmentReader.Extent extent = new SegmentReader(source, lastSegment, null).readSegment(true);
+    SegmentReader.Extent extent =
+        new SegmentReader(sink.segments, lastSegment, null).readSegment(true);
     offset = extent.byteCount();
     // This also syncs: a killed process can leave a valid frame that is only in a cache.
     sink.resumeSegment(lastSegment, offset);

@@ -3,6 +3,7 @@ package io.leglock.storage.log;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.storage.disk.LockedDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -25,6 +26,7 @@ abstract class SegmentedLog implements DurableLog {
   static final long BACKLOG_BYTES = 64L << 20;
   private static final long MAX_QUEUED_BYTES = 512L << 20;
 
+  private final LockedDirectory directory;
   private final LogReader reader;
   private final SegmentWriter writer;
   private final Queue<LogWrite> writes = new ConcurrentLinkedQueue<>();
@@ -38,13 +40,14 @@ abstract class SegmentedLog implements DurableLog {
   private volatile long durablePosition;
   private volatile @Nullable IOException failure;
 
-  SegmentedLog(SegmentSource source, SegmentSink sink) {
+  SegmentedLog(FileSegmentSink sink) {
     try {
-      writer = new SegmentWriter(source, sink);
+      writer = new SegmentWriter(sink);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    reader = new LogReader(source);
+    directory = sink.directory;
+    reader = new LogReader(sink.segments);
     firstSegment = writer.getFirstSegment();
     lastSegment = writer.getLastSegment();
     segmentBytes = writer.getSegmentBytes();
@@ -127,8 +130,8 @@ abstract class SegmentedLog implements DurableLog {
   }
 
   @Override
-  public boolean hasSpaceForNewWork() {
-    return queuedBytes.get() < BACKLOG_BYTES;
+  public final boolean hasSpaceForNewWork() {
+    return directory.hasSpaceFor(0) && queuedBytes.get() < BACKLOG_BYTES;
   }
 
   /** Returns the size of the records that the next flush queues. */
@@ -144,6 +147,10 @@ abstract class SegmentedLog implements DurableLog {
   /** Returns whether a flushed write is waiting for its sync to start. */
   public final boolean hasPendingSync() {
     return !writes.isEmpty();
+  }
+
+  final List<LogWrite> listQueuedWrites() {
+    return List.copyOf(writes);
   }
 
   /** Syncs 1 to {@code maxWriteCount} queued writes as one frame, and returns their count. */

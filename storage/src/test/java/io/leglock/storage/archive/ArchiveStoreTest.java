@@ -182,9 +182,9 @@ class ArchiveStoreTest {
 
   /** Each restart finds what a crash can leave: missing runs, merge inputs and temporary files. */
   @Test
-  void matchesTheMemoryArchiveAcrossCrashes() throws IOException {
+  void keepsEveryGroupAcrossCrashes() throws IOException {
     Random random = new Random(1);
-    MemoryArchive expected = new MemoryArchive();
+    List<FinalGroup> expected = new ArrayList<>();
     Map<Path, byte[]> everStoredRuns = new TreeMap<>();
     Path indexDirectory = directory.resolve("shard-0.index");
     for (int restart = 0; restart < 25; restart++) {
@@ -192,15 +192,15 @@ class ArchiveStoreTest {
           new ArchiveStore(
               directory, faults, new ArchiveSettings(20, id -> id.computeHash() & 0x3FF))) {
         OutcomeArchive archive = store.openArchive(0);
-        List<FinalGroup> groups = createGroups(expected.getSize(), 30 + random.nextInt(50));
+        List<FinalGroup> groups = createGroups(expected.size(), 30 + random.nextInt(50));
         appendGroups(archive, groups);
-        appendGroups(expected, groups);
+        expected.addAll(groups);
         store.writer.awaitTasks();
         store.indexer.awaitTasks();
         for (int stepCount = random.nextInt(3); stepCount > 0; stepCount--) {
           store.mergeScheduler.tryAdvanceMerge();
         }
-        assertContents(archive, expected.read(0, Integer.MAX_VALUE));
+        assertContents(archive, expected);
       }
       for (Path run : listFiles(indexDirectory)) {
         everStoredRuns.put(run, Files.readAllBytes(run));

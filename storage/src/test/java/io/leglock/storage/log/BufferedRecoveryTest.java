@@ -20,7 +20,7 @@ class BufferedRecoveryTest {
     new Random(1).nextBytes(content);
     Path file = Files.write(directory.resolve("segment"), content);
     long startBytes = IoCounters.readWrittenBytes();
-    try (BlockAppender appender = new BlockAppender(LARGE_BLOCK_BYTES)) {
+    try (BlockAppender appender = new BlockAppender(LARGE_BLOCK_BYTES, 1 << 20)) {
       appender.openFile(file, content.length);
     }
     assertThat(IoCounters.readWrittenBytes() - startBytes).isGreaterThanOrEqualTo(content.length);

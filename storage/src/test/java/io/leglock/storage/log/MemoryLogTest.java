@@ -3,7 +3,11 @@ package io.leglock.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.memory.MemoryDisk;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -65,8 +69,8 @@ class MemoryLogTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void detectsEveryFlippedBitBeforeTheLastFrame(boolean hasLaterSegment) throws IOException {
-    MemorySegments segments = new MemorySegments();
-    MemoryLog log = new MemoryLog(segments);
+    MemoryDisk disk = new MemoryDisk();
+    MemoryLog log = new MemoryLog(disk, "log", new DiskFaults());
     appendValue(log, 1, 20);
     long checkedBytes =
         SegmentFormat.HEADER_BYTES + SegmentFormat.FRAME_HEADER_BYTES + log.getSegmentBytes();
@@ -77,9 +81,12 @@ class MemoryLogTest {
     log.completeSync();
     log.sealRecords();
     for (int bit = 0; bit < checkedBytes * Byte.SIZE; bit++) {
-      MemorySegments damaged = segments.copyFiles();
-      damaged.getFile(0)[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
-      assertThatThrownBy(() -> readValues(new MemoryLog(damaged)))
+      MemoryDisk damaged = disk.copySynced();
+      Path file = new SegmentDirectory(damaged.getRoot().resolve("log")).getPath(0);
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      Files.write(file, bytes);
+      assertThatThrownBy(() -> readValues(new MemoryLog(damaged, "log", new DiskFaults())))
           .isInstanceOf(CorruptLogException.class);
     }
   }

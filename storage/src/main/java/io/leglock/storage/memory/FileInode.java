@@ -1,0 +1,99 @@
+package io.leglock.storage.memory;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** A file. After a power loss, its size and each sector are any version since the last sync. */
+final class FileInode extends Inode {
+  /**
+   * Far smaller than a real sector, so that short writes tear in many ways. It holds the fields of
+   * a group file's header, which is overwritten in place.
+   */
+  static final int SECTOR_BYTES = 32;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record UndoRecord(int offset, byte[] oldBytes, int oldSize) {}
+
+  /** Each runs after every write, to update a memory mapping. */
+  final List<Runnable> writeListeners = new ArrayList<>();
+
+  /** The unsynced changes, newest first. */
+  private final Deque<UndoRecord> undoLog = new ArrayDeque<>();
+
+  /** Has only zeros from {@code size} onward. */
+  private byte[] bytes = new byte[0];
+
+  private int size;
+
+  /** Has the contract of {@link java.nio.channels.FileChannel#read(ByteBuffer, long)}. */
+  int readBytes(ByteBuffer destination, long offset) {
+    if (offset >= size) {
+      return -1;
+    }
+    int byteCount = Math.min(destination.remaining(), size - (int) offset);
+    destination.put(bytes, (int) offset, byteCount);
+    return byteCount;
+  }
+
+  void writeBytes(ByteBuffer source, int offset) {
+    int endOffset = offset + source.remaining();
+    if (endOffset > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(endOffset, 2 * bytes.length));
+    }
+    undoLog.push(new UndoRecord(offset, Arrays.copyOfRange(bytes, offset, endOffset), size));
+    source.get(bytes, offset, source.remaining());
+    size = Math.max(size, endOffset);
+    writeListeners.forEach(Runnable::run);
+  }
+
+  void truncateTo(long newSize) {
+    if (newSize < size) {
+      writeBytes(ByteBuffer.allocate(size - (int) newSize), (int) newSize);
+      size = (int) newSize;
+    }
+  }
+
+  @Override
+  void syncChanges() {
+    undoLog.clear();
+  }
+
+  @Override
+  FileInode copyPersisted(BooleanSupplier isPersisted) {
+    byte[] image = bytes.clone();
+    int imageSize = size;
+    boolean isSizePersisted = false;
+    BitSet persistedSectors = new BitSet();
+    for (UndoRecord undo : undoLog) {
+      isSizePersisted = isSizePersisted || isPersisted.getAsBoolean();
+      imageSize = isSizePersisted ? imageSize : undo.oldSize();
+      int endOffset = undo.offset() + undo.oldBytes().length;
+      for (int offset = undo.offset(); offset < endOffset; ) {
+        int sector = offset / SECTOR_BYTES;
+        int byteCount = Math.min(endOffset, (sector + 1) * SECTOR_BYTES) - offset;
+        if (persistedSectors.get(sector) || isPersisted.getAsBoolean()) {
+          persistedSectors.set(sector);
+        } else {
+          System.arraycopy(undo.oldBytes(), offset - undo.offset(), image, offset, byteCount);
+        }
+        offset += byteCount;
+      }
+    }
+    Arrays.fill(image, imageSize, image.length, (byte) 0);
+    FileInode copy = new FileInode();
+    copy.bytes = image;
+    copy.size = imageSize;
+    return copy;
+  }
+
+  @Override
+  public long size() {
+    return size;
+  }
+}
