@@ -6,6 +6,12 @@ import io.leglock.protocol.group.NameFormat;
 import io.leglock.server.config.AccountRanges;
 import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ClusterDirectory;
+import io.leglock.server.config.YamlFiles;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -39,22 +45,36 @@ final class KillSwitchCommand implements Runnable {
   @Override
   public void run() {
     ClusterDirectory directory = cluster.getDirectory();
-    ClusterConfig config = directory.readConfig();
+    ClusterConfig config = readConfigOrFallback(directory);
     int accountIndex = LeglockClient.ALL_ACCOUNTS;
     if (account != null) {
       accountIndex = NameFormat.ACCOUNT.parse(account.toUpperCase(Locale.ROOT));
       AccountRanges.requireKnown(account, config.accountCount());
     }
     try (LeglockClient client = directory.connectClient(config, directory.readAdminToken())) {
-      client.setHalted(accountIndex, position == Position.ON).join();
+      Duration age = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+      client.setHalted(accountIndex, position == Position.ON, age).join();
     } catch (CompletionException e) {
       throw new ClusterException(
-          "not every shard confirmed the kill switch, so repeat the command: "
+          "not every shard confirmed the kill switch, so repeat the command if it still applies: "
               + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
           e);
     }
     System.err.printf(
         "The kill switch for %s is %s.%n",
         Objects.requireNonNullElse(account, "all accounts"), position);
+  }
+
+  private static ClusterConfig readConfigOrFallback(ClusterDirectory directory) {
+    try {
+      return directory.readConfig();
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      Path fallbackFile = directory.getFallbackConfigFile();
+      if (!Files.exists(fallbackFile)) {
+        throw e;
+      }
+      System.err.println("Warning: using " + fallbackFile + ", because " + e.getMessage());
+      return YamlFiles.readFile(fallbackFile, ClusterConfig.class);
+    }
   }
 }

@@ -4,21 +4,21 @@ import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
-import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Welcome;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
+import java.util.function.BiFunction;
 
 /** A request that concerns no single group: the topology, or one shard's feed or kill switch. */
-final class ClusterRequest extends Request {
+class ClusterRequest extends Request {
   final CompletableFuture<ClientReply> reply = new CompletableFuture<>();
 
   private final int targetShard;
-  private final LongFunction<ClientRequest> messageFactory;
-  private boolean hasSideEffects;
+  private final BiFunction<Long, NodeLink, ClientRequest> messageFactory;
 
   ClusterRequest(
-      int targetShard, LongFunction<ClientRequest> messageFactory, long resultDeadlineNs) {
+      int targetShard,
+      BiFunction<Long, NodeLink, ClientRequest> messageFactory,
+      long resultDeadlineNs) {
     super(resultDeadlineNs);
     this.targetShard = targetShard;
     this.messageFactory = messageFactory;
@@ -28,7 +28,7 @@ final class ClusterRequest extends Request {
   static ClusterRequest forTopology(long resultDeadlineNs) {
     return new ClusterRequest(
         NO_SHARD,
-        unused -> {
+        (attemptId, link) -> {
           throw new IllegalStateException("a topology request has no shard to send to");
         },
         resultDeadlineNs);
@@ -41,9 +41,7 @@ final class ClusterRequest extends Request {
 
   @Override
   ClientRequest createMessage(long attemptId, NodeLink link, long nowNs) {
-    ClientRequest message = messageFactory.apply(attemptId);
-    hasSideEffects = message instanceof HaltRequest;
-    return message;
+    return messageFactory.apply(attemptId, link);
   }
 
   @Override
@@ -60,6 +58,6 @@ final class ClusterRequest extends Request {
 
   @Override
   boolean hasSideEffects() {
-    return hasSideEffects;
+    return false;
   }
 }

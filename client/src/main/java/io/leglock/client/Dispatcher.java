@@ -102,7 +102,7 @@ final class Dispatcher {
     if (reply instanceof Redirect redirect) {
       onRedirect(links.getLink(sender), request, redirect, nowNs);
     } else if (reply instanceof Rejection rejection) {
-      onRejection(request, rejection, nowNs);
+      onRejection(links.getLink(sender), request, rejection, nowNs);
     } else {
       removeRequest(request);
       request.reportReply(reply, nowNs);
@@ -211,7 +211,7 @@ final class Dispatcher {
     }
   }
 
-  private void onRejection(Request request, Rejection rejection, long nowNs) {
+  private void onRejection(NodeLink sender, Request request, Rejection rejection, long nowNs) {
     ErrorCode code = rejection.code();
     if (!request.recordAnswer(rejection.requestId(), code != ErrorCode.UNKNOWN)) {
       return;
@@ -222,6 +222,9 @@ final class Dispatcher {
         || code == ErrorCode.NO_QUORUM
         || code == ErrorCode.UNAUTHENTICATED
         || (code.isRefusal() && request.mayHaveStarted())) {
+      scheduleRetry(request, nowNs);
+    } else if (request.tryResampleClock(code)) {
+      links.probeLink(sender);
       scheduleRetry(request, nowNs);
     } else {
       failRequest(request, code, rejection.detail(), nowNs);

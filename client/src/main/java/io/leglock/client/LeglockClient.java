@@ -6,11 +6,9 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.ClientReply;
-import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
-import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
@@ -119,16 +117,33 @@ public final class LeglockClient implements AutoCloseable {
               long[] positions = FeedCursor.parsePositions(cursor, topology.shards().size());
               return askAllShards(
                   topology,
-                  (shard, requestId) -> new FeedQuery(requestId, shard, positions[shard]));
+                  (shard, deadlineNs) ->
+                      new ClusterRequest(
+                          shard,
+                          (attemptId, link) -> new FeedQuery(attemptId, shard, positions[shard]),
+                          deadlineNs));
             })
         .thenApply(LeglockClient::mergeFeedPages);
   }
 
   /**
    * Sets the kill switch of {@code account}, or of {@link #ALL_ACCOUNTS}, on every shard. After a
-   * failure only some shards may have changed, so call it again.
+   * failure only some shards may have changed, so call it again. A switch that is turned on after
+   * this call began stays on, and the call then fails with CONFLICT.
    */
   public CompletableFuture<Void> setHalted(int account, boolean halted) {
+    return setHalted(account, halted, Duration.ZERO);
+  }
+
+  /** Like {@link #setHalted(int, boolean)}, for a change that was requested {@code age} ago. */
+  public CompletableFuture<Void> setHalted(int account, boolean halted, Duration age) {
+    long issuedNs = ActorHost.getNowNs() - TimeUnit.NANOSECONDS.convert(age);
+    if (age.isNegative() || age.compareTo(ClientSettings.MAX_TIMEOUT) > 0) {
+      return CompletableFuture.failedFuture(
+          new RequestFailedException(
+              ErrorCode.INVALID,
+              "the request's age " + age + " is outside 0 to " + ClientSettings.MAX_TIMEOUT));
+    }
     if (account < ALL_ACCOUNTS || account == Integer.MAX_VALUE) {
       return CompletableFuture.failedFuture(
           new RequestFailedException(
@@ -139,7 +154,8 @@ public final class LeglockClient implements AutoCloseable {
             topology ->
                 askAllShards(
                     topology,
-                    (shard, requestId) -> new HaltRequest(requestId, shard, account, halted)))
+                    (shard, deadlineNs) ->
+                        new KillSwitchRequest(shard, account, halted, issuedNs, deadlineNs)))
         .thenAccept(replies -> {});
   }
 
@@ -209,14 +225,11 @@ public final class LeglockClient implements AutoCloseable {
   }
 
   private CompletableFuture<List<ClientReply>> askAllShards(
-      Topology topology, BiFunction<Integer, Long, ClientRequest> messageFactory) {
+      Topology topology, BiFunction<Integer, Long, ClusterRequest> requestFactory) {
     long deadlineNs = ActorHost.getNowNs() + resultTimeoutNs;
     List<CompletableFuture<ClientReply>> replies =
         IntStream.range(0, topology.shards().size())
-            .mapToObj(
-                shard ->
-                    new ClusterRequest(
-                        shard, requestId -> messageFactory.apply(shard, requestId), deadlineNs))
+            .mapToObj(shard -> requestFactory.apply(shard, deadlineNs))
             .map(this::startClusterRequest)
             .toList();
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))

@@ -67,6 +67,14 @@ abstract class Request {
   /** Returns whether an attempt can change the cluster's state. */
   abstract boolean hasSideEffects();
 
+  /**
+   * Returns whether to retry after the rejection {@code code}, with a new sample of the node's
+   * clock.
+   */
+  boolean tryResampleClock(ErrorCode code) {
+    return false;
+  }
+
   /** Returns when a request that has started nothing stops waiting for a leader. */
   long getStartDeadlineNs() {
     return resultDeadlineNs;

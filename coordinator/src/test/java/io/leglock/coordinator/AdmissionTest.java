@@ -221,9 +221,29 @@ class AdmissionTest {
   }
 
   @Test
+  void earlierOffNeverUndoesLaterOnEvenAfterALeaderChange() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    HaltRequest earlierOff = new HaltRequest(1, 0, 1, false, script.lane.getNowNs());
+    script.shard.setHalted(script.createRequester(), new HaltRequest(2, 0, 1, true, 0));
+    script.shard.setHalted(script.createRequester(), earlierOff);
+    script.submitGroup(createGroup(1, "before-apply"));
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT, ErrorCode.HALTED);
+    script.commitLog();
+    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(2));
+
+    script.electLeader();
+    script.shard.setHalted(script.createRequester(), earlierOff);
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT);
+    script.shard.setHalted(
+        script.createRequester(), new HaltRequest(3, 0, 1, false, script.lane.getNowNs() + 1));
+    script.commitLog();
+    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(3));
+  }
+
+  @Test
   void killSwitchSurvivesALeaderChange() {
     ScriptedShard script = new ScriptedShard().electLeader();
-    script.shard.setHalted(script.createRequester(), new HaltRequest(1, 0, 1, true));
+    script.shard.setHalted(script.createRequester(), new HaltRequest(1, 0, 1, true, 0));
     script.commitLog();
     assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(1));
 

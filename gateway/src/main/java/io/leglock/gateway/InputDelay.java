@@ -31,16 +31,26 @@ public final class InputDelay {
     timers.forEach(timer -> timer.scheduleAfter(INTERVAL_AFTER_STALL_NS));
   }
 
-  /** Returns what is left of {@code timeout}. Every loop counts, since one accepts for all. */
+  /** Returns what is left of {@code timeout}. */
   public Duration subtractFrom(Duration timeout) {
+    long stallNs = measureStallNs();
+    return stallNs == 0 ? timeout : Duration.ofNanos(Math.max(0, timeout.toNanos() - stallNs));
+  }
+
+  /** Returns the longest that input can have waited in a detected stall, or 0 without one. */
+  public long getMaxDelayNs() {
+    long stallNs = measureStallNs();
+    return stallNs == 0 ? 0 : stallNs + INTERVAL_NS;
+  }
+
+  /** Every loop counts, since one accepts for all. */
+  private long measureStallNs() {
     long nowNs = System.nanoTime();
     long delayNs = 0;
     for (LoopTimer timer : timers) {
       delayNs = Math.max(delayNs, Math.max(0, nowNs - timer.dueNs) + timer.recentLatenessNs);
     }
-    return delayNs < MIN_STALL_NS
-        ? timeout
-        : Duration.ofNanos(Math.max(0, timeout.toNanos() - delayNs));
+    return delayNs < MIN_STALL_NS ? 0 : delayNs;
   }
 
   private final class LoopTimer implements Runnable {

@@ -13,7 +13,6 @@ import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.client.ErrorCode;
-import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
@@ -55,6 +54,7 @@ final class Admission {
   private final ShardContext context;
   private final LaneContext lane;
   private final CommandLog log;
+  private final KillSwitches killSwitches;
   private final Attempts attempts;
   private final VenueLinks venueLinks;
   private final VenueAdmission venueAdmission;
@@ -78,6 +78,7 @@ final class Admission {
     this.context = context;
     this.lane = context.lane();
     this.log = log;
+    this.killSwitches = new KillSwitches(context, log);
     this.attempts = attempts;
     this.venueLinks = venueLinks;
     this.venueAdmission = new VenueAdmission(venueLinks);
@@ -114,14 +115,8 @@ final class Admission {
     }
   }
 
-  /** Logs a change of the kill switch, and replies once it is applied. */
   void setHalted(Requester requester, HaltRequest request) {
-    if (!log.hasCallbackCapacity()) {
-      requester.sendError(ErrorCode.OVERLOADED, "the shard's log is full");
-      return;
-    }
-    log.append(new Command.SetHalted(request.account(), request.halted()));
-    log.runAfterApply(() -> requester.sendReply(new HaltReply(request.requestId())));
+    killSwitches.setHalted(requester, request);
   }
 
   /** While admission is suspended, clients keep their new groups for the next leader. */
@@ -290,7 +285,7 @@ final class Admission {
   private @Nullable Refusal findRefusal(
       Group group, long startDeadlineNs, @Nullable Refusal loadRefusal) {
     int account = group.id().account();
-    if (context.state().isHalted(account)) {
+    if (killSwitches.isHalted(account)) {
       return HALTED;
     }
     if (lane.getNowNs() > startDeadlineNs) {

@@ -200,8 +200,9 @@ public final class ShardState {
     return nextSequence;
   }
 
-  public boolean isHalted(int account) {
-    return haltedAccounts.contains(ALL_ACCOUNTS) || haltedAccounts.contains(account);
+  /** Returns the accounts whose own switch is on, and {@link #ALL_ACCOUNTS} if that one is. */
+  public List<Integer> listHaltedAccounts() {
+    return List.copyOf(haltedAccounts);
   }
 
   public int getKillSwitchCount() {

@@ -64,7 +64,7 @@ class ShardStateTest {
     restored.restoreSnapshot(snapshot);
     restored.applyBatch(new CommandBatch(1, List.of(outcome)));
     assertThat(archive.getSize()).isOne();
-    assertThat(restored.isHalted(3)).isTrue();
+    assertThat(restored.listHaltedAccounts()).containsExactly(ShardState.ALL_ACCOUNTS);
     assertThat(restored.encodeSnapshot()).isEqualTo(state.encodeSnapshot());
   }
 

@@ -12,11 +12,15 @@ final class ApiRequest {
   final QueryStringDecoder uri;
   final byte[] body;
 
-  ApiRequest(Grant grant, String token, QueryStringDecoder uri, byte[] body) {
+  /** The earliest {@link System#nanoTime} at which the request can have reached the socket. */
+  final long arrivalNs;
+
+  ApiRequest(Grant grant, String token, QueryStringDecoder uri, byte[] body, long arrivalNs) {
     this.grant = grant;
     this.token = token;
     this.uri = uri;
     this.body = body;
+    this.arrivalNs = arrivalNs;
   }
 
   /** Rejects other parameters: a misspelled {@code account} must not halt every account. */

@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
   private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
   private final boolean headOnly;
+  private final long arrivalNs;
   private RequestRouter.Match match;
   private boolean keepAlive;
   private boolean continueExpected;
   private boolean complete;
   private @Nullable CompletableFuture<ApiResponse> response;
 
-  Exchange(HttpRequest head, RequestRouter router) {
+  Exchange(HttpRequest head, RequestRouter router, long arrivalNs) {
+    this.arrivalNs = arrivalNs;
     headOnly = head.method().equals(HttpMethod.HEAD);
     match = router.matchRequest(head);
     if (head.decoderResult().isSuccess()) {
@@ -59,6 +61,11 @@ final class Exchange {
     return match.route().concurrent();
   }
 
+  /** Returns whether later submissions must wait, as they do for a change of the kill switch. */
+  boolean isBarrier() {
+    return !isConcurrent() && !match.route().method().equals(HttpMethod.GET);
+  }
+
   /** Returns true once if the client waits for status 100 before it sends the body. */
   boolean takeContinueExpectation() {
     boolean expected = continueExpected && !complete;
@@ -69,7 +76,7 @@ final class Exchange {
   /** Starts the handler if it can start and has not. {@code onAnswered} runs on any thread. */
   void startHandler(Runnable onAnswered) {
     if (complete && response == null) {
-      response = match.startHandler(body.toByteArray());
+      response = match.startHandler(body.toByteArray(), arrivalNs);
       var unused = response.thenRun(onAnswered);
     }
   }

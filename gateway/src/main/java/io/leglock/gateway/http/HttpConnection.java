@@ -1,5 +1,6 @@
 package io.leglock.gateway.http;
 
+import io.leglock.gateway.InputDelay;
 import io.leglock.protocol.metrics.Metrics;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -28,11 +29,17 @@ import org.jspecify.annotations.Nullable;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_PIPELINED_REQUESTS = 1_024;
 
+  /** A connection that is read and idle for this long has no input left from a pause. */
+  private static final long DRAIN_TIME_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long NOT_PAUSED = Long.MAX_VALUE;
+
   private final Queue<Exchange> exchanges = new ArrayDeque<>();
   private final AtomicBoolean writeScheduled = new AtomicBoolean();
   private final SocketChannel channel;
   private final RequestRouter router;
   private final Metrics metrics;
+  private final InputDelay inputDelay;
   private final long idleTimeoutNs;
 
   /** The last of {@code exchanges}, while its request is incomplete. */
@@ -41,16 +48,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Complete requests that start only at the head of the queue, and hold their body until then. */
   private int sequentialRequestCount;
 
+  /** The last unanswered request that later submissions must wait for. */
+  private @Nullable Exchange lastBarrier;
+
+  private long firstPauseNs = NOT_PAUSED;
   private boolean discardingInput;
   private boolean inputEnded;
   private ChannelFuture lastWrite;
   private long lastProgressNs = System.nanoTime();
 
   HttpConnection(
-      SocketChannel channel, RequestRouter router, Metrics metrics, Duration idleTimeout) {
+      SocketChannel channel,
+      RequestRouter router,
+      Metrics metrics,
+      InputDelay inputDelay,
+      Duration idleTimeout) {
     this.channel = channel;
     this.router = router;
     this.metrics = metrics;
+    this.inputDelay = inputDelay;
     this.idleTimeoutNs = idleTimeout.toNanos();
     this.lastWrite = channel.newSucceededFuture();
   }
@@ -68,7 +84,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
     if (part instanceof HttpRequest head && !discardingInput) {
-      partialExchange = new Exchange(head, router);
+      partialExchange = new Exchange(head, router, estimateArrivalNs());
       exchanges.add(partialExchange);
     }
     Exchange exchange = partialExchange;
@@ -80,10 +96,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       partialExchange = null;
       lastProgressNs = System.nanoTime();
       discardingInput = !exchange.isKeepAlive();
-      if (exchange.isConcurrent()) {
-        exchange.startHandler(this::scheduleWrite);
-      } else {
+      if (exchange.isBarrier()) {
+        lastBarrier = exchange;
+      }
+      if (!exchange.isConcurrent()) {
         sequentialRequestCount++;
+      } else if (lastBarrier == null) {
+        exchange.startHandler(this::scheduleWrite);
       }
       updateBackPressure();
     }
@@ -124,8 +143,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void writeResponses() {
     writeScheduled.set(false);
     while (!exchanges.isEmpty() && channel.isWritable() && tryWriteResponse(exchanges.element())) {
-      if (!exchanges.remove().isConcurrent()) {
+      Exchange answered = exchanges.remove();
+      if (!answered.isConcurrent()) {
         sequentialRequestCount--;
+      }
+      if (answered.equals(lastBarrier)) {
+        lastBarrier = null;
+        exchanges.stream()
+            .filter(Exchange::isConcurrent)
+            .forEach(waiting -> waiting.startHandler(this::scheduleWrite));
       }
     }
     channel.flush();
@@ -154,9 +180,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void updateBackPressure() {
-    channel
-        .config()
-        .setAutoRead(exchanges.size() < MAX_PIPELINED_REQUESTS && sequentialRequestCount <= 1);
+    boolean hasCapacity = exchanges.size() < MAX_PIPELINED_REQUESTS && sequentialRequestCount <= 1;
+    if (!hasCapacity) {
+      firstPauseNs = Math.min(firstPauseNs, System.nanoTime());
+    }
+    channel.config().setAutoRead(hasCapacity);
+  }
+
+  /** Counts the time that a request may have waited in the socket, in a stall or a pause. */
+  private long estimateArrivalNs() {
+    long arrivalNs = System.nanoTime() - inputDelay.getMaxDelayNs();
+    if (exchanges.isEmpty() && arrivalNs - lastProgressNs > DRAIN_TIME_NS) {
+      firstPauseNs = NOT_PAUSED;
+    }
+    return Math.min(arrivalNs, firstPauseNs);
   }
 
   /** Part of a request is not progress, so one timer covers idle, slow and non-reading clients. */

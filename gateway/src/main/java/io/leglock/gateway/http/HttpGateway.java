@@ -1,6 +1,7 @@
 package io.leglock.gateway.http;
 
 import io.leglock.client.LeglockClient;
+import io.leglock.gateway.InputDelay;
 import io.leglock.gateway.TcpServer;
 import io.leglock.gateway.monitor.ClusterMonitor;
 import io.leglock.protocol.cluster.ShardStatus;
@@ -21,10 +22,12 @@ public final class HttpGateway implements AutoCloseable {
   private static final int WORKER_COUNT = 4;
 
   private final TcpServer server;
+  private final InputDelay inputDelay;
   private final ThreadPoolExecutor workers;
 
   private HttpGateway(int eventLoopCount) {
     server = new TcpServer("http", eventLoopCount);
+    inputDelay = server.measureInputDelay();
     workers =
         new ThreadPoolExecutor(
             WORKER_COUNT,
@@ -47,8 +50,7 @@ public final class HttpGateway implements AutoCloseable {
     Executor workers = gateway.workers;
     List<Route> routes =
         new ArrayList<>(
-            new TradingRoutes(client, node.catalog(), workers, gateway.server.measureInputDelay())
-                .listRoutes());
+            new TradingRoutes(client, node.catalog(), workers, gateway.inputDelay).listRoutes());
     routes.addAll(
         new MonitoringRoutes(node, shardStatuses, workers).listNodeRoutes(Route.Access.ADMIN));
     routes.addAll(
@@ -93,7 +95,8 @@ public final class HttpGateway implements AutoCloseable {
               .addLast(
                   new HttpRequestDecoder(),
                   new HttpResponseEncoder(),
-                  new HttpConnection(channel, router, node.metrics(), settings.idleTimeout()));
+                  new HttpConnection(
+                      channel, router, node.metrics(), inputDelay, settings.idleTimeout()));
         });
   }
 }

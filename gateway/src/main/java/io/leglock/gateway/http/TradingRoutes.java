@@ -17,6 +17,9 @@ import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -120,7 +123,7 @@ final class TradingRoutes {
   }
 
   private CompletableFuture<ApiResponse> setHalted(ApiRequest request, boolean halted) {
-    request.validateParameters("account");
+    request.validateParameters("account", "issuedAt");
     if (request.body.length > 0) {
       throw ProblemException.ofInvalid("the body is not empty: pass account as a query parameter");
     }
@@ -137,7 +140,26 @@ final class TradingRoutes {
               out.writeBooleanField("halted", halted);
               out.writeEndObject();
             });
-    return client.setHalted(account, halted).thenApply(unused -> response);
+    return client
+        .setHalted(account, halted, halted ? Duration.ZERO : computeAge(request))
+        .thenApply(unused -> response);
+  }
+
+  /**
+   * {@code issuedAt} can only make a request older, so a fast clock at the caller weakens nothing.
+   */
+  private static Duration computeAge(ApiRequest request) {
+    Instant now = Instant.now();
+    Duration age = Duration.ofNanos(System.nanoTime() - request.arrivalNs);
+    try {
+      Instant issuedAt = request.findParameter("issuedAt").map(Instant::parse).orElse(now);
+      return Collections.max(List.of(age, Duration.between(issuedAt, now)));
+    } catch (DateTimeParseException e) {
+      throw ProblemException.ofInvalid(
+          "issuedAt \""
+              + e.getParsedString()
+              + "\" is invalid: expected a time such as 2027-01-08T15:04:05.123Z");
+    }
   }
 
   private int parseOptionalAccount(ApiRequest request) {

@@ -76,8 +76,13 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: resumeTrading
-      summary: Turn a kill switch off (admin token)
-      parameters: [{$ref: "#/components/parameters/OptionalAccount"}]
+      summary: Turn a kill switch off, unless it was turned on after this request was issued (admin token)
+      parameters:
+        - {$ref: "#/components/parameters/OptionalAccount"}
+        - name: issuedAt
+          in: query
+          description: When the first attempt was sent. Every retry repeats the value.
+          schema: {type: string, format: date-time}
       responses:
         "200": {$ref: "#/components/responses/KillSwitch"}
         default: {$ref: "#/components/responses/Problem"}

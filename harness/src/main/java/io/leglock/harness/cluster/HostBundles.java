@@ -57,6 +57,7 @@ public final class HostBundles {
       Collections.addAll(files, directory.getAdminTokenFile(), directory.getAuditTokenFile());
     }
     if (isOperator || config.coordinators().stream().anyMatch(node -> node.host().equals(host))) {
+      files.add(directory.getFallbackConfigFile());
       config.venues().forEach(venue -> files.add(directory.getVenueTokenFile(venue.name())));
     }
     for (ProcessConfig process : config.listProcesses()) {

@@ -49,7 +49,17 @@ public record ClusterDirectory(Path root, Path configFile) {
   }
 
   public void writeConfig(ClusterConfig config) {
+    writeFallbackConfig(config);
     AtomicFiles.writeText(configFile, YamlFiles.formatValue(config));
+  }
+
+  /** Returns the valid copy of the config that the kill switch uses if the config is invalid. */
+  public Path getFallbackConfigFile() {
+    return root.resolve(configFile.getFileName() + ".last-valid");
+  }
+
+  public void writeFallbackConfig(ClusterConfig config) {
+    AtomicFiles.writeText(getFallbackConfigFile(), YamlFiles.formatValue(config));
   }
 
   /** Reads, changes and writes the config under a lock, and returns the result. */
