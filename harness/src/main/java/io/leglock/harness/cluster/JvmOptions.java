@@ -14,8 +14,14 @@ import java.util.regex.Pattern;
  * for other commands, {@code LEGLOCK_OPTIONS} append to them.
  */
 public final class JvmOptions {
+  /** The JVM logs to stdout by default, which would corrupt a command's data. */
+  private static final String NO_STDOUT_LOG = "-Xlog:all=off:stdout";
+
   private static final List<String> COMMON =
       List.of(
+          NO_STDOUT_LOG,
+          "-Xlog:all=warning:stderr",
+          "-XX:+DisplayVMOutputToStderr",
           "-XX:+ExitOnOutOfMemoryError",
           // The JVM writes a memory-mapped file at safepoints, where a busy disk stalls it.
           "-XX:+PerfDisableSharedMem",
@@ -199,6 +205,7 @@ public final class JvmOptions {
     String extra = System.getenv(variable);
     if (extra != null && !extra.isBlank()) {
       applyOverrides(options, List.of(extra.strip().split("\\s+")));
+      options.add(NO_STDOUT_LOG);
     }
     return options;
   }

@@ -10,7 +10,12 @@ public final class LauncherOptions {
   private LauncherOptions() {}
 
   public static void main(String[] arguments) {
-    System.out.println(String.join("\n", listOptions(List.of(arguments))));
+    // The prefix separates the options from whatever this JVM itself logs to stdout.
+    StringBuilder lines = new StringBuilder();
+    for (String option : listOptions(List.of(arguments))) {
+      lines.append("option:").append(option).append('\n');
+    }
+    System.out.print(lines);
   }
 
   static List<String> listOptions(List<String> arguments) {
