@@ -6,7 +6,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.Reader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,7 +23,13 @@ final class CsvGroupReader {
   private static final Pattern ROUNDED_ID = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
 
   /** A failed formula gives the rows of different groups one such ID. */
-  private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/A|[A-Z/0]+[!?]|#+)");
+  private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/[ABD]|NV|[\\p{Lu}¡¿/0]+[!?]|#+)");
+
+  /** Trading under such an ID would repeat a group that the user meant to comment out. */
+  private static final Pattern COMMENTED_ID = Pattern.compile("'?(#|//|/\\*|--|;|(?i:REM) )");
+
+  private static final List<CsvColumn> LEG_COLUMNS =
+      List.of(CsvColumn.VENUE, CsvColumn.SYMBOL, CsvColumn.SIDE, CsvColumn.QUANTITY, CsvColumn.LIMIT_PRICE);
 
   /** A value of 0 in {@code timeoutMs} or {@code legCount} means that the cell is empty. */
   private record LegRow(int lineNumber, GroupId id, Leg leg, long timeoutMs, long legCount) {}
@@ -38,12 +44,17 @@ final class CsvGroupReader {
     this.consumer = consumer;
   }
 
-  void readRows(InputStream in) throws IOException {
+  void readRows(Reader in) throws IOException {
     CsvRows rows = new CsvRows(in, header.separator());
+    int commentCount = 0;
     for (List<String> cells = rows.readRow(); cells != null; cells = rows.readRow()) {
       if (rows.getLineNumber() <= header.lineNumber()
           || Collections.frequency(cells, "") == cells.size()
           || header.isRepeatedBy(cells)) {
+        continue;
+      }
+      if (isComment(rows.getLineNumber(), cells)) {
+        commentCount++;
         continue;
       }
       LegRow row = parseRow(rows.getLineNumber(), cells);
@@ -65,38 +76,64 @@ final class CsvGroupReader {
     if (!groupRows.isEmpty()) {
       finishGroup();
     }
+    if (commentCount > 0) {
+      System.err.println("Skipped comment rows, which start with # or //: " + commentCount);
+    }
+  }
+
+  /** Throws if skipping the row could drop a leg that the user did not comment out. */
+  private boolean isComment(int lineNumber, List<String> cells) {
+    String firstCell = cells.get(0);
+    if (!CsvRows.startsComment(firstCell)) {
+      return false;
+    }
+    boolean hasLeg = !header.getCell(cells, CsvColumn.SIDE).isEmpty();
+    if (hasLeg && FORMULA_ERROR.matcher(firstCell).matches()) {
+      return false;
+    }
+    if ((hasLeg && header.columns().get(0).kind == CsvColumn.Kind.UNREAD)
+        || String.join("", cells).lines().count() > 1) {
+      throw new InvalidGroupException(
+          "line %d: \"%.80s\" may start a comment or a value: delete the row or the comment marker"
+              .formatted(lineNumber, firstCell));
+    }
+    return true;
   }
 
   private LegRow parseRow(int lineNumber, List<String> cells) {
     try {
       header.validateWidth(cells);
-      if (header.getCell(cells, "venue").isEmpty() && header.getCell(cells, "side").isEmpty()) {
+      if (header.getCell(cells, CsvColumn.VENUE).isEmpty() && header.getCell(cells, CsvColumn.SIDE).isEmpty()) {
         throw TextFields.createError(
             "the row", String.join(" ", cells).strip(), "a leg, not a total or a note");
       }
-      String id = header.getCell(cells, "id");
+      header.validateValues(cells);
+      String id = header.getCell(cells, CsvColumn.ID);
       if (id.isEmpty() || FORMULA_ERROR.matcher(id).matches()) {
         throw TextFields.createError("id", id, "the group's ID on every row");
+      }
+      if (COMMENTED_ID.matcher(id).lookingAt()) {
+        throw TextFields.createError("id", id, "no comment marker: a comment row starts with #");
       }
       if (ROUNDED_ID.matcher(id).matches()) {
         throw TextFields.createError("id", id, "all of its digits: format the column as text");
       }
       List<String> legCells = new ArrayList<>();
-      CsvHeader.LEG_COLUMNS.forEach(column -> legCells.add(header.getCell(cells, column)));
+      LEG_COLUMNS.forEach(column -> legCells.add(header.getCell(cells, column)));
       return new LegRow(
           lineNumber,
-          new GroupId(TextFields.parseAccount(header.getCell(cells, "account")), id),
+          new GroupId(TextFields.parseAccount(header.getCell(cells, CsvColumn.ACCOUNT)), id),
           TextFields.parseLeg(legCells),
-          parseOptionalCell(cells, "timeoutms", GroupRequest.MAX_TIMEOUT_MS),
-          parseOptionalCell(cells, "legcount", Group.MAX_LEG_COUNT));
+          parseOptionalCell(cells, CsvColumn.TIMEOUT_MS, GroupRequest.MAX_TIMEOUT_MS),
+          parseOptionalCell(cells, CsvColumn.LEG_COUNT, Group.MAX_LEG_COUNT));
     } catch (InvalidGroupException e) {
       throw GroupFileReader.addLineNumber(lineNumber, e);
     }
   }
 
-  private long parseOptionalCell(List<String> cells, String column, long max) {
+  private long parseOptionalCell(List<String> cells, CsvColumn column, long max) {
     String text = header.getCell(cells, column);
-    return text.isEmpty() ? 0 : TextFields.parsePositiveInteger(column, text, max);
+    return text.isEmpty() ? 0 : TextFields.parsePositiveInteger(column.title, text, max);
   }
 
   private void finishGroup() {

@@ -1,70 +1,76 @@
 package io.leglock.cli.trade;
 
+import io.leglock.cli.trade.CsvColumn.Kind;
 import io.leglock.protocol.group.InvalidGroupException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.StringReader;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The header row of a CSV of legs.
  *
- * @param names the column names, in lowercase and without punctuation
+ * @param names the header's cells
+ * @param columns the meaning of each of {@code names}
  */
-record CsvHeader(char separator, int lineNumber, List<String> names) {
-  static final List<String> LEG_COLUMNS =
-      List.of("venue", "symbol", "side", "quantity", "limitprice");
-
-  private static final List<String> REQUIRED_COLUMNS =
-      Stream.concat(Stream.of("id", "account"), LEG_COLUMNS.stream()).toList();
+record CsvHeader(char separator, int lineNumber, List<String> names, List<CsvColumn> columns) {
+  private static final List<CsvColumn> REQUIRED_COLUMNS =
+      Stream.of(CsvColumn.values()).filter(column -> column.kind == Kind.REQUIRED).toList();
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
-  private static final Map<String, String> ALIASES = Map.of("groupid", "id", "qty", "quantity");
   private static final Pattern DECIMAL_COMMA = Pattern.compile("\\d+,\\d{1,2}");
   private static final int MIN_RECOGNIZED_COLUMNS = 3;
 
   /** Finds the first row of {@code prefix} that names columns, and the separator that it uses. */
-  static CsvHeader findHeader(String prefix) throws IOException {
-    List<String> lines = prefix.lines().toList();
+  static CsvHeader findHeader(String prefix, List<String> ignoredNames) throws IOException {
+    List<String> lines = prefix.replace("\uFEFF", "").lines().toList();
+    CsvHeader closest = new CsvHeader(',', 0, List.of(), List.of());
     for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index);
       for (char separator : SEPARATORS) {
         // Quotes are ignored here, since a row is valid CSV only under its real separator.
-        List<String> names = normalizeNames(List.of(lines.get(index).split("\\" + separator, -1)));
-        if (REQUIRED_COLUMNS.stream().filter(names::contains).count() >= MIN_RECOGNIZED_COLUMNS) {
-          return parseHeader(lines.get(index), separator, index + 1);
+        List<String> cells = List.of(line.split("\\" + separator, -1));
+        CsvHeader candidate = createHeader(separator, index + 1, cells, ignoredNames);
+        if (candidate.countRequiredColumns() >= MIN_RECOGNIZED_COLUMNS) {
+          CsvRows.requireUtf8(index + 1, line);
+          cells = Objects.requireNonNull(new CsvRows(new StringReader(line), separator).readRow());
+          CsvHeader header = createHeader(separator, index + 1, cells, ignoredNames);
+          header.validateColumns();
+          return header;
         }
-        if (names.size() >= LEG_COLUMNS.size()
-            && names.stream().anyMatch(name -> name.matches("buy|sell|s\\d{4}"))) {
-          throw new InvalidGroupException(
+        if (isLeg(cells)) {
+          throw closest.createMissingColumnsError(
               "line " + (index + 1) + " is a leg: expected a header row before it");
+        }
+        if (candidate.countRequiredColumns() > closest.countRequiredColumns()) {
+          closest = candidate;
         }
       }
     }
-    throw new InvalidGroupException(
-        "expected JSON, or a CSV header with the columns " + REQUIRED_COLUMNS);
+    throw closest.createMissingColumnsError("expected JSON, or a CSV header");
   }
 
   /** Returns the cell of {@code column}, which is empty if the header or the row lacks it. */
-  String getCell(List<String> row, String column) {
-    int index = names.indexOf(column);
+  String getCell(List<String> row, CsvColumn column) {
+    int index = columns.indexOf(column);
     return index < 0 || index >= row.size() ? "" : row.get(index);
   }
 
   boolean isRepeatedBy(List<String> row) {
-    return getCell(row, "side").equalsIgnoreCase("side") && normalizeNames(row).equals(names);
+    return getCell(row, CsvColumn.SIDE).equalsIgnoreCase("side")
+        && normalizeNames(row).equals(normalizeNames(names));
   }
 
   /** An unquoted separator, as in the price 100,25, shifts cells and would change the order. */
   void validateWidth(List<String> row) {
-    int priceIndex = names.indexOf("limitprice");
+    int priceIndex = columns.indexOf(CsvColumn.LIMIT_PRICE);
     if (separator == ','
         && priceIndex + 1 < Math.min(row.size(), names.size())
-        && !REQUIRED_COLUMNS.contains(names.get(priceIndex + 1))) {
+        && columns.get(priceIndex + 1).kind != Kind.REQUIRED) {
       String joinedCells = row.get(priceIndex) + "," + row.get(priceIndex + 1);
       if (DECIMAL_COMMA.matcher(joinedCells).matches()) {
         throw TextFields.createError(
@@ -77,7 +83,7 @@ record CsvHeader(char separator, int lineNumber, List<String> names) {
     }
     for (int index = namedWidth; index < row.size(); index++) {
       if (!row.get(index).isEmpty()
-          || (index >= names.size() && !REQUIRED_COLUMNS.contains(names.get(namedWidth - 1)))) {
+          || (index >= names.size() && columns.get(namedWidth - 1).kind != Kind.REQUIRED)) {
         throw TextFields.createError(
             "cell " + (index + 1),
             row.get(index),
@@ -86,26 +92,73 @@ record CsvHeader(char separator, int lineNumber, List<String> names) {
     }
   }
 
-  private static CsvHeader parseHeader(String line, char separator, int lineNumber)
-      throws IOException {
-    CsvRows rows =
-        new CsvRows(new ByteArrayInputStream(line.getBytes(StandardCharsets.UTF_8)), separator);
-    List<String> names = normalizeNames(Objects.requireNonNull(rows.readRow()));
-    for (String column : REQUIRED_COLUMNS) {
-      int count = Collections.frequency(names, column);
-      if (count != 1) {
-        throw new InvalidGroupException(
-            "line %d: the header has %d columns named %s: expected 1"
-                .formatted(lineNumber, count, column));
+  /** Rejects every value that the order would not honour, such as a strike or a stop price. */
+  void validateValues(List<String> row) {
+    List<String> errors = new ArrayList<>();
+    for (int index = 0; index < Math.min(row.size(), columns.size()); index++) {
+      CsvColumn column = columns.get(index);
+      if (!column.allowsValue(row.get(index))) {
+        errors.add(
+            "column %d \"%.80s\" is \"%.80s\" (%s)"
+                .formatted(
+                    index + 1, names.get(index), row.get(index), column.describeAllowedValues()));
       }
     }
-    return new CsvHeader(separator, lineNumber, names);
+    if (!errors.isEmpty()) {
+      throw new InvalidGroupException(
+          String.join(", ", errors)
+              + ": pass --ignore-column NAME for a column that does not change the order");
+    }
   }
 
-  private static List<String> normalizeNames(List<String> cells) {
-    return cells.stream()
-        .map(cell -> cell.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\d]", ""))
-        .map(name -> ALIASES.getOrDefault(name, name))
-        .toList();
+  private static CsvHeader createHeader(
+      char separator, int lineNumber, List<String> names, List<String> ignoredNames) {
+    List<String> ignored = normalizeNames(ignoredNames);
+    List<CsvColumn> columns =
+        normalizeNames(names).stream()
+            .map(name -> ignored.contains(name) ? CsvColumn.IGNORED : CsvColumn.findColumn(name))
+            .toList();
+    return new CsvHeader(separator, lineNumber, names, columns);
+  }
+
+  private static boolean isLeg(List<String> cells) {
+    return cells.size() >= TextFields.LEG_FIELD_COUNT
+        && !CsvRows.startsComment(cells.get(0).replace('"', ' ').strip())
+        && normalizeNames(cells).stream().anyMatch(cell -> cell.matches("buy|sell|s\\d{4}"));
+  }
+
+  private long countRequiredColumns() {
+    return REQUIRED_COLUMNS.stream().filter(columns::contains).count();
+  }
+
+  private void validateColumns() {
+    if (!columns.containsAll(REQUIRED_COLUMNS)) {
+      throw createMissingColumnsError("expected a header");
+    }
+    for (CsvColumn column : CsvColumn.values()) {
+      int count = Collections.frequency(columns, column);
+      if (count > 1 && column.kind != Kind.UNREAD) {
+        throw new InvalidGroupException(
+            "line %d: the header has %d columns named %s: expected 1"
+                .formatted(lineNumber, count, column.title));
+      }
+    }
+  }
+
+  /** {@code noHeaderMessage} applies if this row names no required column. */
+  private InvalidGroupException createMissingColumnsError(String noHeaderMessage) {
+    String missingTitles =
+        REQUIRED_COLUMNS.stream()
+            .filter(column -> !columns.contains(column))
+            .map(column -> column.title)
+            .collect(Collectors.joining(", "));
+    return new InvalidGroupException(
+        countRequiredColumns() == 0
+            ? noHeaderMessage + " with the columns " + missingTitles
+            : "line " + lineNumber + ": the header is missing the columns " + missingTitles);
+  }
+
+  private static List<String> normalizeNames(List<String> names) {
+    return names.stream().map(CsvColumn::normalizeName).toList();
   }
 }

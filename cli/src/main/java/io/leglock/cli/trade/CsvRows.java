@@ -7,7 +7,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import io.leglock.protocol.group.InvalidGroupException;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +25,22 @@ final class CsvRows {
   private final JsonParser parser;
   private int lineNumber;
 
-  CsvRows(InputStream in, char separator) throws IOException {
+  CsvRows(Reader in, char separator) throws IOException {
     parser = FACTORY.createParser(in);
     parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
+  }
+
+  static boolean startsComment(String cell) {
+    return cell.startsWith("#") || cell.startsWith("//");
+  }
+
+  /** The UTF-8 decoder replaces each invalid byte with U+FFFD. */
+  static void requireUtf8(int lineNumber, String text) {
+    if (text.indexOf('\uFFFD') >= 0) {
+      throw new InvalidGroupException(
+          "line %d: \"%.80s\" is not valid UTF-8: save the file as CSV UTF-8"
+              .formatted(lineNumber, text));
+    }
   }
 
   /** Returns the next row, or null at the end of the file. */
@@ -42,6 +55,7 @@ final class CsvRows {
         throw new InvalidGroupException(
             "line " + lineNumber + " has more than " + MAX_COLUMN_COUNT + " cells");
       }
+      requireUtf8(lineNumber, parser.getText());
       cells.add(parser.getText().replace('\u00A0', ' ').strip());
     }
     return cells;

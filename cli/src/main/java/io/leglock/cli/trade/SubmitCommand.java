@@ -64,6 +64,13 @@ public final class SubmitCommand implements Callable<Integer> {
       description = "1 executes the groups in order (default: ${DEFAULT-VALUE}).")
   private int maxInFlight = 4_096;
 
+  @Option(
+      names = "--ignore-column",
+      paramLabel = "NAME",
+      split = ",",
+      description = "CSV columns that do not change the orders. Any other unknown one is an error.")
+  private List<String> ignoredColumns = new ArrayList<>();
+
   @Option(names = "--dry-run", description = "Prints the groups as JSON Lines and submits nothing.")
   private boolean dryRun;
 
@@ -93,7 +100,7 @@ public final class SubmitCommand implements Callable<Integer> {
     } else if (file != null && id == null && account == null && legs.isEmpty()) {
       try (InputStream in =
           file.toString().equals("-") ? System.in : new FileInputStream(file.toFile())) {
-        GroupFileReader.readGroups(in, spool::addGroup);
+        GroupFileReader.readGroups(in, ignoredColumns, spool::addGroup);
         if (spool.getGroupCount() == 0) {
           throw new InvalidGroupException("the input has no group");
         }

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 
 /** Parses the fields of a group as people type them and spreadsheets format them. */
 final class TextFields {
-  private static final int LEG_FIELD_COUNT = 5;
+  static final int LEG_FIELD_COUNT = 5;
   private static final int MAX_NUMBER_LENGTH = 40;
 
   /** 1,000 and 1.000 each mean one in some locales and one thousand in others. */

@@ -10,6 +10,8 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,10 @@ class GroupFileReaderTest {
         "\uFEFF [" + JSON + "]",
         CSV,
         CSV.strip(),
+        CSV + ROWS.replace("g1", "#g1"),
+        CSV + ROWS.replace("g1", "// g1"),
+        ROWS.replace("g1", "# g1") + CSV + "####\n# done, for today\n",
+        addColumns("Order Type,TIF,SecType,Notes,Strike", "lmt,FOK,STK,#1 café,"),
         "\uFEFF" + CSV.replace("\n", "\r\n"),
         CSV.replace("\n", "\r"),
         CSV.replace(',', '\t'),
@@ -82,7 +88,23 @@ class GroupFileReaderTest {
             "line 3: limitPrice is \"99,75\""),
         Arguments.of(
             HEADER.replace("\n", ",legCount\n") + ROWS.replace("\n", ",3\n"), "legCount is 3"),
-        Arguments.of(CSV.replace("side", "direction"), "0 columns named side"),
+        Arguments.of(CSV.replace("side", "direction"), "missing the columns side"),
+        Arguments.of(
+            "Action,Quantity,Symbol,Exchange,LmtPrice\nBUY,10,S0001,V00,100.25\n",
+            "line 1: the header is missing the columns id, account, venue, side, limitPrice"),
+        Arguments.of(
+            addColumns("SecType,Strike,Right", "OPT,105,C"),
+            "line 2: column 8 \"SecType\" is \"OPT\" (expected STK or CS), column 9 \"Strike\""),
+        Arguments.of(addColumns("OrderType,StopPrice", "STP LMT,95"), "\"StopPrice\" is \"95\""),
+        Arguments.of(addColumns("OrderType", "STP LMT"), "expected LIMIT or LMT"),
+        Arguments.of(addColumns("Net Limit", "5.00"), "\"Net Limit\" is \"5.00\""),
+        Arguments.of(addColumns("legCount,Leg Count", "2,3"), "2 columns named legCount"),
+        Arguments.of(addColumns(",note", "OPT,x"), "column 8 \"\" is \"OPT\""),
+        Arguments.of(CSV.replace("quantity", "Quantity ($)"), "missing the columns quantity"),
+        Arguments.of(CSV + ROWS.replace("g1", "--g1"), "line 4: id is \"--g1\""),
+        Arguments.of("note," + HEADER + ROWS.replace("g1", ",#g1"), "line 2: id is \"#g1\""),
+        Arguments.of("note," + HEADER + ROWS.replace("g1", "#1,g1"), "may start a comment"),
+        Arguments.of(CSV + "# a,\"b\n" + ROWS + "# c\"\n", "line 4: \"# a\" may start a comment"),
         Arguments.of(JSON + JSON.replace("]}", ""), "line 7: Unexpected end-of-input"),
         Arguments.of(JSON + JSON.replace("SELL", "SHORT"), "line 4: legs[1].side"));
   }
@@ -95,10 +117,35 @@ class GroupFileReaderTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  @Test
+  void ignoresOnlyNamedColumns() throws IOException {
+    byte[] file = addColumns("Desk Name,TIF", "rates,DAY").getBytes(StandardCharsets.UTF_8);
+
+    assertThat(readGroups(file, "deskname", "tif")).isEqualTo(readGroups(CSV));
+    assertThatThrownBy(() -> readGroups(file, "Desk Name")).hasMessageContaining("\"TIF\" is");
+  }
+
+  @Test
+  void namesLineOfWindows1252Text() {
+    byte[] file = addColumns("note", "café").getBytes(Charset.forName("windows-1252"));
+
+    assertThatThrownBy(() -> readGroups(file))
+        .isInstanceOf(InvalidGroupException.class)
+        .hasMessageContainingAll("line 2", "UTF-8");
+  }
+
+  private static String addColumns(String names, String values) {
+    return HEADER.replace("\n", "," + names + "\n") + ROWS.replace("\n", "," + values + "\n");
+  }
+
   private static List<Group> readGroups(String text) throws IOException {
+    return readGroups(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static List<Group> readGroups(byte[] file, String... ignoredColumns) throws IOException {
     List<Group> groups = new ArrayList<>();
     GroupFileReader.readGroups(
-        new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)),
+        new ByteArrayInputStream(file), List.of(ignoredColumns),
         request -> groups.add(request.group()));
     return groups;
   }
