@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quickfix.ConfigError;
 import quickfix.Message;
 import quickfix.Session;
@@ -113,8 +115,7 @@ class FixEndToEndTest extends TradingFixture {
             "99");
     try (FixTrader trader = connectTrader("C0", "INVALID", ownToken)) {
       for (Map.Entry<Integer, String> field : invalidFields.entrySet()) {
-        Message list = FixInitiator.createOrderList(group);
-        list.getGroups(NoOrders.FIELD).get(1).setString(field.getKey(), field.getValue());
+        Message list = createModifiedList(group, field.getKey(), field.getValue());
         assertThat(trader.sendRequest(list).getText())
             .startsWith("REJECTED: INVALID: legs[1].")
             .contains(field.getValue());
@@ -124,6 +125,72 @@ class FixEndToEndTest extends TradingFixture {
 
       assertThat(trader.sendRequest(fragment).getText()).contains("TotNoOrders(68) is 4");
       assertThat(trader.readStatus(group.id()).last().getInt(BusinessRejectReason.FIELD)).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"167,OPT", "201,1", "202,105", "200,202703", "48,US0378331005", "111,5", "7001,X"})
+  void rejectsTagThatCouldChangeOrder(int tag, String value) throws Exception {
+    Group group = createGroup(OWN_ACCOUNT, "tag-" + tag);
+    try (FixTrader trader = connectTrader("C1", "TAG" + tag, ownToken)) {
+      assertThat(trader.sendRequest(createModifiedList(group, tag, value)).getText())
+          .startsWith("REJECTED: INVALID: legs[1].")
+          .contains("(" + tag + ") is " + value);
+      assertThat(trader.readStatus(group.id()).getText()).startsWith("NOT_FOUND");
+    }
+  }
+
+  @Test
+  void ignoresOnlyTagsThatLogonNames() throws Exception {
+    Group group = createGroup(OWN_ACCOUNT, "ignored-tags");
+    Map<Object, Object> settings = Map.of("LogonTag", "20001=207,7001");
+    try (FixTrader trader = new FixTrader(getNode("C1").fixPort(), "IGNORE", ownToken, settings)) {
+      assertThat(trader.sendRequest(createModifiedList(group, 202, "105")).getText())
+          .contains("StrikePrice(202) is 105");
+      assertThat(trader.sendUntilAdmitted(createModifiedList(group, 7001, "X")).getText())
+          .isEqualTo("COMMITTED");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"C0,11,CONFLICT", "C2,12,CONFLICT", "C0,1.5,INVALID", "C2,2.5,INVALID"})
+  void keepsFillsOfListThatIsResentWithOtherQuantity(String node, String quantity, String code)
+      throws Exception {
+    Group group = createGroup(OWN_ACCOUNT, "changed-" + quantity);
+    try (FixTrader original = connectTrader("C0", "FIRST" + quantity, ownToken);
+        FixTrader resender = connectTrader(node, "SECOND" + quantity, ownToken)) {
+      assertThat(original.submitGroup(group).getText()).isEqualTo("COMMITTED");
+
+      Reply reply = resender.sendUntilAdmitted(createModifiedList(group, OrderQty.FIELD, quantity));
+
+      assertThat(reply.getText()).startsWith("REJECTED: " + code);
+      assertThat(reply.reports()).isEmpty();
+      assertThat(reply.last().getGroups(NoOrders.FIELD))
+          .extracting(order -> FixTrader.getField(order, CumQty.FIELD))
+          .containsExactly("10", "10");
+    }
+    assertExecutedOnce(group);
+  }
+
+  @Test
+  void keepsReportsAfterRejectedLogonWithReset() throws Exception {
+    try (FixTrader trader = connectTrader("C0", "RESET", ownToken)) {
+      List<String> executionIds =
+          trader.submitGroup(createGroup(OWN_ACCOUNT, "reset")).listReportFields(ExecID.FIELD);
+      Session session = trader.initiator.getSession();
+      session.logout();
+      trader.awaitReply();
+      Polling.waitUntilClear(CliCluster.TIMEOUT, () -> session.isLoggedOn() ? "logged on" : null);
+      Message staleLogon = new Message(formatLogon("RESET", ownToken));
+      staleLogon.getHeader().setString(SendingTime.FIELD, "20200101-00:00:00");
+      assertThat(exchangeText(staleLogon.toString())).contains("SendingTime");
+
+      session.setNextTargetMsgSeqNum(session.getExpectedTargetNum() - executionIds.size() - 2);
+      session.logon();
+
+      Reply resent = trader.awaitReply();
+      assertThat(resent.listReportFields(ExecID.FIELD)).isEqualTo(executionIds);
+      assertThat(resent.last().toString()).contains("\00143=Y").doesNotContain("\00197=Y");
     }
   }
 
@@ -275,6 +342,12 @@ class FixEndToEndTest extends TradingFixture {
   private FixTrader connectTrader(String node, String senderCompId, String token)
       throws ConfigError {
     return new FixTrader(getNode(node).fixPort(), senderCompId, token, Map.of());
+  }
+
+  private static Message createModifiedList(Group group, int tag, String value) {
+    Message list = FixInitiator.createOrderList(group);
+    list.getGroups(NoOrders.FIELD).get(1).setString(tag, value);
+    return list;
   }
 
   private static Message createStaleResend(Group group) {

@@ -23,13 +23,19 @@ final class CsvGroupReader {
   private static final Pattern ROUNDED_ID = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
 
   /** A failed formula gives the rows of different groups one such ID. */
-  private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/[ABD]|NV|[\\p{Lu}¡¿/0]+[!?]|#+)");
+  private static final Pattern FORMULA_ERROR =
+      Pattern.compile("#(N/[ABD]|NV|[\\p{Lu}¡¿/0]+[!?]|#+)");
 
   /** Trading under such an ID would repeat a group that the user meant to comment out. */
   private static final Pattern COMMENTED_ID = Pattern.compile("'?(#|//|/\\*|--|;|(?i:REM) )");
 
   private static final List<CsvColumn> LEG_COLUMNS =
-      List.of(CsvColumn.VENUE, CsvColumn.SYMBOL, CsvColumn.SIDE, CsvColumn.QUANTITY, CsvColumn.LIMIT_PRICE);
+      List.of(
+          CsvColumn.VENUE,
+          CsvColumn.SYMBOL,
+          CsvColumn.SIDE,
+          CsvColumn.QUANTITY,
+          CsvColumn.LIMIT_PRICE);
 
   /** A value of 0 in {@code timeoutMs} or {@code legCount} means that the cell is empty. */
   private record LegRow(int lineNumber, GroupId id, Leg leg, long timeoutMs, long legCount) {}
@@ -103,7 +109,8 @@ final class CsvGroupReader {
   private LegRow parseRow(int lineNumber, List<String> cells) {
     try {
       header.validateWidth(cells);
-      if (header.getCell(cells, CsvColumn.VENUE).isEmpty() && header.getCell(cells, CsvColumn.SIDE).isEmpty()) {
+      if (header.getCell(cells, CsvColumn.VENUE).isEmpty()
+          && header.getCell(cells, CsvColumn.SIDE).isEmpty()) {
         throw TextFields.createError(
             "the row", String.join(" ", cells).strip(), "a leg, not a total or a note");
       }

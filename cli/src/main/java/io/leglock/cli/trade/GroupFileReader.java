@@ -11,8 +11,8 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.util.List;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -24,7 +24,9 @@ final class GroupFileReader {
   private GroupFileReader() {}
 
   /** A later error can invalidate a group that {@code consumer} already has. */
-  static void readGroups(InputStream source, List<String> ignoredColumns, Consumer<GroupRequest> consumer) throws IOException {
+  static void readGroups(
+      InputStream source, List<String> ignoredColumns, Consumer<GroupRequest> consumer)
+      throws IOException {
     InputStream in = new BufferedInputStream(source, PREFIX_BYTES);
     in.mark(PREFIX_BYTES);
     String prefix = new String(in.readNBytes(PREFIX_BYTES), StandardCharsets.UTF_8);
@@ -37,7 +39,8 @@ final class GroupFileReader {
       if (JSON_START.matcher(prefix).lookingAt()) {
         readJson(in, consumer);
       } else if (!prefix.isBlank()) {
-        new CsvGroupReader(CsvHeader.findHeader(prefix, ignoredColumns), consumer).readRows(new InputStreamReader(in, StandardCharsets.UTF_8));
+        new CsvGroupReader(CsvHeader.findHeader(prefix, ignoredColumns), consumer)
+            .readRows(new InputStreamReader(in, StandardCharsets.UTF_8));
       }
     } catch (JsonProcessingException e) {
       JsonLocation location = e.getLocation();

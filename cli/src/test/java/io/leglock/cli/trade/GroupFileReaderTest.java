@@ -10,13 +10,13 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import org.junit.jupiter.api.Test;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -145,7 +145,8 @@ class GroupFileReaderTest {
   private static List<Group> readGroups(byte[] file, String... ignoredColumns) throws IOException {
     List<Group> groups = new ArrayList<>();
     GroupFileReader.readGroups(
-        new ByteArrayInputStream(file), List.of(ignoredColumns),
+        new ByteArrayInputStream(file),
+        List.of(ignoredColumns),
         request -> groups.add(request.group()));
     return groups;
   }

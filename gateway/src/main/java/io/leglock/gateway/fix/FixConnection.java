@@ -152,7 +152,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             MessageUtils.getStringField(logonText, SenderCompID.FIELD), "UNKNOWN"));
     header.setInt(MsgSeqNum.FIELD, 1);
     header.setUtcTimeStamp(SendingTime.FIELD, LocalDateTime.now(ZoneOffset.UTC));
-    logout.setString(Text.FIELD, reason);
+    logout.setString(Text.FIELD, ListReports.sanitizeText(reason));
     send(logout.toString());
     disconnect();
   }

@@ -21,7 +21,7 @@ public final class FixGateway implements AutoCloseable {
 
   /** Starts listening. The token of {@code client} must cover all accounts. */
   public FixGateway(FixSettings settings, LeglockClient client, Metrics metrics) {
-    FixSession.loadDictionary();
+    FixEngines.getDictionary(); // Otherwise the first logon would wait for it.
     SessionRegistry sessions = new SessionRegistry(settings, client, metrics);
 
     server = new TcpServer("fix", TcpServer.TRADING_EVENT_LOOP_COUNT);

@@ -7,28 +7,21 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
-import quickfix.Application;
 import quickfix.ApplicationAdapter;
-import quickfix.ConfigError;
-import quickfix.DefaultSessionFactory;
 import quickfix.FieldNotFound;
-import quickfix.FixVersions;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.MessageUtils;
 import quickfix.RejectLogon;
 import quickfix.Session;
-import quickfix.SessionFactory;
 import quickfix.SessionID;
-import quickfix.SessionSettings;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.Text;
+import quickfix.fix44.Logon;
 import quickfix.fix44.Logout;
-import quickfix.fix44.MessageFactory;
 
 /**
  * A QuickFIX/J session, which outlives its connections. It runs on the event loop of its latest
@@ -46,42 +39,15 @@ final class FixSession extends ApplicationAdapter {
 
   private volatile Executor eventLoop = Runnable::run;
   private volatile @Nullable FixConnection connection;
+  private OrderTags orderTags = new OrderTags(new Message());
   private int highestReceivedSequence;
   private int outOfSequenceBytes;
 
-  FixSession(SessionID id, BooleanSupplier isAuthorized, ListService lists, Metrics metrics)
-      throws ConfigError {
+  FixSession(String compId, BooleanSupplier isAuthorized, ListService lists, Metrics metrics) {
     this.isAuthorized = isAuthorized;
     this.lists = lists;
     this.metrics = metrics;
-    engine = createEngine(id, this, store);
-  }
-
-  /** Fills QuickFIX/J's dictionary cache, which would delay the first logon by half a second. */
-  static void loadDictionary() {
-    try {
-      createEngine(
-          new SessionID(FixVersions.BEGINSTRING_FIX44, FixGateway.COMP_ID, ""),
-          new ApplicationAdapter(),
-          new ResendStore());
-    } catch (ConfigError e) {
-      throw new IllegalStateException("cannot load the FIX 4.4 dictionary", e);
-    }
-  }
-
-  private static Session createEngine(SessionID id, Application application, ResendStore store)
-      throws ConfigError {
-    SessionSettings settings = new SessionSettings();
-    settings.setString(
-        SessionFactory.SETTING_CONNECTION_TYPE, SessionFactory.ACCEPTOR_CONNECTION_TYPE);
-    settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
-    // The engine has no log, because its events quote whole messages, Password(554) included.
-    Session engine =
-        new DefaultSessionFactory(application, unused -> store, null, new MessageFactory())
-            .create(id, settings);
-    // This only removes the engine from a static registry, which would retain it forever.
-    CloseHelper.close(engine);
-    return engine;
+    engine = FixEngines.createEngine(compId, this, store);
   }
 
   boolean isAttached() {
@@ -119,6 +85,12 @@ final class FixSession extends ApplicationAdapter {
       metrics.countEvent("fix_garbled_message");
       return;
     }
+    if (message instanceof Logon) {
+      if (engine.isLoggedOn()) {
+        LogonValidator.validateLogon(message, engine.getSessionID().getTargetCompID());
+      }
+      orderTags = new OrderTags(message);
+    }
     limitOutOfSequenceQueue(message.getHeader().getInt(MsgSeqNum.FIELD), text.length());
     engine.next(message);
     if (!engine.isLoggedOn()) {
@@ -141,7 +113,7 @@ final class FixSession extends ApplicationAdapter {
   public void fromApp(Message request, SessionID id) throws FieldNotFound, UnsupportedMessageType {
     CompletableFuture<List<OutgoingMessage>> replies =
         switch (request.getHeader().getString(MsgType.FIELD)) {
-          case MsgType.ORDER_LIST -> lists.submitList(request, this::runOnEventLoop);
+          case MsgType.ORDER_LIST -> lists.submitList(request, orderTags, this::runOnEventLoop);
           case MsgType.LIST_STATUS_REQUEST, MsgType.LIST_CANCEL_REQUEST ->
               lists.readStatus(request, this::runOnEventLoop);
           default -> throw new UnsupportedMessageType();

@@ -1,5 +1,7 @@
 package io.leglock.gateway.fix;
 
+import io.leglock.client.GroupResult;
+import io.leglock.client.GroupStatus;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
@@ -12,6 +14,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.Account;
@@ -94,14 +97,25 @@ final class ListReports {
     return reports;
   }
 
-  /** Returns the ListStatus of a group that has begun, which is pending without an outcome. */
+  /**
+   * Returns the ListStatus of a group that has begun, which is pending without an outcome.
+   *
+   * @param clientOrderIds empty if they are unknown
+   */
   static OutgoingMessage createGroupStatus(
       int statusType, Group group, List<String> clientOrderIds, @Nullable Outcome outcome) {
-    String text = "PENDING";
+    return createGroupStatus(statusType, group, clientOrderIds, outcome, describeOutcome(outcome));
+  }
+
+  private static OutgoingMessage createGroupStatus(
+      int statusType,
+      Group group,
+      List<String> clientOrderIds,
+      @Nullable Outcome outcome,
+      String text) {
     char orderStatus = OrdStatus.PENDING_NEW;
     List<Fill> fills = List.of();
     if (outcome != null) {
-      text = outcome.isCommitted() ? "COMMITTED" : "ABORTED: " + outcome.abortReason();
       orderStatus = outcome.isCommitted() ? OrdStatus.FILLED : OrdStatus.CANCELED;
       fills = outcome.fills();
     }
@@ -111,11 +125,13 @@ final class ListReports {
             statusType,
             outcome == null ? ListOrderStatus.EXECUTING : ListOrderStatus.ALL_DONE,
             text,
-            clientOrderIds.size());
+            group.legs().size());
     for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {
       addOrder(
           status,
-          clientOrderIds.get(legIndex),
+          clientOrderIds.isEmpty()
+              ? group.id().text() + "-" + (legIndex + 1)
+              : clientOrderIds.get(legIndex),
           orderStatus,
           group.legs().get(legIndex).quantity(),
           FillTotal.sumLegFills(fills, legIndex));
@@ -123,36 +139,61 @@ final class ListReports {
     return status;
   }
 
+  /** Returns one alert and no ExecutionReport, so that the initiator keeps its orders open. */
+  static List<OutgoingMessage> createUnknown(ListSummary list, String detail) {
+    OutgoingMessage alert =
+        createListStatus(
+            list.listId(),
+            ListStatusType.ALERT,
+            ListOrderStatus.ALERT,
+            sanitizeText("UNKNOWN: " + detail),
+            list.orders().size());
+    for (int index = 0; index < list.orders().size(); index++) {
+      long quantity = new BigDecimal(list.orders().get(index).quantity()).longValue();
+      addOrder(
+          alert, list.clientOrderIds().get(index), OrdStatus.PENDING_NEW, quantity, FillTotal.ZERO);
+    }
+    return List.of(alert);
+  }
+
   /**
-   * Returns the replies to a list that has no outcome. If it may have traded, that is one alert and
-   * no ExecutionReport, so that the initiator keeps its orders open. Otherwise they are rejected.
+   * Returns the replies to a list whose ListID belongs to the group {@code stored}. If that can
+   * have fills, the ListStatus shows its orders, and only a ClOrdID known not to be among them is
+   * rejected.
    */
-  static List<OutgoingMessage> createFailure(ListSummary list, ErrorCode code, String detail) {
+  static List<OutgoingMessage> createConflict(
+      ListSummary list,
+      ErrorCode code,
+      String detail,
+      GroupResult stored,
+      List<String> storedOrderIds) {
+    if (stored.status() == GroupStatus.ABORTED) {
+      return createRejection(list, code, detail);
+    }
+    String text =
+        describeRejection(
+            code, "the first list with this ID is " + stored.status() + ": " + detail);
+    List<OutgoingMessage> reports = new ArrayList<>();
+    for (int index = 0; index < list.orders().size(); index++) {
+      String clientOrderId = list.clientOrderIds().get(index);
+      if (!storedOrderIds.isEmpty() && !storedOrderIds.contains(clientOrderId)) {
+        reports.add(
+            createOrderReject(list.listId(), clientOrderId, list.orders().get(index), code, text));
+      }
+    }
+    Group group = Objects.requireNonNull(stored.group());
+    reports.add(
+        createGroupStatus(ListStatusType.RESPONSE, group, storedOrderIds, stored.outcome(), text));
+    return reports;
+  }
+
+  /** Returns the replies to a list of which no order has traded. */
+  static List<OutgoingMessage> createRejection(ListSummary list, ErrorCode code, String detail) {
     List<String> clientOrderIds = list.clientOrderIds();
     if (clientOrderIds.isEmpty() || list.listId().length() > MAX_TEXT_LENGTH) {
       return List.of(createBusinessReject(MsgType.ORDER_LIST, list.listId(), code, detail));
     }
-    if (code == ErrorCode.UNKNOWN
-        || code == ErrorCode.SHARD_STOPPED
-        || (code.isRefusal() && list.isResent())) {
-      OutgoingMessage alert =
-          createListStatus(
-              list.listId(),
-              ListStatusType.ALERT,
-              ListOrderStatus.ALERT,
-              sanitizeText("UNKNOWN: " + detail),
-              clientOrderIds.size());
-      for (int index = 0; index < clientOrderIds.size(); index++) {
-        long quantity = new BigDecimal(list.orders().get(index).quantity()).longValueExact();
-        addOrder(alert, clientOrderIds.get(index), OrdStatus.PENDING_NEW, quantity, FillTotal.ZERO);
-      }
-      return List.of(alert);
-    }
-    String text =
-        sanitizeText(
-            code == ErrorCode.NOT_FOUND
-                ? "REFUSED: STALE: the list is too old to start, by tag 52, 122 or 60"
-                : (code.isRefusal() ? "REFUSED: " : "REJECTED: ") + code + ": " + detail);
+    String text = describeRejection(code, detail);
     OutgoingMessage status =
         createListStatus(
             list.listId(), ListStatusType.ACK, ListOrderStatus.REJECT, text, clientOrderIds.size());
@@ -187,6 +228,19 @@ final class ListReports {
   static String sanitizeText(String text) {
     return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH))
         .replaceAll("\\p{Cntrl}", " ");
+  }
+
+  private static String describeOutcome(@Nullable Outcome outcome) {
+    if (outcome == null) {
+      return "PENDING";
+    }
+    return outcome.isCommitted() ? "COMMITTED" : "ABORTED: " + outcome.abortReason();
+  }
+
+  private static String describeRejection(ErrorCode code, String detail) {
+    return code == ErrorCode.NOT_FOUND
+        ? "REFUSED: STALE: the list is too old to start, by tag 52, 122 or 60"
+        : sanitizeText((code.isRefusal() ? "REFUSED: " : "REJECTED: ") + code + ": " + detail);
   }
 
   /** The ExecID depends only on the stored outcome, so every gateway reports the same one. */

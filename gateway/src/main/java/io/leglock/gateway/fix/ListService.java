@@ -1,5 +1,7 @@
 package io.leglock.gateway.fix;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
@@ -10,10 +12,10 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -22,13 +24,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
 import quickfix.Message;
 import quickfix.field.ListID;
 import quickfix.field.ListStatusType;
 import quickfix.field.MsgType;
 import quickfix.field.OnBehalfOfSubID;
-import quickfix.field.SendingTime;
 
 /**
  * Serves the list requests of one token. It keeps no state that prevents a duplicate: ListID is the
@@ -38,6 +40,7 @@ final class ListService {
   private static final int MAX_OPEN_REQUESTS = 8_192;
   private static final Duration START_TIMEOUT = ClientSettings.DEFAULT_START_TIMEOUT;
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(1);
+  private static final String CONFLICT_DETAIL = "the ID was used with different legs";
 
   private final Semaphore permits = new Semaphore(MAX_OPEN_REQUESTS);
 
@@ -54,45 +57,42 @@ final class ListService {
   }
 
   /** Returns the replies to a NewOrderList, which {@code eventLoop} builds. */
-  CompletableFuture<List<OutgoingMessage>> submitList(Message request, Executor eventLoop)
-      throws FieldNotFound {
+  CompletableFuture<List<OutgoingMessage>> submitList(
+      Message request, OrderTags tags, Executor eventLoop) {
     OrderList parsed = new OrderList(request);
     ListSummary list = parsed.createSummary();
+    GroupId id;
+    try {
+      id = parsed.readId(() -> getDefaultAccount(request));
+      settings.catalog().validateId(id);
+    } catch (InvalidGroupException e) {
+      return completedFuture(
+          ListReports.createRejection(list, ErrorCode.INVALID, String.valueOf(e.getMessage())));
+    }
     boolean isFresh;
     Group group;
     try {
-      group = parsed.toGroup(() -> getDefaultAccount(request));
+      group = new Group(id, parsed.readLegs(id, () -> getDefaultAccount(request), tags));
       settings.catalog().validateGroup(group);
       isFresh = parsed.isNewerThan(Instant.now().minus(settings.maxListAge()));
     } catch (InvalidGroupException e) {
-      return CompletableFuture.completedFuture(
-          ListReports.createFailure(list, ErrorCode.INVALID, String.valueOf(e.getMessage())));
+      GroupResult failure =
+          GroupResult.ofError(id, null, ErrorCode.INVALID, String.valueOf(e.getMessage()));
+      return answerFailure(list, null, failure, eventLoop);
     }
-    Instant resendTime =
-        list.isResent()
-            ? request.getHeader().getUtcTimeStamp(SendingTime.FIELD).toInstant(ZoneOffset.UTC)
-            : null;
-    List<String> clientOrderIds = list.clientOrderIds();
-    boolean isRepeated =
-        !recentLists.recordClientOrderIds(group, clientOrderIds) || list.isResent();
+    boolean isRepeated = !recentLists.addCopy(group, list.clientOrderIds()) || list.isResent();
     return runRequest(
-            group.id(),
-            () ->
-                resendTime != null
-                    ? resolveResentList(group, isFresh, resendTime)
-                    : startOrFindGroup(group, isFresh))
-        .thenApplyAsync(
+            id, () -> isFresh ? client.trySubmit(group, START_TIMEOUT) : findOutcome(id, group))
+        .thenComposeAsync(
             result -> {
-              if (result.errorCode() != null) {
-                return ListReports.createFailure(list, result.errorCode(), result.detail());
+              if (result.outcome() != null && group.equals(result.group())) {
+                return completedFuture(createOutcome(list, group, result.outcome(), isRepeated));
               }
-              List<OutgoingMessage> reports =
-                  ListReports.createOutcome(
-                      group, clientOrderIds, Objects.requireNonNull(result.outcome()));
-              if (isRepeated) {
-                reports.forEach(OutgoingMessage::markPossibleResend);
+              if (result.errorCode() == ErrorCode.UNKNOWN) {
+                return completedFuture(ListReports.createUnknown(list, result.detail()));
               }
-              return reports;
+              recentLists.removeCopy(id);
+              return answerFailure(list, group, result, eventLoop);
             },
             eventLoop);
   }
@@ -110,7 +110,7 @@ final class ListService {
               listId);
       settings.catalog().validateId(id);
     } catch (InvalidGroupException e) {
-      return CompletableFuture.completedFuture(
+      return completedFuture(
           List.of(
               ListReports.createBusinessReject(
                   requestType, listId, ErrorCode.INVALID, String.valueOf(e.getMessage()))));
@@ -151,43 +151,93 @@ final class ListService {
     return request.get().whenComplete((result, failure) -> permits.release());
   }
 
-  /** A list that is not fresh gets its outcome if it has begun, and otherwise NOT_FOUND. */
-  private CompletableFuture<GroupResult> startOrFindGroup(Group group, boolean isFresh) {
-    if (isFresh) {
-      return client.trySubmit(group, START_TIMEOUT);
+  /**
+   * That this copy of a list started nothing says nothing of an earlier copy, whose orders have the
+   * same ClOrdIDs. So where one may exist, they are rejected only once the cluster has been asked.
+   *
+   * @param group null if this copy is invalid
+   * @param failure an error, or the stored group if that has other legs
+   */
+  private CompletableFuture<List<OutgoingMessage>> answerFailure(
+      ListSummary list, @Nullable Group group, GroupResult failure, Executor eventLoop) {
+    GroupId id = failure.id();
+    ErrorCode code = Objects.requireNonNullElse(failure.errorCode(), ErrorCode.CONFLICT);
+    String detail = code == ErrorCode.CONFLICT ? CONFLICT_DETAIL : failure.detail();
+    boolean mayHaveEarlierCopy =
+        list.isResent() || code == ErrorCode.CONFLICT || recentLists.hasCopy(id);
+    if (code == ErrorCode.FORBIDDEN || (!mayHaveEarlierCopy && code != ErrorCode.INVALID)) {
+      return completedFuture(ListReports.createRejection(list, code, detail));
     }
-    // Submitting an ID that has begun starts nothing: it compares the legs and awaits the outcome.
-    return client
-        .getStatus(group.id())
-        .thenCompose(
-            status ->
-                status.group() == null
-                    ? CompletableFuture.completedFuture(status)
-                    : client.trySubmit(group, START_TIMEOUT));
+    return runRequest(
+            id,
+            () ->
+                mayHaveEarlierCopy
+                    ? findEarlierCopy(id, group, list.sendingTime())
+                    : findOutcome(id, group))
+        .thenApplyAsync(
+            stored -> {
+              if (stored.errorCode() != null) {
+                return mayHaveEarlierCopy && stored.errorCode() != ErrorCode.NOT_FOUND
+                    ? ListReports.createUnknown(list, stored.detail())
+                    : ListReports.createRejection(list, code, detail);
+              }
+              Group storedGroup = Objects.requireNonNull(stored.group());
+              if (storedGroup.equals(group)) {
+                return createOutcome(
+                    list, storedGroup, Objects.requireNonNull(stored.outcome()), true);
+              }
+              return ListReports.createConflict(
+                  list,
+                  group == null ? code : ErrorCode.CONFLICT,
+                  group == null ? detail : CONFLICT_DETAIL,
+                  stored,
+                  recentLists.findClientOrderIds(storedGroup));
+            },
+            eventLoop);
   }
 
-  /**
-   * That this copy started nothing says nothing of an earlier copy, which may still be in transit.
-   * So a resent list is rejected only if it is absent once every earlier copy is too old to start.
-   */
-  private CompletableFuture<GroupResult> resolveResentList(
-      Group group, boolean isFresh, Instant sendingTime) {
+  /** Reads the group with {@code id}, and awaits its outcome if it equals {@code expected}. */
+  private CompletableFuture<GroupResult> findOutcome(GroupId id, @Nullable Group expected) {
+    // Submitting an ID that has begun starts nothing.
+    return client
+        .getStatus(id)
+        .thenCompose(
+            status ->
+                status.status() == GroupStatus.PENDING
+                        && expected != null
+                        && expected.equals(status.group())
+                    ? client.trySubmit(expected, START_TIMEOUT)
+                    : completedFuture(status));
+  }
+
+  /** Returns NOT_FOUND only once every copy that may be in transit is too old to start. */
+  private CompletableFuture<GroupResult> findEarlierCopy(
+      GroupId id, @Nullable Group expected, Instant sendingTime) {
     Instant latestStart =
         sendingTime.plus(settings.maxListAge()).plus(START_TIMEOUT).plus(CLOCK_TOLERANCE);
-    return startOrFindGroup(group, isFresh)
+    return findOutcome(id, expected)
         .thenCompose(
             result -> {
-              CompletableFuture<GroupResult> firstResult =
-                  CompletableFuture.completedFuture(result);
-              if (result.status() != GroupStatus.REFUSED
-                  && result.status() != GroupStatus.NOT_FOUND) {
-                return firstResult;
+              if (result.status() != GroupStatus.NOT_FOUND) {
+                return completedFuture(result);
               }
               long delayMs = Duration.between(Instant.now(), latestStart).toMillis();
-              return firstResult.thenComposeAsync(
-                  unused -> startOrFindGroup(group, false),
-                  CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS, Runnable::run));
+              return completedFuture(result)
+                  .thenComposeAsync(
+                      unused -> findOutcome(id, expected),
+                      CompletableFuture.delayedExecutor(
+                          delayMs, TimeUnit.MILLISECONDS, Runnable::run));
             });
+  }
+
+  private static List<OutgoingMessage> createOutcome(
+      ListSummary list, Group group, Outcome outcome, boolean isRepeated) {
+    List<OutgoingMessage> reports =
+        ListReports.createOutcome(group, list.clientOrderIds(), outcome);
+    if (isRepeated) {
+      reports.forEach(OutgoingMessage::markPossibleResend);
+    }
+    return reports;
   }
 
   private String getDefaultAccount(Message request) {
@@ -207,6 +257,6 @@ final class ListService {
 
   private static CompletableFuture<GroupResult> createError(
       GroupId id, ErrorCode code, String detail) {
-    return CompletableFuture.completedFuture(GroupResult.ofError(id, null, code, detail));
+    return completedFuture(GroupResult.ofError(id, null, code, detail));
   }
 }

@@ -1,5 +1,6 @@
 package io.leglock.gateway.fix;
 
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -8,6 +9,10 @@ import java.util.List;
  * @param isResent whether an earlier copy of the list may have reached a gateway
  */
 record ListSummary(
-    String listId, boolean isResent, List<String> clientOrderIds, List<Order> orders) {
+    String listId,
+    boolean isResent,
+    Instant sendingTime,
+    List<String> clientOrderIds,
+    List<Order> orders) {
   record Order(String symbol, char side, String quantity) {}
 }

@@ -1,42 +1,66 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** The ClOrdIDs of the latest lists, for status replies: the cluster does not store them. */
+/** The latest lists of a token, with their ClOrdIDs, which the cluster does not store. */
 final class RecentLists {
   private static final int CAPACITY = 8_192;
   private static final String DELIMITER = "\001";
 
-  private final Long2ObjectHashMap<String> joinedIdsByHash = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<RecentList> listsByIdHash = new Long2ObjectHashMap<>();
   private final long[] hashRing = new long[CAPACITY];
   private int oldestIndex;
 
-  /** Returns false if {@code group} was already recorded. */
-  synchronized boolean recordClientOrderIds(Group group, List<String> clientOrderIds) {
-    long hash = computeHash(group);
-    if (joinedIdsByHash.containsKey(hash)) {
+  private static final class RecentList {
+    /** The number of copies that may have started the group. */
+    int copyCount;
+
+    int legsHash;
+    String joinedClientOrderIds = "";
+  }
+
+  /** Returns whether this is the only copy that may start the group. */
+  synchronized boolean addCopy(Group group, List<String> clientOrderIds) {
+    long hash = group.id().computeHash();
+    RecentList list = listsByIdHash.get(hash);
+    if (list == null) {
+      list = new RecentList();
+      listsByIdHash.remove(hashRing[oldestIndex]);
+      listsByIdHash.put(hash, list);
+      hashRing[oldestIndex] = hash;
+      oldestIndex = (oldestIndex + 1) % CAPACITY;
+    }
+    if (++list.copyCount > 1) {
       return false;
     }
-    joinedIdsByHash.remove(hashRing[oldestIndex]);
-    joinedIdsByHash.put(hash, String.join(DELIMITER, clientOrderIds));
-    hashRing[oldestIndex] = hash;
-    oldestIndex = (oldestIndex + 1) % CAPACITY;
+    list.legsHash = group.legs().hashCode();
+    list.joinedClientOrderIds = String.join(DELIMITER, clientOrderIds);
     return true;
   }
 
-  synchronized List<String> findClientOrderIds(Group group) {
-    String joinedIds = joinedIdsByHash.get(computeHash(group));
-    return joinedIds != null
-        ? List.of(joinedIds.split(DELIMITER, -1))
-        : IntStream.rangeClosed(1, group.legs().size())
-            .mapToObj(legNumber -> group.id().text() + "-" + legNumber)
-            .toList();
+  /** Records that a copy started nothing. */
+  synchronized void removeCopy(GroupId id) {
+    RecentList list = listsByIdHash.get(id.computeHash());
+    if (list != null && list.copyCount > 0) {
+      list.copyCount--;
+    }
   }
 
-  private static long computeHash(Group group) {
-    return 31 * (31 * group.id().computeHash() + group.legs().hashCode()) + group.legs().size();
+  synchronized boolean hasCopy(GroupId id) {
+    RecentList list = listsByIdHash.get(id.computeHash());
+    return list != null && list.copyCount > 0;
+  }
+
+  /** Returns an empty list if they are unknown. */
+  synchronized List<String> findClientOrderIds(Group group) {
+    RecentList list = listsByIdHash.get(group.id().computeHash());
+    if (list == null || list.legsHash != group.legs().hashCode()) {
+      return List.of();
+    }
+    List<String> ids = List.of(list.joinedClientOrderIds.split(DELIMITER, -1));
+    return ids.size() == group.legs().size() ? ids : List.of();
   }
 }

@@ -4,22 +4,17 @@ import io.leglock.client.LeglockClient;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.metrics.Metrics;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import quickfix.ConfigError;
 import quickfix.FieldNotFound;
-import quickfix.FixVersions;
-import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.RejectLogon;
-import quickfix.SessionID;
-import quickfix.field.HeartBtInt;
 import quickfix.field.MsgSeqNum;
-import quickfix.field.MsgType;
 import quickfix.field.Password;
 import quickfix.field.SenderCompID;
-import quickfix.field.TargetCompID;
 
 /**
  * Authenticates logons and finds their sessions. Each token has its own namespace of SenderCompIDs,
@@ -27,7 +22,6 @@ import quickfix.field.TargetCompID;
  */
 final class SessionRegistry {
   private static final int MAX_SESSIONS_PER_TOKEN = 16;
-  private static final int MAX_HEARTBEAT_SECONDS = 300;
 
   private final Map<String, TokenSessions> sessionsByTokenHash = new HashMap<>();
   private final FixSettings settings;
@@ -43,44 +37,20 @@ final class SessionRegistry {
   }
 
   synchronized FixSession attachSession(
-      String logonText, FixConnection connection, Executor eventLoop)
-      throws RejectLogon, InvalidMessage, ConfigError {
-    try {
-      Message logon = new Message(logonText);
-      validateLogon(logon);
-      FixSession session = findOrCreateSession(logon);
-      session.attachConnection(connection, eventLoop);
-      return session;
-    } catch (FieldNotFound e) {
-      throw new RejectLogon("the Logon lacks tag " + e.field);
-    }
+      String logonText, FixConnection connection, Executor eventLoop) throws Exception {
+    Message logon = new Message(logonText, FixEngines.getDictionary());
+    String compId = logon.getHeader().getOptionalString(SenderCompID.FIELD).orElse("");
+    LogonValidator.validateLogon(logon, compId);
+    FixSession session = findOrCreateSession(logon, compId);
+    session.attachConnection(connection, eventLoop);
+    return session;
   }
 
-  private static void validateLogon(Message logon) throws FieldNotFound, RejectLogon {
-    Message.Header header = logon.getHeader();
-    if (!header.getString(MsgType.FIELD).equals(MsgType.LOGON)) {
-      throw new RejectLogon("expected a Logon as the first message");
-    }
-    String target = header.getString(TargetCompID.FIELD);
-    if (!target.equals(FixGateway.COMP_ID)) {
-      throw new RejectLogon("TargetCompID(56) is " + target + ": expected " + FixGateway.COMP_ID);
-    }
-    if (!header.getString(SenderCompID.FIELD).matches("[ -~]{1,64}")) {
-      throw new RejectLogon("SenderCompID(49) must be 1 to 64 printable ASCII characters");
-    }
-    int heartbeatSeconds = logon.getInt(HeartBtInt.FIELD);
-    if (heartbeatSeconds < 1 || heartbeatSeconds > MAX_HEARTBEAT_SECONDS) {
-      throw new RejectLogon(
-          "HeartBtInt(108) " + heartbeatSeconds + " is outside 1 to " + MAX_HEARTBEAT_SECONDS);
-    }
-  }
-
-  private FixSession findOrCreateSession(Message logon)
-      throws FieldNotFound, RejectLogon, ConfigError {
+  private FixSession findOrCreateSession(Message logon, String compId)
+      throws FieldNotFound, RejectLogon {
     String tokenHash =
         AccessPolicy.hashToken(logon.getOptionalString(Password.FIELD).orElse("").strip());
     TokenSessions owner = authenticateToken(tokenHash);
-    String compId = logon.getHeader().getString(SenderCompID.FIELD);
     FixSession session = owner.byCompId().get(compId);
     if (session != null) {
       return session;
@@ -91,17 +61,24 @@ final class SessionRegistry {
       throw new RejectLogon(
           "MsgSeqNum(34) is " + sequence + " in a new session: log on with ResetSeqNumFlag(141)=Y");
     }
-    if (owner.byCompId().size() == MAX_SESSIONS_PER_TOKEN
-        && !owner.byCompId().values().removeIf(other -> !other.isAttached())) {
-      throw new RejectLogon("the token already has " + MAX_SESSIONS_PER_TOKEN + " sessions");
+    if (owner.byCompId().size() == MAX_SESSIONS_PER_TOKEN) {
+      removeOldestDetachedSession(owner.byCompId().values());
     }
-    SessionID id =
-        new SessionID(
-            FixVersions.BEGINSTRING_FIX44, FixGateway.COMP_ID, compId, owner.grant().name());
     session =
-        new FixSession(id, () -> isGrantCurrent(tokenHash, owner.grant()), owner.lists(), metrics);
+        new FixSession(
+            compId, () -> isGrantCurrent(tokenHash, owner.grant()), owner.lists(), metrics);
     owner.byCompId().put(compId, session);
     return session;
+  }
+
+  private static void removeOldestDetachedSession(Collection<FixSession> sessions)
+      throws RejectLogon {
+    sessions.remove(
+        sessions.stream()
+            .filter(session -> !session.isAttached())
+            .findFirst()
+            .orElseThrow(
+                () -> new RejectLogon("the token already has " + sessions.size() + " sessions")));
   }
 
   private TokenSessions authenticateToken(String tokenHash) throws RejectLogon {
@@ -116,7 +93,8 @@ final class SessionRegistry {
     return sessionsByTokenHash.computeIfAbsent(
         tokenHash,
         unused ->
-            new TokenSessions(grant, new ListService(grant, settings, client), new HashMap<>()));
+            new TokenSessions(
+                grant, new ListService(grant, settings, client), new LinkedHashMap<>()));
   }
 
   private boolean isGrantCurrent(String tokenHash, Grant grant) {
