@@ -11,6 +11,7 @@ cluster:
   laneCount: 6
   shardCount: 6
   lockTtlMs: 50
+  tls: true
 
 venues:
   latency: {minMs: 1, maxMs: 40, hotMedianMs: 4, minMedianMs: 2, maxMedianMs: 8}

@@ -97,7 +97,20 @@ public final class RunBuilder {
 
   /** Moves the events of {@code venue} so far to its first replaced disk. */
   RunBuilder replaceDisk(int venue, int startMs, int endMs) {
-    events.replaceAll(event -> event.venue() == venue ? event.withReplacedDisk(1) : event);
+    events.replaceAll(
+        event ->
+            event.venue() == venue
+                ? new VenueEvent(
+                    KEY,
+                    event.type(),
+                    venue,
+                    0,
+                    1,
+                    event.legs(),
+                    event.fills(),
+                    event.hostMicros(),
+                    1)
+                : event);
     return addFault(Fault.Kind.DISK_LOSS, Names.formatVenue(venue), startMs, endMs);
   }
 

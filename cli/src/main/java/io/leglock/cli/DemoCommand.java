@@ -1,6 +1,5 @@
 package io.leglock.cli;
 
-import io.leglock.harness.report.Report;
 import io.leglock.harness.run.ScenarioRunner;
 import io.leglock.harness.scenario.ScenarioReader;
 import java.io.IOException;
@@ -34,13 +33,13 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Path directory = outputDirectory == null ? createTemporaryDirectory() : outputDirectory;
     try {
-      Report report =
+      ScenarioRunner.Verdict verdict =
           new ScenarioRunner(
                   ScenarioReader.readBuiltIn("demo.yaml", Map.of()), directory, System.err)
               .runScenario();
-      System.out.println(report.formatSummary());
-      runPassed.complete(report.isPassed());
-      return report.getExitCode();
+      System.out.println(verdict.summary());
+      runPassed.complete(verdict.exitCode() == 0);
+      return verdict.exitCode();
     } catch (IOException | InterruptedException | RuntimeException e) {
       if (canceled) {
         return 1;

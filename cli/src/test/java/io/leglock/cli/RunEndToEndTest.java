@@ -3,13 +3,20 @@ package io.leglock.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.leglock.harness.cluster.ClusterSpec;
+import io.leglock.harness.cluster.PortAllocator;
+import io.leglock.harness.cluster.Provisioner;
+import io.leglock.server.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,6 +76,53 @@ class RunEndToEndTest {
         .isGreaterThan(report.get("offered").asInt());
     assertThat(report.get("duplicateReservations").asInt()).isZero();
     assertThat(directory.resolve("cluster/data")).doesNotExist();
+  }
+
+  @Test
+  void mergesTheLoadFaultsAndAuditOfTwoHosts() throws IOException {
+    Path scenario =
+        Files.writeString(
+            directory.resolve("small.yaml"),
+            SMALL_SCENARIO
+                + """
+            faults:
+              - {action: pause, target: busiest_leader, atSeconds: 1, durationMs: 100}
+              - {action: pause, target: all_coordinators, atSeconds: 4, durationMs: 100}
+              - {action: retry_storm, atSeconds: 5, groupCount: 100, repeatCount: 3}
+            """);
+    Path hosts =
+        Files.writeString(
+            directory.resolve("hosts.txt"),
+            "127.0.0.1 coordinator venue client\n127.0.0.2 coordinator venue client\n");
+    Path credentials = directory.resolve("credentials");
+    Provisioner.provisionLocal(new ClusterDirectory(credentials), new ClusterSpec().setTls(true));
+    String command =
+        "run %s --duration 4 --hosts %s --credentials %s --base-port %d --host $H --output %s/$H --data %<s/data-$H"
+            .formatted(
+                scenario, hosts, credentials, PortAllocator.findFreePorts(16, Set.of()), directory);
+
+    List<CompletableFuture<CliProcess.Result>> results =
+        Stream.of("127.0.0.1", "127.0.0.2")
+            .map(host -> List.of(command.replace("$H", host).split(" ")))
+            .map(
+                arguments ->
+                    CompletableFuture.supplyAsync(
+                        () -> CliProcess.runCommand(arguments), task -> new Thread(task).start()))
+            .toList();
+
+    assertThat(results).map(CompletableFuture::join).allMatch(result -> result.exitCode() == 0);
+    JsonNode report = CliCluster.JSON.readTree(directory.resolve("127.0.0.1/report.json").toFile());
+    assertThat(report.get("faults").findValues("targets"))
+        .map(JsonNode::toString)
+        .hasSize(5)
+        .contains("[\"C0\",\"C2\"]", "[\"C1\"]", "[]");
+    assertThat(report.at("/hosts/1/processes")).hasToString("[\"C1\",\"V01\"]");
+    assertThat(report.at("/hosts/1/tcpSegmentsOutPerSecond").asInt()).isPositive();
+    assertThat(report.at("/network/idleRoundTripMs").asDouble()).isPositive();
+    assertThat(report.get("offered").asInt()).isBetween(150, 250);
+    assertThat(report.get("committed").asInt()).isPositive();
+    assertThat(directory.resolve("127.0.0.2/cluster/logs/C1.log")).isNotEmptyFile();
+    assertThat(directory.resolve("data-127.0.0.2/cluster/data")).doesNotExist();
   }
 
   @Test

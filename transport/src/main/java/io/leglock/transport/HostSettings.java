@@ -82,11 +82,20 @@ public record HostSettings(
   /**
    * Also listens on a Unix socket if the host is on loopback, and dials loopback peers through
    * theirs, which costs less CPU per write; see journal/wake-ups.md. It is off by default because a
-   * client's loopback endpoint may be a tunnel. Servers and the load generator turn it on.
+   * client's loopback endpoint may be a tunnel. Servers and the load generator turn it on. With TLS
+   * it has no effect, so that the links are those between machines.
    */
   public HostSettings withUnixSockets() {
     return new HostSettings(
-        clusterId, self, topology, seeds, bindHost, tls, linkFaults, maxWritesPerSecond, true);
+        clusterId,
+        self,
+        topology,
+        seeds,
+        bindHost,
+        tls,
+        linkFaults,
+        maxWritesPerSecond,
+        tls == null);
   }
 
   public HostSettings withTls(@Nullable TlsSettings newTls) {

@@ -46,12 +46,6 @@ public record VenueEvent(
     }
   }
 
-  public VenueEvent withReplacedDisk(int disk) {
-    return disk == replacedDisk
-        ? this
-        : new VenueEvent(key, type, venue, shard, sequence, legs, fills, hostMicros, disk);
-  }
-
   @Override
   public String toString() {
     return "%s at %d%s: %s%s"

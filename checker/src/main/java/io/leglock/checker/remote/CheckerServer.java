@@ -1,7 +1,6 @@
 package io.leglock.checker.remote;
 
 import io.leglock.checker.Checker;
-import io.leglock.checker.format.ByteReader;
 import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.partition.PartitionStore;
 import io.leglock.checker.partition.Partitioner;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,9 +102,8 @@ public final class CheckerServer {
     String name = null;
     boolean isDone = false;
     try {
-      Link link = new Link(credentials.secureSocket(socket, false));
-      name = authenticateSender(link);
-      socket.setSoTimeout(0);
+      Link link = new Link(socket, credentials, false);
+      name = link.acceptSender(this::registerSender);
       link.input.readRemainingBlocks(
           block -> {
             synchronized (partitioner) {
@@ -126,22 +123,6 @@ public final class CheckerServer {
     if (isDone) {
       sockets.close();
     }
-  }
-
-  private String authenticateSender(Link link) throws IOException {
-    String nonce = UUID.randomUUID().toString();
-    link.sendTexts(nonce);
-    ByteReader hello = link.receiveTexts();
-    boolean knowsToken = credentials.isValidProof(hello.readText(), Link.SENDER_ROLE, nonce);
-    String proof = credentials.computeProof(Link.CHECKER_ROLE, hello.readText());
-    String name = hello.readText();
-    String error = knowsToken ? registerSender(name, hello.readText()) : "the token is wrong";
-    if (error != null) {
-      link.sendTexts(error);
-      throw new IOException(error);
-    }
-    link.sendTexts("", proof);
-    return name;
   }
 
   /** Returns why the sender is refused, or null. */

@@ -28,7 +28,7 @@ public record PartialResult(
     AuditSettings settings,
     AuditResult result) {
   private static final int VERSION = 2;
-  private static final ObjectMapper MAPPER =
+  static final ObjectMapper MAPPER =
       JsonDocument.MAPPER.copy().registerModule(HistogramJson.createModule());
 
   public void write(Path file) throws IOException {

@@ -1,25 +1,20 @@
 package io.leglock.checker.remote;
 
-import io.leglock.checker.format.ByteReader;
 import io.leglock.checker.format.ByteWriter;
 import io.leglock.checker.partition.AuditInput;
 import io.leglock.checker.partition.BlockSink;
 import io.leglock.checker.partition.Partitioner;
 import io.leglock.checker.partition.Workers;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Streams the records of one host to the checkers. Each group's hash selects one of them. */
 public final class RecordSender implements BlockSink {
-  private static final int RETRY_DELAY_MS = 200;
 
   private final List<InetSocketAddress> checkers;
   private final String name;
@@ -85,38 +80,14 @@ public final class RecordSender implements BlockSink {
   }
 
   private void openLink(int index, SocketGroup sockets) throws IOException, InterruptedException {
-    Socket socket = connectSocket(checkers.get(index), sockets);
-    Link link = new Link(credentials.secureSocket(socket, true));
-    String nonce = UUID.randomUUID().toString();
-    link.sendTexts(
-        credentials.computeProof(Link.SENDER_ROLE, link.receiveTexts().readText()),
-        nonce,
-        name,
-        Link.formatPosition(index, checkers.size()));
-    ByteReader reply = link.receiveTexts();
-    String error = reply.readText();
-    if (!error.isEmpty()) {
-      throw new IOException(error);
-    }
-    if (!credentials.isValidProof(reply.readText(), Link.CHECKER_ROLE, nonce)) {
-      throw new IOException("the checker does not know the token");
-    }
-    socket.setSoTimeout(0);
-    links.put(index, link);
-  }
-
-  private static Socket connectSocket(InetSocketAddress address, SocketGroup sockets)
-      throws IOException, InterruptedException {
-    while (true) {
-      Socket socket = sockets.register(new Socket());
-      try {
-        socket.connect(address);
-        return socket;
-      } catch (ConnectException notListening) {
-        sockets.closeSocket(socket);
-        Thread.sleep(RETRY_DELAY_MS);
-      }
-    }
+    links.put(
+        index,
+        Link.connectSender(
+            checkers.get(index),
+            credentials,
+            name,
+            Link.formatPosition(index, checkers.size()),
+            sockets));
   }
 
   private static void finishLink(Link link) throws IOException {

@@ -44,7 +44,7 @@ final class InputOptions {
       inputs.addAll(InputFiles.openLedgers(ledger));
     }
     if (ledgers.isEmpty()) {
-      inputs.addAll(ClusterAudit.openLedgers(ledgerDirectories));
+      inputs.addAll(ClusterAudit.openLedgers(ledgerDirectories, 0));
     }
     return inputs;
   }

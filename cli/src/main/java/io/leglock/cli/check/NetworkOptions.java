@@ -1,20 +1,14 @@
 package io.leglock.cli.check;
 
 import io.leglock.checker.remote.Credentials;
+import io.leglock.harness.audit.AuditCredentials;
 import io.leglock.server.config.ClusterDirectory;
-import io.leglock.server.config.ProcessConfig;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -50,41 +44,11 @@ final class NetworkOptions {
   }
 
   Credentials readSenderCredentials(ClusterDirectory cluster) throws IOException {
-    return readCredentials(
-        cluster, () -> SslContextBuilder.forClient().trustManager(cluster.getCaFile().toFile()));
+    return AuditCredentials.readCredentials(cluster, tokenFile, /* isListener= */ false);
   }
 
-  /** A checker presents the certificate of a coordinator node whose key is on its host. */
   Credentials readCheckerCredentials(ClusterDirectory cluster) throws IOException {
-    return readCredentials(
-        cluster,
-        () ->
-            cluster.readConfig().coordinators().stream()
-                .map(ProcessConfig::name)
-                .filter(name -> Files.exists(cluster.getKeyFile(name)))
-                .findFirst()
-                .map(
-                    name ->
-                        SslContextBuilder.forServer(
-                            cluster.getCertificateFile(name).toFile(),
-                            cluster.getKeyFile(name).toFile()))
-                .orElseThrow(
-                    () ->
-                        new IllegalArgumentException(
-                            cluster.root()
-                                + " has no coordinator node's key, which a checker needs for TLS")));
-  }
-
-  private Credentials readCredentials(ClusterDirectory cluster, Supplier<SslContextBuilder> tls)
-      throws IOException {
-    String token =
-        Files.readString(Objects.requireNonNullElse(tokenFile, cluster.getAuditTokenFile()))
-            .strip();
-    return new Credentials(
-        token,
-        cluster.readConfig().usesTls()
-            ? ((JdkSslContext) tls.get().sslProvider(SslProvider.JDK).build()).context()
-            : null);
+    return AuditCredentials.readCredentials(cluster, tokenFile, /* isListener= */ true);
   }
 
   private static InetSocketAddress parseAddress(String text) {

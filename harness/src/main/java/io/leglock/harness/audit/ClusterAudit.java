@@ -26,17 +26,21 @@ public final class ClusterAudit {
       Path temporaryDirectory)
       throws IOException {
     List<AuditInput> inputs = new ArrayList<>(InputFiles.openHistories(historyDirectory));
-    inputs.addAll(openLedgers(ledgerDirectories));
+    inputs.addAll(openLedgers(ledgerDirectories, 0));
     return Checker.audit(inputs, settings, Resources.createDefault(temporaryDirectory));
   }
 
-  /** Opens each ledger and those of the disks that it replaced. Throws if one lacks its start. */
-  public static List<AuditInput> openLedgers(List<Path> ledgerDirectories) throws IOException {
+  /**
+   * Opens each ledger and those of the disks that it replaced. Throws if one lacks its start.
+   * {@code clockOffsetMicros} is added to every time.
+   */
+  public static List<AuditInput> openLedgers(List<Path> ledgerDirectories, long clockOffsetMicros)
+      throws IOException {
     List<AuditInput> inputs = new ArrayList<>();
     for (Path current : ledgerDirectories) {
-      inputs.addAll(openLedger(current, 0));
+      inputs.addAll(openLedger(current, 0, clockOffsetMicros));
       for (int disk = 1; Files.exists(getReplacedLedger(current, disk)); disk++) {
-        inputs.addAll(openLedger(getReplacedLedger(current, disk), disk));
+        inputs.addAll(openLedger(getReplacedLedger(current, disk), disk, clockOffsetMicros));
       }
     }
     return inputs;
@@ -49,7 +53,8 @@ public final class ClusterAudit {
     return Path.of(ledgerDirectory.toAbsolutePath().getParent() + ".replaced-ledger-" + disk);
   }
 
-  private static List<AuditInput> openLedger(Path directory, int replacedDisk) throws IOException {
+  private static List<AuditInput> openLedger(
+      Path directory, int replacedDisk, long clockOffsetMicros) throws IOException {
     List<LedgerSegment> segments =
         Files.isDirectory(directory) ? LedgerSegment.listSegments(List.of(directory)) : List.of();
     if (segments.isEmpty() || segments.get(0).number() != 0) {
@@ -63,7 +68,7 @@ public final class ClusterAudit {
                     segment.readEvents(
                         event ->
                             partitioner.addEvent(
-                                Conversions.toVenueEvent(event).withReplacedDisk(replacedDisk))))
+                                Conversions.toVenueEvent(event, replacedDisk, clockOffsetMicros))))
         .toList();
   }
 

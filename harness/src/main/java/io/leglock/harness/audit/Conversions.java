@@ -27,7 +27,8 @@ public final class Conversions {
   }
 
   /** The venue of each leg is the one whose ledger holds {@code event}, whatever the order says. */
-  public static VenueEvent toVenueEvent(LedgerEvent event) {
+  public static VenueEvent toVenueEvent(
+      LedgerEvent event, int replacedDisk, long clockOffsetMicros) {
     List<OrderLeg> legs = new ArrayList<>(event.order().legs().size());
     for (IndexedLeg indexed : event.order().legs()) {
       Leg leg = indexed.leg();
@@ -57,7 +58,8 @@ public final class Conversions {
         event.sequence(),
         legs,
         toLegFills(event.fills()),
-        event.hostMicros());
+        event.hostMicros() + clockOffsetMicros,
+        replacedDisk);
   }
 
   public static List<LegFill> toLegFills(List<Fill> fills) {

@@ -2,9 +2,12 @@ package io.leglock.harness.cluster;
 
 import static io.leglock.protocol.validation.FieldChecks.requireRange;
 
+import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ShardConfig;
 import io.leglock.venue.VenueSettings;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,7 @@ public final class ClusterSpec {
   boolean faultControl;
   boolean fix;
   @Nullable Boolean tls;
+  @Nullable String secret;
   private int replicaCount;
   private int shardCount;
   private IntFunction<VenueSettings> venueSettings = venue -> createDefaultSettings();
@@ -92,6 +96,23 @@ public final class ClusterSpec {
   public ClusterSpec setVenueSettings(IntFunction<VenueSettings> settingsByVenue) {
     venueSettings = settingsByVenue;
     return this;
+  }
+
+  /** Derives the cluster ID and the tokens in the config from {@code newSecret}, not at random. */
+  public ClusterSpec setSecret(String newSecret) {
+    secret = newSecret;
+    return this;
+  }
+
+  String createClusterId() {
+    return UUID.nameUUIDFromBytes(createToken("cluster-id").getBytes(StandardCharsets.UTF_8))
+        .toString();
+  }
+
+  String createToken(String name) {
+    return secret == null
+        ? Tokens.generateToken()
+        : "llk_" + AccessPolicy.hashToken(name + ":" + secret);
   }
 
   int getReplicaCount() {

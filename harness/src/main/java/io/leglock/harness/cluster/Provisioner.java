@@ -8,6 +8,7 @@ import io.leglock.server.config.ShardConfig;
 import io.leglock.server.config.TokenConfig;
 import io.leglock.server.config.YamlFiles;
 import io.leglock.venue.VenueSettings;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +18,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Writes the config and the credentials of a new cluster. */
@@ -53,12 +53,12 @@ public final class Provisioner {
         PlacementPlanner.planNewCluster(
             nodes, spec.laneCount, spec.getShardCount(), spec.getReplicaCount());
     List<TokenConfig> tokens = new ArrayList<>();
-    tokens.add(Tokens.issueAdminToken("admin", directory.getAdminTokenFile()));
-    nodes.forEach(node -> tokens.add(Tokens.issueServiceToken(directory, node)));
+    tokens.add(Tokens.issueAdminToken("admin", directory.getAdminTokenFile(), spec::createToken));
+    nodes.forEach(node -> tokens.add(Tokens.issueServiceToken(directory, node, spec::createToken)));
     ClusterConfig config =
         new ClusterConfig(
             ClusterConfig.FORMAT_VERSION,
-            UUID.randomUUID().toString(),
+            spec.createClusterId(),
             ClusterConfig.FIRST_REVISION,
             spec.laneCount,
             spec.lockTtlMs,
@@ -106,6 +106,33 @@ public final class Provisioner {
     return needsAuthorities;
   }
 
+  /**
+   * Provisions one host's part of a cluster under the CAs of {@code source}. Every host that has a
+   * copy of {@code source} gets the same config.
+   */
+  public static void provisionOwnHost(
+      ClusterDirectory directory,
+      ClusterSpec spec,
+      List<Host> hosts,
+      int basePort,
+      String hostName,
+      ClusterDirectory source)
+      throws IOException {
+    Files.createDirectories(directory.root());
+    for (boolean isCoordinator : List.of(true, false)) {
+      Files.copy(
+          source.getAuthorityFiles().getCaFile(isCoordinator),
+          directory.getAuthorityFiles().getCaFile(isCoordinator));
+      Files.createSymbolicLink(
+          directory.getCaKeyFile(isCoordinator), source.getCaKeyFile(isCoordinator));
+    }
+    provisionHosts(directory, spec.setSecret(source.readAdminToken()), hosts, basePort)
+        .listProcesses()
+        .parallelStream()
+        .filter(process -> process.host().equals(hostName))
+        .forEach(process -> CertificateAuthority.issueCertificate(directory, process));
+  }
+
   /** Writes a new key and certificate for every process that is not drained. */
   public static void issueCertificates(ClusterDirectory directory, ClusterConfig config) {
     config.listProcesses().parallelStream()
@@ -129,7 +156,7 @@ public final class Provisioner {
       CertificateAuthority.issueCertificate(directory, node);
     }
     List<TokenConfig> tokens = new ArrayList<>(config.tokens());
-    tokens.add(Tokens.issueServiceToken(directory, node));
+    tokens.add(Tokens.issueServiceToken(directory, node, name -> Tokens.generateToken()));
     return config.withTokens(tokens).withPlacement(nodes, config.shards());
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Generates bearer tokens. */
 public final class Tokens {
@@ -25,8 +26,8 @@ public final class Tokens {
   }
 
   /** Writes a new admin token for all accounts to {@code file}, and returns its config entry. */
-  static TokenConfig issueAdminToken(String name, Path file) {
-    String token = generateToken();
+  static TokenConfig issueAdminToken(String name, Path file, UnaryOperator<String> createToken) {
+    String token = createToken.apply(name);
     AtomicFiles.writeSecret(file, token + "\n");
     return new TokenConfig(name, AccessPolicy.hashToken(token), List.of(AccountRanges.ALL), true);
   }
@@ -38,8 +39,10 @@ public final class Tokens {
     }
   }
 
-  static TokenConfig issueServiceToken(ClusterDirectory directory, ProcessConfig node) {
-    return issueAdminToken(getServiceTokenName(node), directory.getServiceTokenFile(node.name()));
+  static TokenConfig issueServiceToken(
+      ClusterDirectory directory, ProcessConfig node, UnaryOperator<String> createToken) {
+    return issueAdminToken(
+        getServiceTokenName(node), directory.getServiceTokenFile(node.name()), createToken);
   }
 
   public static String getServiceTokenName(ProcessConfig node) {

@@ -1,7 +1,9 @@
 package io.leglock.harness.fault;
 
 import io.leglock.checker.model.Fault;
+import io.leglock.checker.remote.HostGroup;
 import io.leglock.harness.cluster.LocalCluster;
+import io.leglock.harness.cluster.ShardHealth;
 import io.leglock.harness.load.LoadGenerator;
 import io.leglock.harness.load.LoadProgress;
 import io.leglock.harness.load.RunClock;
@@ -9,17 +11,23 @@ import io.leglock.harness.scenario.FaultSpec;
 import io.leglock.harness.scenario.FaultSpec.Action;
 import io.leglock.harness.scenario.FaultSpec.Direction;
 import io.leglock.harness.scenario.FaultSpec.Disk;
+import io.leglock.harness.scenario.TargetRole;
+import io.leglock.server.config.ProcessConfig;
 import io.leglock.server.fault.FaultRequest;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Injects faults into real processes, undoes them, and records when each held. Thread-safe. */
 final class FaultInjector {
@@ -30,6 +38,8 @@ final class FaultInjector {
   private static final long STOP_DELAY_NS = 20_000_000L;
 
   private final LocalCluster cluster;
+  private final List<String> localNames;
+  private final HostGroup hosts;
   private final LoadGenerator generator;
   private final TargetSelector selector;
   private final RunClock clock;
@@ -40,6 +50,8 @@ final class FaultInjector {
   FaultInjector(FaultContext context, TargetSelector selector) {
     this.selector = selector;
     cluster = context.cluster();
+    localNames = context.localNames();
+    hosts = context.hosts();
     generator = context.generator();
     clock = context.clock();
     progress = context.progress();
@@ -47,29 +59,40 @@ final class FaultInjector {
   }
 
   /**
-   * Returns when the fault has been undone, and each process that it killed is ready again. {@code
-   * onStart} runs once the targets are chosen and read, which can take 300 ms.
+   * Runs this host's part of the occurrence {@code key}, which every host runs. Returns when that
+   * part has been undone, and each process that it killed is ready again. {@code onStart} runs once
+   * the targets are chosen and read, which can take 300 ms.
    */
-  void runFault(FaultSpec spec, long durationNs, SplittableRandom random, Runnable onStart)
+  void runFault(
+      String key, FaultSpec spec, long durationNs, SplittableRandom random, Runnable onStart)
       throws IOException, InterruptedException {
-    List<String> targets = selector.claimTargets(spec.target(), random);
+    List<TargetSelector.HostState> states =
+        hosts.shareValues(key + "/state", readHostState(spec), TargetSelector.HostState.class);
+    List<String> allTargets = selector.resolveTargets(spec.target(), states, random);
+    List<String> peers =
+        spec.action() == Action.PARTITION
+            ? selector.resolvePeers(spec.peers(), allTargets, states, random)
+            : List.of();
+    // Draws that only some hosts make must not advance the generator that all share.
+    SplittableRandom localRandom = random.split();
+    List<String> targets = allTargets.stream().filter(localNames::contains).toList();
+    selector.claimTargets(targets);
     try {
       for (String name : targets) {
         if (spec.disk() == Disk.OLD && !DiskDamage.hasCopy(cluster.getDataDirectory(name))) {
           runResolved(
-              new ResolvedFault(Action.COPY_DISK, spec, List.of(name), List.of(), 0), random);
+              new ResolvedFault(Action.COPY_DISK, spec, List.of(name), List.of(), 0), localRandom);
           sleepFor(OLD_DISK_AGE_NS);
         }
       }
       if (spec.action() == Action.KILL) {
         targets.forEach(beforeKill);
       }
-      List<String> peers =
-          spec.action() == Action.PARTITION
-              ? selector.resolvePeers(spec.peers(), targets, random)
-              : List.of();
       onStart.run();
-      runResolved(new ResolvedFault(spec.action(), spec, targets, peers, durationNs), random);
+      if (spec.action() == Action.RETRY_STORM ? generator.isStarted() : !targets.isEmpty()) {
+        runResolved(
+            new ResolvedFault(spec.action(), spec, targets, peers, durationNs), localRandom);
+      }
     } finally {
       selector.releaseTargets(targets);
     }
@@ -77,6 +100,30 @@ final class FaultInjector {
 
   List<Fault> listRecords() {
     return records.stream().sorted(Comparator.comparingLong(Fault::startMicros)).toList();
+  }
+
+  /**
+   * Returns null if no process of this host has a fault or leads a shard that matters to {@code
+   * spec}.
+   */
+  private TargetSelector.@Nullable HostState readHostState(FaultSpec spec) {
+    Map<String, Integer> ledShardCounts = new HashMap<>();
+    if (Stream.concat(spec.target().stream(), spec.peers().stream())
+        .anyMatch(name -> TargetRole.findRole(name) == TargetRole.BUSIEST_LEADER)) {
+      List<ProcessConfig> nodes =
+          cluster.getConfig().coordinators().stream()
+              .filter(node -> localNames.contains(node.name()))
+              .toList();
+      for (ShardHealth shard : cluster.getAdminClient().fetchHealth(nodes).shards()) {
+        if (shard.leader() != null) {
+          ledShardCounts.merge(shard.leader(), 1, Integer::sum);
+        }
+      }
+    }
+    Set<String> claimedNames = selector.getClaimedNames();
+    return claimedNames.isEmpty() && ledShardCounts.isEmpty()
+        ? null
+        : new TargetSelector.HostState(claimedNames, ledShardCounts);
   }
 
   private void runResolved(ResolvedFault fault, SplittableRandom random)

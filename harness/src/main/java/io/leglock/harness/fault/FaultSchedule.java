@@ -1,9 +1,10 @@
 package io.leglock.harness.fault;
 
 import io.leglock.checker.model.Fault;
+import io.leglock.checker.remote.HostGroup;
 import io.leglock.harness.cluster.ClusterException;
 import io.leglock.harness.cluster.Polling;
-import io.leglock.harness.load.LoadCounters;
+import io.leglock.harness.load.LoadGenerator;
 import io.leglock.harness.load.RunClock;
 import io.leglock.harness.scenario.ChaosSpec;
 import io.leglock.harness.scenario.FaultSpec;
@@ -11,6 +12,7 @@ import io.leglock.harness.scenario.Scenario;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +23,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
-/** Runs the faults of a scenario. Each has its own thread, so a slow one delays no other. */
+/**
+ * Runs the faults of a scenario. Each has its own thread, so a slow one delays no other. Every host
+ * runs the whole schedule from the same seed, and decides only on times and states that all hosts
+ * know.
+ */
 public final class FaultSchedule {
   /** The faults of a chaos round start within this interval. */
   private static final long ROUND_SPREAD_NS = 1_000_000_000L;
@@ -34,7 +40,8 @@ public final class FaultSchedule {
 
   private final Scenario scenario;
   private final RunClock clock;
-  private final LoadCounters counters;
+  private final LoadGenerator generator;
+  private final HostGroup hosts;
   private final SplittableRandom rootRandom;
   private final FaultInjector injector;
   private final long endOffsetNs;
@@ -45,12 +52,10 @@ public final class FaultSchedule {
   public FaultSchedule(Scenario scenario, FaultContext context) {
     this.scenario = scenario;
     clock = context.clock();
-    counters = context.generator().getCounters();
+    generator = context.generator();
+    hosts = context.hosts();
     rootRandom = new SplittableRandom(scenario.seed());
-    TargetSelector selector =
-        new TargetSelector(
-            scenario, context.cluster().getAdminClient()::fetchLeaderNodes, rootRandom);
-    injector = new FaultInjector(context, selector);
+    injector = new FaultInjector(context, new TargetSelector(scenario, rootRandom));
     endOffsetNs = RunClock.toNanos(scenario.durationSeconds());
   }
 
@@ -59,6 +64,7 @@ public final class FaultSchedule {
     CompletableFuture<Long> previousDelayNs = noDelayNs;
     double previousAtSeconds = 0;
     for (FaultSpec spec : scenario.faults()) {
+      String key = "fault " + tasks.size();
       SplittableRandom random = rootRandom.split();
       // A storm starts at once, so it would overtake the failover that it is meant to follow.
       boolean followsPrevious =
@@ -69,7 +75,7 @@ public final class FaultSchedule {
           startTask(
               () -> {
                 try {
-                  runOccurrences(spec, random, inheritedDelayNs.join(), startDelayNs);
+                  runOccurrences(key, spec, random, inheritedDelayNs.join(), startDelayNs);
                 } finally {
                   startDelayNs.complete(0L);
                 }
@@ -107,29 +113,46 @@ public final class FaultSchedule {
 
   /** Completes {@code startDelayNs} with how late the first occurrence starts. */
   private void runOccurrences(
-      FaultSpec spec, SplittableRandom random, long delayNs, CompletableFuture<Long> startDelayNs)
+      String key,
+      FaultSpec spec,
+      SplittableRandom random,
+      long delayNs,
+      CompletableFuture<Long> startDelayNs)
       throws IOException, InterruptedException {
     Double untilSeconds = spec.untilSeconds();
     long untilNs =
         untilSeconds == null ? endOffsetNs : Math.min(endOffsetNs, RunClock.toNanos(untilSeconds));
     long startNs = RunClock.toNanos(spec.atSeconds());
-    Runnable onStart =
-        () -> startDelayNs.complete(clock.getOffsetNs() - RunClock.toNanos(spec.atSeconds()));
+
     for (int index = 0; startNs < untilNs; index++) {
       clock.sleepUntil(startNs + delayNs);
       boolean openEnded = spec.action().hasDuration() && spec.durationMs().isEmpty();
+      String occurrenceKey = key + "/" + index;
+      Runnable onStart =
+          () ->
+              hosts.runAfterBarrier(
+                  occurrenceKey + "/start",
+                  () ->
+                      startDelayNs.complete(
+                          clock.getOffsetNs() - RunClock.toNanos(spec.atSeconds())));
       injector.runFault(
-          spec, openEnded ? untilNs - startNs : getDurationNs(spec, index), random, onStart);
+          occurrenceKey,
+          spec,
+          openEnded ? untilNs - startNs : getDurationNs(spec, index),
+          random,
+          onStart);
+      long endNs = agreeOnOffsetNs(occurrenceKey + "/end");
       Double everySeconds = spec.everySeconds();
       if (everySeconds == null) {
         return;
       }
-      startNs = Math.max(clock.getOffsetNs(), startNs + RunClock.toNanos(everySeconds));
+      startNs = Math.max(endNs, startNs + RunClock.toNanos(everySeconds));
     }
   }
 
   private void runChaos(ChaosSpec chaos, SplittableRandom random) {
-    for (long previousEndNs = 0; ; previousEndNs = clock.getOffsetNs()) {
+    for (long previousEndNs = 0; ; ) {
+      String key = "round after " + previousEndNs;
       long roundNs =
           previousEndNs + RunClock.toNanos(chaos.meanGapSeconds() * random.nextDouble(0.5, 1.5));
       if (roundNs >= endOffsetNs) {
@@ -141,32 +164,43 @@ public final class FaultSchedule {
         long startNs = roundNs + (round.isEmpty() ? 0 : random.nextLong(ROUND_SPREAD_NS));
         long durationNs = getDurationNs(spec, random.nextInt(Integer.MAX_VALUE));
         SplittableRandom faultRandom = random.split();
+        String faultKey = key + "/" + count;
         round.add(
             startTask(
                 () -> {
                   clock.sleepUntil(startNs);
-                  injector.runFault(spec, durationNs, faultRandom, () -> {});
+                  injector.runFault(faultKey, spec, durationNs, faultRandom, () -> {});
                 }));
       }
       awaitTasks(round);
-      awaitCommits();
+      long healedNs = agreeOnOffsetNs(key + "/healed");
+      awaitCommits(healedNs);
+      previousEndNs = agreeOnOffsetNs(key + "/recovered");
+      if (healedNs < endOffsetNs) {
+        roundRecoveryMs.add((previousEndNs - healedNs) / 1_000_000);
+      }
     }
   }
 
+  /** Returns when the last host reached the barrier {@code key}. */
+  private long agreeOnOffsetNs(String key) {
+    List<Long> offsetsNs = hosts.collectValues(key, clock.getOffsetNs(), Long.class);
+    return hosts
+        .shareValues(
+            key + "/latest", offsetsNs.isEmpty() ? null : Collections.max(offsetsNs), Long.class)
+        .get(0);
+  }
+
   /** A cluster that commits nothing breaks no promise, so each round must end in progress. */
-  private void awaitCommits() {
-    long healedNs = clock.getOffsetNs();
+  private void awaitCommits(long healedNs) {
     Polling.waitUntilClear(
         RECOVERY_TIMEOUT,
         () -> {
-          List<String> stalled = counters.listStalledSince(healedNs);
-          return stalled.isEmpty() || clock.getOffsetNs() > endOffsetNs
+          List<String> stalled = generator.getCounters().listStalledSince(healedNs);
+          return !generator.isStarted() || stalled.isEmpty() || clock.getOffsetNs() > endOffsetNs
               ? null
               : "no fault is active, but nothing commits at " + String.join(", ", stalled);
         });
-    if (healedNs < endOffsetNs) {
-      roundRecoveryMs.add((clock.getOffsetNs() - healedNs) / 1_000_000);
-    }
   }
 
   private static long getDurationNs(FaultSpec spec, int occurrenceIndex) {

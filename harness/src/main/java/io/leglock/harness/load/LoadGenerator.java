@@ -128,6 +128,11 @@ public final class LoadGenerator implements Closeable {
     return counters;
   }
 
+  /** Returns false on a host that offers no load. */
+  public boolean isStarted() {
+    return !workers.isEmpty();
+  }
+
   /** Resends the latest {@code groupCount} groups {@code repeatCount} times, all at once. */
   public void beginRetryStorm(int groupCount, int repeatCount) {
     for (int thread = 0; thread < loadWorkers.size(); thread++) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The verdict and the figures of one run, as JSON, as a web page and as text. */
 public final class Report {
   private static final int MAX_SUMMARY_EXAMPLES = 3;
+  private static final int MAX_SUMMARY_HOSTS = 16;
 
   private final ObjectNode json;
   private final Violations violations;
@@ -87,6 +88,9 @@ public final class Report {
     if (!json.path("faults").isEmpty()) {
       appendFields(text, "faults", json, "maxFailoverMs");
     }
+    appendFields(text, "network", json.path("network"), "tls", "idleRoundTripMs");
+    appendAllFields(text, "floor ms", json.at("/network/floorMs"));
+    appendHosts(text);
     appendAllFields(text, "violations", json.path("violations"));
     text.append(
         "%-11s %s violations, %s excused locks, held for p50 %s ms and at most %s ms\n"
@@ -118,6 +122,23 @@ public final class Report {
                 List.of("PASS", "FAIL", "INCOMPLETE").get(getExitCode()),
                 json.at("/audited/groups").asLong()))
         .toString();
+  }
+
+  private void appendHosts(StringBuilder text) {
+    for (int index = 0; index < Math.min(MAX_SUMMARY_HOSTS, json.path("hosts").size()); index++) {
+      JsonNode host = json.path("hosts").get(index);
+      JsonNode names = host.path("processes");
+      text.append(
+          "%-11s %-6s busy %s/%s, steal %s, segments out/s %s, rtt ms %s\n"
+              .formatted(
+                  host.path("name").asText(),
+                  names.path(0).asText("load") + (names.size() > 1 ? "+" + (names.size() - 1) : ""),
+                  host.path("busyCores"),
+                  host.path("cpuCount"),
+                  host.path("stealCores"),
+                  host.path("tcpSegmentsOutPerSecond"),
+                  host.path("idleRoundTripMs")));
+    }
   }
 
   private static String readResource(String name) throws IOException {

@@ -5,23 +5,33 @@ import io.leglock.harness.cluster.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
-/** Sums the counters of all processes by role, across restarts. Thread-safe. */
+/**
+ * Sums the increase of the counters and histograms of each process on this host, across restarts.
+ * Thread-safe.
+ */
 final class CounterCollector {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
 
-  private final LocalCluster cluster;
-  private final Map<Long, Map<String, Double>> lastValuesByPid = new HashMap<>();
-  private final Map<String, Map<String, Long>> sumsByRole = new TreeMap<>();
+  private static final Pattern CUMULATIVE_SERIES =
+      Pattern.compile("^\\w+_(total|bucket|sum|count)\\b");
 
-  CounterCollector(LocalCluster cluster) {
+  private final LocalCluster cluster;
+  private final List<String> names;
+  private final Map<Long, Map<String, Double>> lastValuesByPid = new HashMap<>();
+  private final Map<String, Map<String, Double>> increasesByProcess = new TreeMap<>();
+
+  CounterCollector(LocalCluster cluster, List<String> names) {
+    this.names = names;
     this.cluster = cluster;
   }
 
   void readAllProcesses() {
-    cluster.listNames().forEach(this::readProcess);
+    names.parallelStream().forEach(this::readProcess);
   }
 
   /** Adds what the counters of {@code name} gained since they were last read. */
@@ -31,21 +41,15 @@ final class CounterCollector {
 
   /** Returns the current sum of the series that start with {@code prefix}, over all processes. */
   double fetchGaugeSum(String prefix) {
-    return cluster.listNames().stream()
-        .mapToDouble(name -> sumSeries(fetchValues(name), prefix))
-        .sum();
+    return names.stream().mapToDouble(name -> sumSeries(fetchValues(name), prefix)).sum();
   }
 
-  synchronized long getCounterSum(String prefix) {
-    return sumsByRole.values().stream().mapToLong(sums -> (long) sumSeries(sums, prefix)).sum();
-  }
-
-  synchronized Map<String, Map<String, Long>> getSumsByRole() {
-    return new TreeMap<>(sumsByRole);
+  synchronized Map<String, Map<String, Double>> getIncreasesByProcess() {
+    return new TreeMap<>(increasesByProcess);
   }
 
   synchronized void resetSums() {
-    sumsByRole.clear();
+    increasesByProcess.clear();
   }
 
   private Map<String, Double> fetchValues(String name) {
@@ -66,19 +70,17 @@ final class CounterCollector {
   private synchronized void addValues(String name, long pid, Map<String, Double> values) {
     Map<String, Double> previous = lastValuesByPid.getOrDefault(pid, Map.of());
     lastValuesByPid.put(pid, values);
-    Map<String, Long> sums =
-        sumsByRole.computeIfAbsent(
-            cluster.getConfig().getProcess(name).getRole(), role -> new TreeMap<>());
+    Map<String, Double> sums = increasesByProcess.computeIfAbsent(name, unused -> new TreeMap<>());
     values.forEach(
         (series, value) -> {
-          long increase = Math.round(value - previous.getOrDefault(series, 0.0));
-          if (series.contains("_total") && increase != 0) {
-            sums.merge(series, increase, Long::sum);
+          double increase = value - previous.getOrDefault(series, 0.0);
+          if (increase > 0 && CUMULATIVE_SERIES.matcher(series).find()) {
+            sums.merge(series, increase, Double::sum);
           }
         });
   }
 
-  private static double sumSeries(Map<String, ? extends Number> values, String prefix) {
+  static double sumSeries(Map<String, ? extends Number> values, String prefix) {
     return values.entrySet().stream()
         .filter(entry -> entry.getKey().startsWith(prefix))
         .mapToDouble(entry -> entry.getValue().doubleValue())

@@ -1,6 +1,7 @@
 package io.leglock.harness.run;
 
 import io.leglock.checker.format.FaultFile;
+import io.leglock.checker.remote.HostGroup;
 import io.leglock.harness.cluster.ClusterException;
 import io.leglock.harness.cluster.LocalCluster;
 import io.leglock.harness.cluster.Polling;
@@ -10,18 +11,25 @@ import io.leglock.harness.load.LoadGenerator;
 import io.leglock.harness.load.LoadPlan;
 import io.leglock.harness.load.LoadProgress;
 import io.leglock.harness.load.RunClock;
-import io.leglock.harness.report.Measurements;
+import io.leglock.harness.load.Trace;
 import io.leglock.harness.scenario.Scenario;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Takes a ready cluster through warm-up, the measured period, healing, quiescence and shutdown. */
+/**
+ * Takes one host's part of a ready cluster through warm-up, the measured period, healing,
+ * quiescence and shutdown.
+ */
 final class LoadedRun {
   /** The counters are read this long before the measured period, while no fault is active yet. */
   private static final long BASELINE_LEAD_NS = 500_000_000L;
@@ -31,63 +39,110 @@ final class LoadedRun {
    */
   private static final Duration QUIESCENCE_TIMEOUT = Duration.ofSeconds(15);
 
-  private final LoadPlan plan;
+  private final RunContext context;
   private final Scenario scenario;
   private final LocalCluster cluster;
-  private final RunDirectory directory;
+  private final HostGroup group;
   private final PrintStream progress;
+  private final ClockProbe.Reading clockReading;
+  private final boolean isGenerator;
+  private final LoadPlan plan;
   private final CounterCollector counters;
   private final ResourceMonitor resources;
   private final StealTimeline steal = new StealTimeline();
   private final RunClock clock;
-  private final Map<String, Object> reportSections = new LinkedHashMap<>();
 
-  LoadedRun(LoadPlan plan, LocalCluster cluster, RunDirectory directory, PrintStream progress) {
-    this.plan = plan;
-    this.cluster = cluster;
-    this.directory = directory;
-    this.progress = progress;
-    scenario = plan.scenario();
-    counters = new CounterCollector(cluster);
-    resources = new ResourceMonitor(cluster, scenario.workload().hotVenue());
+  LoadedRun(RunContext context, @Nullable Trace trace, ClockProbe.Reading clockReading) {
+    this.context = context;
+    this.clockReading = clockReading;
+    scenario = context.scenario();
+    cluster = context.cluster();
+    group = context.group();
+    progress = context.progress();
+    List<String> generators = context.hosts().listGenerators();
+    int shareIndex = generators.indexOf(context.hosts().getName());
+    isGenerator = shareIndex >= 0;
+    plan = new LoadPlan(scenario, trace, Math.max(0, shareIndex), generators.size());
+    counters = new CounterCollector(cluster, context.listLocalNames());
+    resources =
+        new ResourceMonitor(cluster, context.listLocalNames(), scenario.workload().hotVenue());
     // The first read loads classes in every process, which should not happen under load.
     counters.readAllProcesses();
-    clock = plan.createClock(Instant.now().plus(LoadGenerator.START_DELAY));
+    clock = agreeOnClock();
   }
 
   RunClock getClock() {
     return clock;
   }
 
-  /** Leaves the processes stopped, and the histories and the fault record on disk. */
-  Measurements executeRun() throws IOException, InterruptedException {
+  /** Leaves the processes stopped, and this host's histories and fault record on disk. */
+  HostResult executeRun() throws IOException, InterruptedException {
+    Path historyDirectory = Files.createDirectories(context.directory().getHistoryDirectory());
+    FaultSchedule faults;
+    MachineCounters.Usage machine;
+    LoadGenerator.SendLagMs sendLag;
     try (LoadGenerator generator = new LoadGenerator(cluster.getDirectory(), plan, clock)) {
-      generator.startThreads(directory.getHistoryDirectory());
-      runLoadAndFaults(generator);
+      if (isGenerator) {
+        generator.startThreads(historyDirectory);
+      }
+      faults =
+          new FaultSchedule(
+              scenario,
+              new FaultContext(
+                  cluster,
+                  context.listLocalNames(),
+                  group,
+                  generator,
+                  clock,
+                  counters::readProcess,
+                  progress));
+      machine = runLoadAndFaults(generator, faults);
       progress.println("Resolving open groups and reading old outcomes again");
-      reportSections.put("sendLagMs", generator.finishLoad(Set.of(), this::checkProcesses));
+      sendLag = generator.finishLoad(Set.of(), this::checkProcesses);
     }
-    awaitQuiescence();
+    group.awaitHosts("load finished");
+    String quiescenceError = awaitQuiescence();
     counters.readAllProcesses();
     checkProcesses();
-    cluster.stopAll();
-    reportSections.put(
-        "resources",
-        resources.computeUsage(scenario.durationSeconds(), directory.getHistoryDirectory()));
-    reportSections.put("memory", resources.listMemorySteps());
-    reportSections.put("cpuSteal", steal.listSteps());
-    reportSections.put("counters", counters.getSumsByRole());
-    return new Measurements(
-        counters.getCounterSum("leglock_throttle_rejects"),
+    group.awaitHosts("quiescent");
+    cluster.stopAll(context.hosts().selectLocalNames(cluster.getConfig().coordinators()));
+    group.awaitHosts("coordinators stopped");
+    cluster.stopAll(context.listLocalNames());
+    return new HostResult(
+        context.hosts().getName(),
+        clockReading,
+        machine,
+        resources.computeUsage(scenario.durationSeconds(), historyDirectory),
         resources.getCoordinatorCpuMicros(),
-        reportSections);
+        resources.listMemorySteps(),
+        steal.listSteps(),
+        counters.getIncreasesByProcess(),
+        sendLag,
+        faults.listRoundRecoveryMs(),
+        quiescenceError);
   }
 
-  private void runLoadAndFaults(LoadGenerator generator) throws IOException, InterruptedException {
-    LoadProgress load = new LoadProgress(generator, clock, progress);
-    FaultSchedule faults =
-        new FaultSchedule(
-            scenario, new FaultContext(cluster, generator, clock, counters::readProcess, progress));
+  /** The warm-up starts shortly after the last host is ready. Unix times are the first host's. */
+  private RunClock agreeOnClock() {
+    long offsetMicros = clockReading.offsetMicros();
+    long readyMicros =
+        Collections.max(
+            group.shareValues("ready", ClockProbe.getUnixMicros() + offsetMicros, Long.class));
+    RunClock local =
+        plan.createClock(
+            Instant.EPOCH
+                .plus(readyMicros - offsetMicros, ChronoUnit.MICROS)
+                .plus(LoadGenerator.START_DELAY));
+    return new RunClock(local.originNs(), local.originMicros() + offsetMicros);
+  }
+
+  private MachineCounters.Usage runLoadAndFaults(LoadGenerator generator, FaultSchedule faults)
+      throws IOException, InterruptedException {
+    LoadProgress load =
+        new LoadProgress(
+            generator,
+            clock,
+            isGenerator ? progress : new PrintStream(OutputStream.nullOutputStream()));
     Runnable healthCheck =
         () -> {
           checkProcesses();
@@ -102,18 +157,19 @@ final class LoadedRun {
       faults.startFaults();
       load.waitUntil(0, healthCheck);
       resources.beginMeasuredPeriod();
+      MachineCounters start = MachineCounters.readCounters();
       load.waitUntil(RunClock.toNanos(scenario.durationSeconds()), healthCheck);
+      MachineCounters end = MachineCounters.readCounters();
       resources.endMeasuredPeriod();
       faults.awaitHealed();
+      return end.computeUsageSince(start, scenario.durationSeconds());
     } finally {
-      FaultFile.write(directory.getFaultFile(), faults.stopFaults());
-    }
-    if (scenario.chaos() != null) {
-      reportSections.put("chaosRoundRecoveryMs", faults.listRoundRecoveryMs());
+      FaultFile.write(context.directory().getFaultFile(), faults.stopFaults());
     }
   }
 
-  private void awaitQuiescence() {
+  /** Returns what stayed open, or an empty string. */
+  private String awaitQuiescence() {
     try {
       Polling.waitUntilClear(
           QUIESCENCE_TIMEOUT.plusMillis(scenario.cluster().lockTtlMs()),
@@ -124,10 +180,11 @@ final class LoadedRun {
                 ? null
                 : groupCount + " groups and " + lockCount + " locks are still open";
           });
+      return "";
     } catch (ClusterException timeout) {
       // The audit decides what this means for the promises.
       progress.println("The cluster did not quiesce: " + timeout.getMessage());
-      reportSections.put("quiescenceError", String.valueOf(timeout.getMessage()));
+      return String.valueOf(timeout.getMessage());
     }
   }
 

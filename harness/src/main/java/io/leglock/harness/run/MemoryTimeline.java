@@ -15,12 +15,25 @@ final class MemoryTimeline {
   private final Map<Long, Step> stepsByIndex = new TreeMap<>();
 
   void addSample(long offsetNs, String series, ResidentMemory memory) {
+    long atSeconds = STEP_SECONDS * Math.floorDiv(offsetNs, TimeUnit.SECONDS.toNanos(STEP_SECONDS));
+    addStep(
+        new Step(
+            atSeconds,
+            Map.of(series, memory.currentBytes() >> 20),
+            Map.of(series, memory.anonymousBytes() >> 20)));
+  }
+
+  void addStep(Step other) {
     Step step =
         stepsByIndex.computeIfAbsent(
-            Math.floorDiv(offsetNs, TimeUnit.SECONDS.toNanos(STEP_SECONDS)),
-            index -> new Step(index * STEP_SECONDS, new TreeMap<>(), new TreeMap<>()));
-    step.residentMiB().merge(series, memory.currentBytes() >> 20, Math::max);
-    step.anonymousMiB().merge(series, memory.anonymousBytes() >> 20, Math::max);
+            other.atSeconds() / STEP_SECONDS,
+            index -> new Step(other.atSeconds(), new TreeMap<>(), new TreeMap<>()));
+    other
+        .residentMiB()
+        .forEach((series, size) -> step.residentMiB().merge(series, size, Math::max));
+    other
+        .anonymousMiB()
+        .forEach((series, size) -> step.anonymousMiB().merge(series, size, Math::max));
   }
 
   List<Step> listSteps() {

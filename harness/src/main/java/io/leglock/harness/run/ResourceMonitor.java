@@ -24,7 +24,14 @@ final class ResourceMonitor {
    * @param maxResidentBytes of any one process, or 0 on a system without {@code /proc}
    * @param diskBytes at the end of the run, warm-up and preallocation included
    */
-  record RoleUsage(double meanCores, long maxResidentBytes, long diskBytes) {}
+  record RoleUsage(double meanCores, long maxResidentBytes, long diskBytes) {
+    RoleUsage addUsage(RoleUsage other) {
+      return new RoleUsage(
+          Math.rint(100 * (meanCores + other.meanCores)) / 100,
+          Math.max(maxResidentBytes, other.maxResidentBytes),
+          diskBytes + other.diskBytes);
+    }
+  }
 
   private final LocalCluster cluster;
   private final Map<String, String> rolesByName = new HashMap<>();
@@ -32,13 +39,15 @@ final class ResourceMonitor {
   private final Map<String, Long> maxResidentBytesByRole = new HashMap<>();
   private final MemoryTimeline memoryTimeline = new MemoryTimeline();
 
-  ResourceMonitor(LocalCluster cluster, String hotVenue) {
+  ResourceMonitor(LocalCluster cluster, List<String> names, String hotVenue) {
     this.cluster = cluster;
-    cluster
-        .getConfig()
-        .listProcesses()
-        .forEach(process -> rolesByName.put(process.name(), process.getRole()));
-    rolesByName.put(hotVenue, HOT_VENUE_ROLE);
+    names.forEach(
+        name ->
+            rolesByName.put(
+                name,
+                name.equals(hotVenue)
+                    ? HOT_VENUE_ROLE
+                    : cluster.getConfig().getProcess(name).getRole()));
   }
 
   void beginMeasuredPeriod() {

@@ -1,38 +1,62 @@
 package io.leglock.harness.run;
 
-import io.leglock.checker.format.FaultFile;
 import io.leglock.checker.model.AuditSettings;
-import io.leglock.harness.audit.ClusterAudit;
+import io.leglock.checker.remote.HostGroup;
+import io.leglock.checker.result.AuditResult;
+import io.leglock.harness.cluster.ClusterException;
 import io.leglock.harness.cluster.ClusterSpec;
 import io.leglock.harness.cluster.CpuAffinity;
 import io.leglock.harness.cluster.LocalCluster;
-import io.leglock.harness.load.LoadPlan;
-import io.leglock.harness.load.RunClock;
 import io.leglock.harness.load.Trace;
-import io.leglock.harness.report.Measurements;
 import io.leglock.harness.report.Report;
 import io.leglock.harness.scenario.ClusterSize;
 import io.leglock.harness.scenario.Scenario;
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.server.config.YamlFiles;
 import io.leglock.venue.VenueSettings;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a cluster of real processes, runs a scenario on it, audits it and writes the report. */
 public final class ScenarioRunner {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(3);
+
+  /** The exit code of {@link Report#getExitCode}, and the text to print. */
+  public record Verdict(int exitCode, String summary) {}
+
   private final Scenario scenario;
   private final Path outputDirectory;
   private final PrintStream progress;
   private @Nullable Trace trace;
   private boolean keepData;
+  private Path dataDirectory;
+  private RunHosts hosts = RunHosts.ONE_MACHINE;
 
   public ScenarioRunner(Scenario scenario, Path outputDirectory, PrintStream progress) {
     this.scenario = scenario;
     this.outputDirectory = outputDirectory;
     this.progress = progress;
+    dataDirectory = outputDirectory;
+  }
+
+  /**
+   * Makes this one of several runners, which have the same scenario and start at about the same
+   * time.
+   */
+  public ScenarioRunner setHosts(RunHosts newHosts) {
+    hosts = newHosts;
+    return this;
+  }
+
+  public ScenarioRunner setDataDirectory(Path directory) {
+    dataDirectory = directory;
+    return this;
   }
 
   public ScenarioRunner setTrace(@Nullable Trace newTrace) {
@@ -47,30 +71,77 @@ public final class ScenarioRunner {
   }
 
   /**
-   * Returns the report, which may show violations.
+   * Runs this host's part. The first host writes the report, and every host returns its exit code.
    *
-   * @throws io.leglock.harness.cluster.ClusterException if a process exits by itself, or if the
-   *     cluster does not recover from a fault. All data then stays in the output directory.
+   * @throws io.leglock.harness.cluster.ClusterException if a process exits by itself, if the
+   *     cluster does not recover from a fault, or if another host fails. All data then stays.
    */
-  public Report runScenario() throws IOException, InterruptedException {
-    try (RunDirectory directory = new RunDirectory(outputDirectory, scenario);
+  public Verdict runScenario() throws IOException, InterruptedException {
+    try (HostGroup group = new HostGroup(hosts.listNames(), hosts.index())) {
+      if (hosts.hosts().size() == 1) {
+        return runOwnPart(group);
+      }
+      try {
+        group.connectHosts(
+            hosts.getAddress(0, RunHosts.Port.BARRIERS),
+            hosts.readCredentials(hosts.index() == 0),
+            CONNECT_TIMEOUT);
+        return runOwnPart(group);
+      } catch (IOException | InterruptedException | RuntimeException e) {
+        group.expectExits();
+        throw new ClusterException(
+            group.reportFailure(
+                hosts.getName() + ": " + Objects.requireNonNullElse(e.getMessage(), e)),
+            e);
+      }
+    }
+  }
+
+  private Verdict runOwnPart(HostGroup group) throws IOException, InterruptedException {
+    try (RunDirectory directory = new RunDirectory(outputDirectory, dataDirectory, scenario);
         LocalCluster cluster =
-            LocalCluster.create(directory.getClusterDirectory(), createSpec(scenario))) {
+            hosts.createCluster(
+                directory.getClusterDirectory(),
+                createSpec(scenario).setTls(scenario.cluster().tls()))) {
+      RunContext context = new RunContext(scenario, hosts, group, cluster, directory, progress);
+      requireEqualInput(context);
+      ClockProbe.Reading clockReading = ClockProbe.measureClock(hosts, group, "first clock");
       progress.printf(
           "Starting %d coordinator nodes and %d venues%n",
-          scenario.cluster().nodeCount(), scenario.cluster().venueCount());
-      CpuAffinity.avoidDiskInterrupts(outputDirectory);
-      cluster.startAll();
-      LoadedRun run =
-          new LoadedRun(new LoadPlan(scenario, trace, 0, 1), cluster, directory, progress);
-      Measurements measurements = run.executeRun();
+          hosts.selectLocalNames(cluster.getConfig().coordinators()).size(),
+          hosts.selectLocalNames(cluster.getConfig().venues()).size());
+      CpuAffinity.avoidDiskInterrupts(dataDirectory);
+      context.listLocalNames().forEach(cluster::start);
+      cluster.awaitReady(context.listLocalNames());
+      LoadedRun run = new LoadedRun(context, trace, clockReading);
+      List<HostResult> results =
+          group.collectValues("measurements", run.executeRun(), HostResult.class);
       progress.println("Auditing the ledgers and the client histories");
-      Report report = auditRun(cluster, directory, run.getClock(), measurements);
-      report.write(outputDirectory);
-      if (report.isPassed() && !keepData) {
+      Verdict verdict =
+          auditRun(context, new RunAudit(context, run.getClock(), clockReading), results);
+      if (verdict.exitCode() == 0 && !keepData) {
         directory.deleteBulkData();
       }
-      return report;
+      return verdict;
+    }
+  }
+
+  private void requireEqualInput(RunContext context) {
+    String digest =
+        AccessPolicy.hashToken(
+            YamlFiles.formatValue(
+                List.of(
+                    scenario,
+                    context.cluster().getConfig(),
+                    hosts.listNames(),
+                    hosts.listGenerators())));
+    if (!context
+        .group()
+        .shareValues("input", hosts.index() == 0 ? digest : null, String.class)
+        .contains(digest)) {
+      throw new IllegalArgumentException(
+          "the scenario, its options or the host list differ from those of "
+              + hosts.listNames().get(0));
     }
   }
 
@@ -94,34 +165,28 @@ public final class ScenarioRunner {
     return spec;
   }
 
-  private Report auditRun(
-      LocalCluster cluster, RunDirectory directory, RunClock clock, Measurements measurements)
-      throws IOException {
-    // A process that shares its core with others starts that many times slower.
-    int processesPerCore =
-        Math.max(1, cluster.listNames().size() / Runtime.getRuntime().availableProcessors());
-    AuditSettings settings =
-        new AuditSettings(
-            scenario.cluster().lockTtlMs(),
-            0,
-            AuditSettings.DEFAULT_MAX_RESTART_MS * processesPerCore,
-            clock.originMicros(),
-            clock.originMicros() + RunClock.toNanos(scenario.durationSeconds()) / 1_000,
-            ClusterAudit.listShardReplicas(cluster.getConfig().toTopology()),
-            ReportSplits.listSplits(scenario),
-            FaultFile.read(directory.getFaultFile()));
-    List<Path> ledgerDirectories =
-        cluster.getConfig().venues().stream()
-            .map(venue -> cluster.getDataDirectory(venue.name()).resolve("ledger"))
-            .toList();
-    return Report.create(
-        scenario.description(),
-        settings,
-        ClusterAudit.audit(
-            ledgerDirectories,
-            directory.getHistoryDirectory(),
-            settings,
-            directory.getAuditDirectory()),
-        measurements);
+  private Verdict auditRun(RunContext context, RunAudit audit, List<HostResult> results)
+      throws IOException, InterruptedException {
+    AuditSettings settings = audit.agreeOnSettings();
+    AuditResult result = audit.auditGroups(settings);
+    Report report = null;
+    if (hosts.index() == 0) {
+      report =
+          Report.create(
+              scenario.description(),
+              settings,
+              result,
+              new MergedResults(scenario, context.cluster().getConfig(), results).toMeasurements());
+      report.write(outputDirectory);
+    }
+    context.group().expectExits();
+    int exitCode =
+        context
+            .group()
+            .shareValues("exit code", report == null ? null : report.getExitCode(), Integer.class)
+            .get(0);
+    return new Verdict(
+        exitCode,
+        report == null ? "The report is on " + hosts.listNames().get(0) : report.formatSummary());
   }
 }

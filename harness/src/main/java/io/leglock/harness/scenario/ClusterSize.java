@@ -12,7 +12,8 @@ public record ClusterSize(
     int replicaCount,
     @Nullable Integer laneCount,
     @Nullable Integer shardCount,
-    int lockTtlMs) {
+    int lockTtlMs,
+    boolean tls) {
   public ClusterSize {
     requireRange("venueCount", venueCount, 2, MAX_PROCESS_COUNT);
     requireRange("nodeCount", nodeCount, 1, MAX_PROCESS_COUNT);

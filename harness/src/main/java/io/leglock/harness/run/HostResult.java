@@ -1,0 +1,24 @@
+package io.leglock.harness.run;
+
+import io.leglock.harness.load.LoadGenerator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one host measured.
+ *
+ * @param metricsByProcess the increase of each cumulative series, from {@link CounterCollector}
+ * @param quiescenceError empty if no group and no lock stayed open
+ */
+record HostResult(
+    String name,
+    ClockProbe.Reading clock,
+    MachineCounters.Usage machine,
+    Map<String, ResourceMonitor.RoleUsage> resources,
+    long coordinatorCpuMicros,
+    List<MemoryTimeline.Step> memory,
+    List<StealTimeline.Step> cpuSteal,
+    Map<String, Map<String, Double>> metricsByProcess,
+    LoadGenerator.SendLagMs sendLagMs,
+    List<Long> roundRecoveryMs,
+    String quiescenceError) {}
