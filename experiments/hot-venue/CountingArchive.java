@@ -1,5 +1,6 @@
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.storage.archive.OutcomeArchive;
@@ -34,6 +35,42 @@ final class CountingArchive implements OutcomeArchive {
   public long getSize() {
     return size;
   }
+
+  @Override
+  public long getEndOffset() {
+    return size;
+  }
+
+  @Override
+  public List<Encoded<FinalGroup>> readRecords(long offset, int maxCount) {
+    return List.of();
+  }
+
+  @Override
+  public long getDamagedOffset() {
+    return NO_DAMAGE;
+  }
+
+  @Override
+  public void repairRecords(long offset, List<Encoded<FinalGroup>> groups) {}
+
+  @Override
+  public boolean isIntact() {
+    return true;
+  }
+
+  @Override
+  public boolean tryFinishOpening() {
+    return true;
+  }
+
+  @Override
+  public boolean hasJoined() {
+    return false;
+  }
+
+  @Override
+  public void markJoined() {}
 
   @Override
   public void flush() {}

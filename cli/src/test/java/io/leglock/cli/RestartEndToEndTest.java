@@ -39,8 +39,7 @@ class RestartEndToEndTest {
         corruptFirstSegment(root.resolve("data/C1/log-0"));
         corruptFirstSegment(root.resolve("data/V01/ledger"));
         cluster.runCommand("cluster up");
-        assertThat(root.resolve("data/C1"))
-            .isDirectoryRecursivelyContaining("glob:**/corrupt-*/archive");
+        assertThat(root.resolve("data/C1/corrupt-0").toFile().list()).containsExactly("log-0");
         assertThat(root.resolve("data/V01"))
             .isDirectoryRecursivelyContaining("glob:**/corrupt-*/ledger");
         load.awaitCommits();

@@ -29,6 +29,7 @@ final class Election {
   private final RestartProbe probe;
   private final EntryBuffer entries;
   private final PeerSender sender;
+  private final ReplicatedStateMachine machine;
   private long leaderContactTick;
   private long campaignDeadlineNs;
   private int preVoteCount;
@@ -47,13 +48,15 @@ final class Election {
       RaftCore core,
       RestartProbe probe,
       EntryBuffer entries,
-      PeerSender sender) {
+      PeerSender sender,
+      ReplicatedStateMachine machine) {
     this.context = context;
     this.clock = context.clock();
     this.core = core;
     this.probe = probe;
     this.entries = entries;
     this.sender = sender;
+    this.machine = machine;
   }
 
   void onLeaderContact() {
@@ -181,7 +184,7 @@ final class Election {
   }
 
   private boolean canCampaign() {
-    return probe.isRecovered() && core.isVoter(context.getNode());
+    return probe.isRecovered() && core.isVoter(context.getNode()) && machine.canLead();
   }
 
   private void postponeCampaign(long minDelayNs) {

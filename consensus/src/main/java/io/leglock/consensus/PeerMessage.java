@@ -127,12 +127,16 @@ sealed interface PeerMessage extends Encodable {
    * @param leaderCommit the commit position if the sender leads, and otherwise null
    */
   record ProbeReply(
-      long nonce, LogSummary summary, boolean isRecovered, @Nullable LogPosition leaderCommit)
+      long nonce,
+      LogSummary summary,
+      boolean isRecovered,
+      boolean isLogLost,
+      @Nullable LogPosition leaderCommit)
       implements PeerMessage {
     @Override
     public void encode(Encoder out) {
       out.writeEnum(Type.PROBE_REPLY).writeFixedLong(nonce).write(summary);
-      out.writeBoolean(isRecovered).writeNullable(leaderCommit);
+      out.writeBoolean(isRecovered).writeBoolean(isLogLost).writeNullable(leaderCommit);
     }
   }
 
@@ -162,6 +166,7 @@ sealed interface PeerMessage extends Encodable {
           new ProbeReply(
               in.readFixedLong(),
               LogSummary.decode(in),
+              in.readBoolean(),
               in.readBoolean(),
               in.readNullable(LogPosition::decode));
     };

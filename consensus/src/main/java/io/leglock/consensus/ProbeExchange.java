@@ -55,7 +55,9 @@ final class ProbeExchange {
   void answerProbe(int node, Probe request) {
     LogPosition leaderCommit = core.isLeader() ? entries.getPosition(core.getCommitIndex()) : null;
     sender.send(
-        node, new ProbeReply(request.nonce(), summarizeLog(), probe.isRecovered(), leaderCommit));
+        node,
+        new ProbeReply(
+            request.nonce(), summarizeLog(), probe.isRecovered(), probe.isLogLost(), leaderCommit));
   }
 
   /**

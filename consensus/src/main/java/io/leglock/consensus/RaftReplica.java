@@ -14,6 +14,7 @@ import io.leglock.consensus.PeerMessage.VoteRequest;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.cluster.ShardStop;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -56,14 +57,21 @@ final class RaftReplica implements Replica {
         new Applier(machine, entries, log, stored, validateNodes(shard, placement.initialNodes()));
     fence = new ReplyFence(context.random());
     sender = new PeerSender(context, shard, log, fence);
-    probe = new RestartProbe(context.getNode(), ReplyFence.createNonce(context.random()));
+    boolean isLogEmpty = !stored.hasReplica() && stored.getTombstone() == null;
+    boolean isLogLost = stored.isLogLost() || (isLogEmpty && machine.hasJoined());
+    if (isLogLost) {
+      context.metrics().countEvent("raft_log_lost");
+      log.writeLogLost(true);
+    }
+    probe =
+        new RestartProbe(context.getNode(), ReplyFence.createNonce(context.random()), isLogLost);
     core =
         new RaftCore(
             shard,
             context.getNode(),
             createCoreState(stored.getTerm(), stored.getVotedNode(), stored.getCommitIndex()),
             new CoreListener());
-    election = new Election(context, core, probe, entries, sender);
+    election = new Election(context, core, probe, entries, sender, machine);
     exchange = new ProbeExchange(context, core, probe, entries, sender, stored.getTombstone());
   }
 
@@ -137,15 +145,24 @@ final class RaftReplica implements Replica {
 
   @Override
   public ShardStatus getStatus() {
-    return new ShardStatus(
-        shard,
-        context.getNode(),
-        core.getLeaderNode(),
-        core.getTerm(),
-        applier.getAppliedIndex(),
-        core.getCommittedMembership().voters(),
-        findWaitReason(),
-        /* stop= */ null);
+    ShardStatus status =
+        new ShardStatus(
+            shard,
+            context.getNode(),
+            core.getLeaderNode(),
+            core.getTerm(),
+            applier.getAppliedIndex(),
+            core.getCommittedMembership().voters(),
+            findWaitReason(),
+            /* stop= */ null);
+    Set<Integer> lostNodes =
+        probe.isProbing()
+            ? probe.findUnrecoverableNodes(exchange.summarizeLog(), desiredNodes)
+            : Set.of();
+    return lostNodes.isEmpty()
+        ? status
+        : status.withStop(
+            new ShardStop(ShardStop.Cause.DATA_LOST, WaitReasons.describeLostLogs(lostNodes)));
   }
 
   /** Returns whether an append since the last call permitted a blocking sync. */
@@ -238,7 +255,11 @@ final class RaftReplica implements Replica {
       continueInstall(incomingSnapshot);
     }
     if (!probe.isRecovered()) {
+      boolean wasLogLost = probe.isLogLost();
       probe.onLogAdvanced(entries.getLastPosition());
+      if (wasLogLost && probe.isRecovered()) {
+        log.writeLogLost(false);
+      }
     }
     Leadership current = getLeadership();
     long deadlineNs = current == null ? Actor.NO_DEADLINE : current.poll();
@@ -251,6 +272,7 @@ final class RaftReplica implements Replica {
       log.writeTombstone(tombstone);
     }
     if (!isStopped) {
+      log.writeLogLost(probe.isLogLost());
       log.writeTerm(core.getTerm(), core.getVotedNode());
       applier.beginCheckpoint();
     }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The Raft replicas of one lane. It calls their state machines only from {@link #poll}. */
 public final class RaftReplicaHost implements ReplicaHost {
@@ -72,6 +73,12 @@ public final class RaftReplicaHost implements ReplicaHost {
   public boolean isRemovedFrom(int shard) {
     StoredShard stored = closedShards.get(shard);
     return stored != null && stored.getTombstone() != null;
+  }
+
+  @Override
+  public byte @Nullable [] findStoredSnapshot(int shard) {
+    SnapshotImage snapshot = closedShards.getOrDefault(shard, new StoredShard()).getSnapshot();
+    return snapshot == null ? null : snapshot.data();
   }
 
   @Override
@@ -174,7 +181,7 @@ public final class RaftReplicaHost implements ReplicaHost {
     StoredShard stored = closedShards.getOrDefault(shard, new StoredShard());
     if (!stored.hasReplica()) {
       LogSummary summary = Objects.requireNonNullElse(stored.getTombstone(), LogSummary.EMPTY);
-      new Envelope(0, 0, new ProbeReply(probe.nonce(), summary, false, null))
+      new Envelope(0, 0, new ProbeReply(probe.nonce(), summary, false, false, null))
           .send(context, shard, node);
     }
   }

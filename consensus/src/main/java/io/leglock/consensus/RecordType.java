@@ -11,5 +11,7 @@ enum RecordType {
   /** What a removed replica last knew of its group. */
   TOMBSTONE,
   /** Discards the shard's earlier records, except its tombstone. */
-  RESET
+  RESET,
+  /** Whether the replica has lost its log and has not caught up since. */
+  LOG_LOST
 }

@@ -3,6 +3,7 @@ package io.leglock.consensus;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.cluster.ShardPlacement;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicas on one lane, which share one write-ahead log and so one fsync. The lane's actor
@@ -17,6 +18,9 @@ public interface ReplicaHost extends Actor {
 
   /** Returns whether {@code shard} is not open because its group has removed this node. */
   boolean isRemovedFrom(int shard);
+
+  /** Returns the snapshot that the replica of {@code shard} will install when it opens, if any. */
+  byte @Nullable [] findStoredSnapshot(int shard);
 
   /**
    * Restores or creates the replica of {@code shard}. It first calls the machine on a later poll.

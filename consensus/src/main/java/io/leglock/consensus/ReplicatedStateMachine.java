@@ -28,6 +28,17 @@ public interface ReplicatedStateMachine {
   /** Replaces the state, with this node's stored snapshot or with a prepared one. */
   void installSnapshot(byte[] data);
 
+  /**
+   * Returns whether storage outside the log shows that this node has applied an entry. If so, an
+   * empty log is a lost one.
+   */
+  boolean hasJoined();
+
+  /**
+   * While this is false the replica steps down and does not campaign. It still votes and applies.
+   */
+  boolean canLead();
+
   /** This replica leads in {@code term}, and has applied an entry of that term. */
   void onLeadershipAcquired(int term);
 

@@ -17,19 +17,24 @@ import org.jspecify.annotations.Nullable;
  * quorum bound the terms in which it may have voted, and give a floor that reaches every committed
  * entry it may have acknowledged. It then votes only in later terms and for logs that reach the
  * floor. It is recovered, and may campaign, once its own log does.
+ *
+ * <p>A log that is known to be lost says so until it is recovered. While lost logs may have been
+ * the only ones with a committed entry, no replica that starts gets a floor.
  */
 final class RestartProbe {
   private final int node;
   private final long nonce;
   private final Map<Integer, ProbeReply> replies = new TreeMap<>();
   private final Set<Integer> senders = new TreeSet<>();
+  private final boolean startedWithLostLog;
   private @Nullable LogPosition floor;
   private int seenTerm;
   private boolean isRecovered;
 
-  RestartProbe(int node, long nonce) {
+  RestartProbe(int node, long nonce, boolean startedWithLostLog) {
     this.node = node;
     this.nonce = nonce;
+    this.startedWithLostLog = startedWithLostLog;
   }
 
   long getNonce() {
@@ -42,6 +47,10 @@ final class RestartProbe {
 
   boolean isRecovered() {
     return isRecovered;
+  }
+
+  boolean isLogLost() {
+    return startedWithLostLog && !isRecovered;
   }
 
   /** Returns the highest term in which this replica may have voted before its start. */
@@ -78,7 +87,9 @@ final class RestartProbe {
 
   /** Sets the floor if the replies suffice. */
   void evaluateReplies(LogSummary own, List<Integer> desiredNodes) {
-    if (isRecovered || !findMissingNodes(own, desiredNodes).isEmpty()) {
+    if (isRecovered
+        || !findMissingNodes(own, desiredNodes).isEmpty()
+        || !findUnrecoverableNodes(own, desiredNodes).isEmpty()) {
       return;
     }
     LogSummary latest = findLatest(own);
@@ -131,6 +142,27 @@ final class RestartProbe {
     missingNodes.remove(node);
     missingNodes.removeAll(replies.keySet());
     return missingNodes;
+  }
+
+  /** Returns the nodes with lost logs if no other log is sure to have all committed entries. */
+  Set<Integer> findUnrecoverableNodes(LogSummary own, List<Integer> desiredNodes) {
+    if (!findMissingNodes(own, desiredNodes).isEmpty()) {
+      return Set.of();
+    }
+    Set<Integer> lostNodes = new TreeSet<>(isLogLost() ? Set.of(node) : Set.of());
+    for (Map.Entry<Integer, ProbeReply> reply : replies.entrySet()) {
+      if (reply.getValue().isLogLost()) {
+        lostNodes.add(reply.getKey());
+      }
+    }
+    LogSummary latest = findLatest(own);
+    for (Membership membership : List.of(latest.committed(), latest.effective())) {
+      long lostCount = membership.voters().stream().filter(lostNodes::contains).count();
+      if (2 * lostCount > membership.voters().size()) {
+        return lostNodes;
+      }
+    }
+    return latest.position().equals(LogPosition.ORIGIN) ? lostNodes : Set.of();
   }
 
   /** Returns whether a majority replied, not counting replies that may come from old disks. */

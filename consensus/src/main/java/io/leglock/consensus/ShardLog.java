@@ -42,6 +42,10 @@ final class ShardLog {
     writeRecord(RecordType.TOMBSTONE, tombstone);
   }
 
+  void writeLogLost(boolean isLogLost) {
+    writeRecord(RecordType.LOG_LOST, out -> out.writeBoolean(isLogLost));
+  }
+
   void writeReset() {
     writeRecord(RecordType.RESET, out -> {});
   }

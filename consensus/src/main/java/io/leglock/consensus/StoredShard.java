@@ -17,6 +17,7 @@ final class StoredShard {
   private int term;
   private int votedNode = -1;
   private long commitIndex;
+  private boolean isLogLost;
   private @Nullable SnapshotImage snapshot;
   private @Nullable LogSummary tombstone;
 
@@ -31,7 +32,8 @@ final class StoredShard {
     shards.forEach(
         (shard, stored) -> {
           if (stored.hasGap()) {
-            // A segment is missing. Without the entries after it, this is an old disk.
+            // A segment is missing.
+            stored.isLogLost = true;
             metrics.countEvent("raft_log_gap");
             stored.truncateFrom(stored.getBase().index() + 1);
             ShardLog shardLog = new ShardLog(log, shard);
@@ -44,6 +46,10 @@ final class StoredShard {
 
   boolean hasReplica() {
     return term > 0 || snapshot != null;
+  }
+
+  boolean isLogLost() {
+    return isLogLost;
   }
 
   int getTerm() {
@@ -87,6 +93,9 @@ final class StoredShard {
     if (tombstone != null) {
       log.writeTombstone(tombstone);
     }
+    if (isLogLost) {
+      log.writeLogLost(true);
+    }
     log.writeTerm(term, votedNode);
     if (snapshot != null) {
       log.writeSnapshot(snapshot);
@@ -108,7 +117,9 @@ final class StoredShard {
       case COMMIT -> commitIndex = Math.max(commitIndex, in.readLong());
       case SNAPSHOT -> addSnapshot(SnapshotImage.decode(in));
       case TOMBSTONE -> tombstone = LogSummary.decode(in);
+      case LOG_LOST -> isLogLost = in.readBoolean();
       case RESET -> {
+        isLogLost = false;
         entries.clear();
         snapshot = null;
         term = 0;

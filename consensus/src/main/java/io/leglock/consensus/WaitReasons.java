@@ -18,6 +18,12 @@ final class WaitReasons {
         + ", because this replica's disk may be old or empty; start or reconnect them. Start a node whose disk is lost under the same name with an empty data directory, but only if a majority of the shard's disks are current";
   }
 
+  static String describeLostLogs(Collection<Integer> lostNodes) {
+    return "the log was damaged or missing on "
+        + formatNodes(lostNodes)
+        + ", and no other replica is sure to have every committed entry";
+  }
+
   static String describeNoLeader(Membership membership) {
     return "no leader; an election needs "
         + membership.getMajority()

@@ -96,6 +96,16 @@ final class CheckedMachine implements ReplicatedStateMachine {
   }
 
   @Override
+  public boolean hasJoined() {
+    return durableCounts[shard] > 0;
+  }
+
+  @Override
+  public boolean canLead() {
+    return true;
+  }
+
+  @Override
   public void onLeadershipAcquired(int term) {
     assertThat(leaderTerm).as("term of the unfinished leadership").isZero();
     history.recordLeadership(term);

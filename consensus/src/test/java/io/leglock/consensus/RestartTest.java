@@ -47,6 +47,59 @@ class RestartTest {
     cluster.awaitConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void minorityOfLostLogsRecoversWhenAllReplicasRestart(int nodeCount) {
+    SimulatedCluster cluster = SimulatedCluster.startShard(nodeCount, nodeCount);
+    // Later rounds recover only if catching up has durably cleared the earlier losses.
+    for (int round = 0; round < 3; round++) {
+      for (int node = 0; node < nodeCount; node++) {
+        cluster.getNode(node).kill();
+      }
+      for (int node = round; node < round + nodeCount / 2; node++) {
+        restartWithLostLog(cluster.getNode(node));
+      }
+      cluster.startAll();
+      cluster.awaitConvergence();
+      cluster.runFor(500);
+    }
+  }
+
+  @Test
+  void majorityOfLostLogsStopsTheShardAlsoAfterRestarts() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    cluster.isolateNodes(List.of(nodes.get(2)));
+    cluster.runFor(500);
+    nodes.subList(0, 2).forEach(node -> restartWithLostLog(cluster.getNode(node)));
+    cluster.healPartition();
+    assertNoProgress(cluster);
+
+    nodes.forEach(node -> cluster.getNode(node).kill());
+    // Only the new logs still record the loss.
+    nodes.subList(0, 2).forEach(node -> cluster.getNode(node).getDisk().durableCounts()[0] = 0);
+    cluster.startAll();
+    assertNoProgress(cluster);
+    assertThat(nodes).allMatch(node -> cluster.getStatus(node).stop() != null);
+  }
+
+  @Test
+  void lostLogAmongEmptyDisksDoesNotStartANewShard() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    restartWithLostLog(cluster.getNode(0));
+    restartWithEmptyDisk(cluster.getNode(1));
+    restartWithEmptyDisk(cluster.getNode(2));
+    assertNoProgress(cluster);
+    assertThat(cluster.getStatus(1).waitReason()).contains("DATA_LOST", "missing on C0");
+  }
+
+  private static void restartWithLostLog(SimulatedNode node) {
+    node.kill();
+    node.eraseDisk();
+    node.getDisk().durableCounts()[0] = 1;
+    node.start();
+  }
+
   @Test
   void twoEmptyDisksOfFiveDoNotCountEachOthersReplies() {
     SimulatedCluster cluster = SimulatedCluster.startShard(5, 5);
@@ -117,9 +170,11 @@ class RestartTest {
   void replicaCastsNoVoteInATermThatItSaw() {
     Membership members = Membership.createInitial(List.of(0, 1, 2));
     LogPosition position = new LogPosition(6, 40);
-    RestartProbe probe = new RestartProbe(0, 1);
-    probe.addReply(1, new ProbeReply(1, new LogSummary(7, position, members, members), true, null));
-    probe.addReply(2, new ProbeReply(1, new LogSummary(6, position, members, members), true, null));
+    RestartProbe probe = new RestartProbe(0, 1, false);
+    probe.addReply(
+        1, new ProbeReply(1, new LogSummary(7, position, members, members), true, false, null));
+    probe.addReply(
+        2, new ProbeReply(1, new LogSummary(6, position, members, members), true, false, null));
     probe.evaluateReplies(
         new LogSummary(0, LogPosition.ORIGIN, members, members), members.voters());
 

@@ -19,6 +19,7 @@ import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.Welcome;
+import io.leglock.storage.log.CorruptLogException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -50,8 +51,21 @@ final class ClientConnections {
         routeRequest(requester, credential.grant(), request);
       } catch (InvalidGroupException e) {
         requester.sendError(ErrorCode.INVALID, Objects.requireNonNull(e.getMessage()));
+      } catch (CorruptLogException e) {
+        // The archive has recorded the damage. Another replica answers while it is repaired.
+        requester.sendReply(new Redirect(requester.requestId(), getReadShard(request), -1));
       }
     }
+  }
+
+  /** Returns the shard whose archive {@code request} reads. */
+  private int getReadShard(ClientRequest request) {
+    if (request instanceof FeedQuery query) {
+      return query.shard();
+    }
+    GroupId id =
+        request instanceof Submit submit ? submit.group().id() : ((StatusQuery) request).id();
+    return id.computeShard(lane.topology.shards().size());
   }
 
   void removeClient(Address client) {

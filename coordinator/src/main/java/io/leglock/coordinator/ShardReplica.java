@@ -27,6 +27,7 @@ import io.leglock.protocol.message.replica.Relay;
 import io.leglock.storage.archive.OutcomeArchive;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * part in Raft and in archive transfers, through which the stop can be lifted.
  */
 final class ShardReplica implements ReplicatedStateMachine {
+  private static final long OPENING_STEP_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final int index;
   private final LaneContext lane;
@@ -45,7 +47,11 @@ final class ShardReplica implements ReplicatedStateMachine {
   private final ShardState state;
   private final ArchiveTransfer archiveTransfer;
   private final Consumer<LeaderNotice> noticeBroadcaster;
-  private final Replica replica;
+  private final ReplicaHost host;
+
+  /** Null until the archive is open and has all outcomes of the stored snapshot. */
+  private @Nullable Replica replica;
+
   private @Nullable ShardLeader leader;
   private boolean caughtUp;
   private boolean hasLeadership;
@@ -64,16 +70,21 @@ final class ShardReplica implements ReplicatedStateMachine {
     this.state = new ShardState(archive, lane.getMetrics());
     this.archiveTransfer = new ArchiveTransfer(index, lane, archive);
     this.noticeBroadcaster = noticeBroadcaster;
-    this.replica = host.openReplica(index, lane.topology.shards().get(index), this);
+    this.host = host;
+    continueOpening();
   }
 
-  /**
-   * Stops this replica for a cause that cannot be logged, or lifts that stop if {@code localStop}
-   * is null. It is not stored. The {@link ShardLeader} must not be on the call stack.
-   */
-  void setLocalStop(@Nullable ShardStop localStop) {
-    this.localStop = localStop;
-    updateStop();
+  boolean isOpening() {
+    return replica == null;
+  }
+
+  private void continueOpening() {
+    if (archive.tryFinishOpening()) {
+      byte[] snapshot = host.findStoredSnapshot(index);
+      if (snapshot == null || prepareSnapshot(snapshot, -1)) {
+        replica = host.openReplica(index, lane.topology.shards().get(index), this);
+      }
+    }
   }
 
   /** Returns the logged stop, else the local one, else null. */
@@ -160,7 +171,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   private int getRemoteLeaderNode() {
-    int leaderNode = replica.getLeaderNode();
+    int leaderNode = replica == null ? -1 : replica.getLeaderNode();
     return leaderNode == lane.getNode() ? -1 : leaderNode;
   }
 
@@ -207,11 +218,13 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   void setDesiredNodes(List<Integer> nodes) {
-    replica.setDesiredNodes(nodes);
+    if (replica != null) {
+      replica.setDesiredNodes(nodes);
+    }
   }
 
   boolean isRemoved() {
-    return replica.isRemoved();
+    return replica != null && replica.isRemoved();
   }
 
   void proposeCommands() {
@@ -221,6 +234,11 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   long poll() {
+    if (replica == null) {
+      continueOpening();
+      archiveTransfer.requestPageIfDue();
+      return lane.nowNs + OPENING_STEP_NS;
+    }
     return leader == null ? Actor.NO_DEADLINE : leader.poll();
   }
 
@@ -229,21 +247,41 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   ShardStatus runMaintenance(boolean isWarmingUp) {
-    if (isWarmingUp) {
-      replica.deferLeadership();
-    }
-    ShardStatus status = replica.getStatus();
+    ShardStatus status =
+        replica == null ? ShardStatus.ofOpening(index, lane.getNode()) : replica.getStatus();
     caughtUp |= status.waitReason() == null;
+    if (status.appliedIndex() > 0) {
+      archive.markJoined();
+    }
+    archiveTransfer.setSourceNodes(lane.topology.shards().get(index).nodes(), status.votingNodes());
+    archiveTransfer.requestPageIfDue();
+    localStop = status.stop() != null ? status.stop() : archiveTransfer.findStop();
+    updateStop();
+    boolean isIntact = archive.isIntact();
+    if (!isIntact) {
+      closeLeader();
+    }
+    if (replica != null) {
+      maintainLeadership(replica, isWarmingUp, isIntact);
+    }
     if (stop != null) {
       return status.withStop(stop);
     }
+    return isIntact && replica != null
+        ? status
+        : status.withWaitReason(archiveTransfer.describeRepair());
+  }
+
+  private void maintainLeadership(Replica openReplica, boolean isWarmingUp, boolean isIntact) {
+    if (isWarmingUp || !isIntact) {
+      openReplica.deferLeadership();
+    }
     if (leader != null) {
       leader.runMaintenance();
-    } else if (hasLeadership) {
-      // A stop was lifted. A term has at most one ShardLeader, so only a new term can serve.
-      replica.resignLeadership();
+    } else if (hasLeadership && (stop == null || !isIntact)) {
+      // A term has at most one ShardLeader, so after damage or a stop only a new term can serve.
+      openReplica.resignLeadership();
     }
-    return status;
   }
 
   @Override
@@ -275,6 +313,16 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   @Override
+  public boolean hasJoined() {
+    return archive.hasJoined();
+  }
+
+  @Override
+  public boolean canLead() {
+    return archive.isIntact();
+  }
+
+  @Override
   public void onLeadershipAcquired(int term) {
     hasLeadership = true;
     if (stop != null) {
@@ -282,7 +330,10 @@ final class ShardReplica implements ReplicatedStateMachine {
     }
     Runnable announcer = () -> noticeBroadcaster.accept(new LeaderNotice(index, term));
     leader =
-        new ShardLeader(new ShardContext(index, lane, replica, state, archive), term, announcer);
+        new ShardLeader(
+            new ShardContext(index, lane, Objects.requireNonNull(replica), state, archive),
+            term,
+            announcer);
     announcer.run();
   }
 

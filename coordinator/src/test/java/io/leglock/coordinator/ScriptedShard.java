@@ -9,6 +9,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Fill;
@@ -48,6 +49,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   final MemoryLog log = new MemoryLog();
   final LaneContext lane;
   final ShardReplica shard;
+  private ShardStop replicaStop;
   int term;
   boolean hasResigned;
   boolean isWriteDue = true;
@@ -240,7 +242,12 @@ final class ScriptedShard implements ReplicaHost, Replica {
 
   @Override
   public ShardStatus getStatus() {
-    return new ShardStatus(0, 0, getLeaderNode(), term, 0, List.of(0, 1, 2), null, null);
+    return new ShardStatus(0, 0, getLeaderNode(), term, 0, List.of(0, 1, 2), null, replicaStop);
+  }
+
+  void setReplicaStop(ShardStop stop) {
+    replicaStop = stop;
+    shard.runMaintenance(false);
   }
 
   @Override
@@ -251,6 +258,11 @@ final class ScriptedShard implements ReplicaHost, Replica {
   @Override
   public boolean isRemovedFrom(int shard) {
     return false;
+  }
+
+  @Override
+  public byte[] findStoredSnapshot(int shard) {
+    return null;
   }
 
   @Override

@@ -20,7 +20,7 @@ class ShardStopTest {
     script.discardMessages();
     script.lastLogonByVenue.clear();
 
-    script.shard.setLocalStop(STOP);
+    script.setReplicaStop(STOP);
     script.receiveFrom(0, new Inquiry(0, 0));
     script.advanceTime(1_000);
     script.electLeader().commitLog();
@@ -34,11 +34,11 @@ class ShardStopTest {
 
   @Test
   void liftedStopStartsNewTerm() {
-    script.electLeader().shard.setLocalStop(STOP);
+    script.electLeader().setReplicaStop(STOP);
     script.shard.runMaintenance(false);
     assertThat(script.hasResigned).isFalse();
 
-    script.shard.setLocalStop(null);
+    script.setReplicaStop(null);
 
     assertThat(script.shard.runMaintenance(false).stop()).isNull();
     assertThat(script.hasResigned).isTrue();

@@ -3,13 +3,13 @@ package io.leglock.server;
 import io.leglock.server.config.AtomicFiles;
 import io.leglock.server.config.ClusterConfig;
 import io.leglock.storage.disk.DurableFiles;
+import io.leglock.storage.log.LogQuarantine;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -21,23 +21,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The exclusively locked data directory of one process. Its identity file records whose data it
  * holds, and the settings under which that data has its meaning.
  */
 final class DataDirectory implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
-
   /** Also covers {@code GroupId.computeHash}: under another hash, a stored ID would run again. */
   private static final int FORMAT_VERSION = 2;
 
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = ".lock";
-  private static final String CORRUPTION_MARKER = ".corrupt";
-  private static final String QUARANTINE_PREFIX = "corrupt-";
   private static final long LOCK_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
   private final Path path;
@@ -65,26 +59,8 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
-  /** Durably requests {@link #quarantineIfCorrupt}, so that a crash cannot leave half the data. */
-  void markCorrupt(String reason) {
-    AtomicFiles.writeSecret(path.resolve(CORRUPTION_MARKER), reason + "\n");
-  }
-
-  /** Moves all data into a new subdirectory, if it is marked corrupt. Nothing is deleted. */
-  void quarantineIfCorrupt() throws IOException {
-    Path marker = path.resolve(CORRUPTION_MARKER);
-    if (!Files.exists(marker)) {
-      return;
-    }
-    Path target = Files.createTempDirectory(path, QUARANTINE_PREFIX);
-    for (Path entry : listDataEntries()) {
-      Files.move(entry, target.resolve(entry.getFileName()), StandardCopyOption.ATOMIC_MOVE);
-    }
-    DurableFiles.syncPath(target);
-    DurableFiles.syncPath(path);
-    Files.move(marker, target.resolve("reason.txt"), StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.syncPath(path);
-    LOG.warn("moved the corrupt data to {}; rejoining with an empty disk", target);
+  Path getPath() {
+    return path;
   }
 
   @Override
@@ -120,21 +96,28 @@ final class DataDirectory implements AutoCloseable {
 
   private void verifyIdentity(List<String> expected) throws IOException {
     Path file = path.resolve(IDENTITY_FILE);
-    if (!Files.exists(file)) {
-      if (!listDataEntries().isEmpty()) {
-        throw new IllegalArgumentException(
-            "dataDirectory " + path + " is not empty and has no identity file");
-      }
-      AtomicFiles.writeSecret(
-          file, String.join("\n", expected) + "\n" + formatChecksum("checksum", expected) + "\n");
-      return;
-    }
-    List<String> stored = new ArrayList<>(Files.readAllLines(file, StandardCharsets.ISO_8859_1));
+    String expectedChecksum = formatChecksum("checksum", expected);
+    String expectedText = String.join("\n", expected) + "\n" + expectedChecksum + "\n";
+    String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+    List<String> stored = new ArrayList<>(text.lines().toList());
     String checksum = stored.isEmpty() ? "" : stored.remove(stored.size() - 1);
     if (!checksum.equals(formatChecksum("checksum", stored))) {
-      throw new IllegalArgumentException(
-          file
-              + " does not match its checksum: move the directory aside to rejoin with an empty disk");
+      // Another identity differs in a field and in the checksum.
+      boolean isOwnIdentity =
+          text.contains(expectedChecksum) || differsInOneCharacter(text, expectedText);
+      if (!isOwnIdentity && (Files.exists(file) || !listDataEntries().isEmpty())) {
+        throw new IllegalArgumentException(
+            "dataDirectory %s %s. If it holds this process's data, write these lines to %s: %s"
+                .formatted(
+                    path,
+                    Files.exists(file)
+                        ? "has an identity file that does not match its checksum"
+                        : "is not empty and has no identity file",
+                    file,
+                    expectedText.strip().replace('\n', ' ')));
+      }
+      AtomicFiles.writeSecret(file, expectedText);
+      return;
     }
     int index = Arrays.mismatch(stored.toArray(), expected.toArray());
     if (index >= 0) {
@@ -142,6 +125,11 @@ final class DataDirectory implements AutoCloseable {
           "dataDirectory %s was created with %s, but this process has %s"
               .formatted(path, stored.get(index), expected.get(index)));
     }
+  }
+
+  private static boolean differsInOneCharacter(String text, String expected) {
+    int index = Arrays.mismatch(text.toCharArray(), expected.toCharArray());
+    return text.length() == expected.length() && text.endsWith(expected.substring(index + 1));
   }
 
   private List<Path> listDataEntries() throws IOException {
@@ -152,7 +140,7 @@ final class DataDirectory implements AutoCloseable {
 
   private static boolean isData(String fileName) {
     return !fileName.startsWith(".")
-        && !fileName.startsWith(QUARANTINE_PREFIX)
+        && !fileName.startsWith(LogQuarantine.DIRECTORY_PREFIX)
         && !fileName.equals(IDENTITY_FILE)
         && !fileName.equals("lost+found");
   }

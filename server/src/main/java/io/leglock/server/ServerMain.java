@@ -5,9 +5,9 @@ import io.leglock.server.config.ProcessConfig;
 import io.leglock.server.warmup.CoordinatorWarmUp;
 import io.leglock.server.warmup.VenueWarmUp;
 import io.leglock.storage.log.CorruptLogException;
+import io.leglock.storage.log.LogQuarantine;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * running -> stopped      SIGTERM or SIGINT: hands leaderships away, then closes
- * running -> running      corrupt data: moves it aside and starts again with an empty disk
+ * running -> running      a damaged log: moves only that log aside and starts again
  * running -> halted       any other failure: exits at once, since a restart is always safe
  * </pre>
  */
@@ -77,11 +77,14 @@ public final class ServerMain {
         LOG.warn("the warm-up did not finish, so the first groups may be slow");
       }
       while (!stopRequested) {
-        data.quarantineIfCorrupt();
         try {
           serveData();
         } catch (RuntimeException e) {
-          data.markCorrupt(requireRecoverable(e));
+          CorruptLogException damage = findCorruption(e);
+          if (damage == null) {
+            throw e;
+          }
+          LogQuarantine.moveDamagedLog(data.getPath(), damage);
         }
       }
       LOG.info("{} stopped", self.name());
@@ -112,24 +115,6 @@ public final class ServerMain {
       }
       server.prepareShutdown();
     }
-  }
-
-  /** Returns the description of {@code error} if it is corruption that other nodes can repair. */
-  private String requireRecoverable(RuntimeException error) throws IOException {
-    CorruptLogException cause = findCorruption(error);
-    if (cause == null) {
-      throw error;
-    }
-    if (configStore.getConfig().shards().stream()
-        .anyMatch(shard -> shard.nodes().equals(List.of(self.name())))) {
-      throw new IOException(
-          cause.getMessage()
-              + "; "
-              + self.name()
-              + " holds the only replica of a shard, so it cannot rejoin with an empty disk");
-    }
-    LOG.error("{}", cause.getMessage());
-    return String.valueOf(cause.getMessage());
   }
 
   private void onActorFailure(Throwable error) {

@@ -62,18 +62,18 @@ class DataDirectoryTest {
   }
 
   @Test
-  void quarantinesMarkedDataAfterRestartAndDeletesNothing() throws IOException {
-    try (DataDirectory directory = openDirectory(TEXT, "C0")) {
-      Files.writeString(Files.createDirectory(path.resolve("log-0")).resolve("segment"), "records");
-      directory.quarantineIfCorrupt();
-      assertThat(path.resolve("log-0")).exists();
-      directory.markCorrupt("bad checksum");
+  void repairsAnyFlippedBitOfItsOwnIdentity() throws IOException {
+    openDirectory(TEXT, "C0").close();
+    Path identity = path.resolve("identity");
+    byte[] expected = Files.readAllBytes(identity);
+    for (int offset = 0; offset < expected.length; offset++) {
+      byte[] damaged = expected.clone();
+      damaged[offset] ^= 1;
+      Files.write(identity, damaged);
+      assertThatThrownBy(() -> openDirectory(TEXT, "C1")).hasMessageContaining("checksum");
+      openDirectory(TEXT, "C0").close();
+      assertThat(identity).hasBinaryContent(expected);
     }
-    try (DataDirectory directory = openDirectory(TEXT, "C0")) {
-      directory.quarantineIfCorrupt();
-    }
-    assertThat(path.resolve("log-0")).doesNotExist();
-    assertThat(path).isDirectoryRecursivelyContaining("glob:**/corrupt-*/log-0/segment");
   }
 
   private DataDirectory openDirectory(String configText, String name) throws IOException {

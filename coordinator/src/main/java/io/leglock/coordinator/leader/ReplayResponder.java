@@ -9,6 +9,7 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
+import io.leglock.storage.log.CorruptLogException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -118,7 +119,12 @@ final class ReplayResponder {
 
     void sendPage(Address route) {
       if (page == null) {
-        page = readPage(link, request);
+        try {
+          page = readPage(link, request);
+        } catch (CorruptLogException e) {
+          // The venue repeats its request, which the next leader answers.
+          return;
+        }
       }
       link.sendThrough(route, page);
     }

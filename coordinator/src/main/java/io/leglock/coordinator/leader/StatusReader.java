@@ -5,6 +5,8 @@ import io.leglock.coordinator.ShardContext;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.Redirect;
+import io.leglock.storage.log.CorruptLogException;
 
 /** Reads groups linearizably, so that no client sees PENDING or NOT_FOUND after an outcome. */
 final class StatusReader {
@@ -34,7 +36,11 @@ final class StatusReader {
         .readLinearizably(
             () -> {
               pendingReadCount--;
-              read.run();
+              try {
+                read.run();
+              } catch (CorruptLogException e) {
+                requester.sendReply(new Redirect(requester.requestId(), context.shard(), -1));
+              }
             });
   }
 

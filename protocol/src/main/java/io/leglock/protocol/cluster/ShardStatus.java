@@ -21,6 +21,16 @@ public record ShardStatus(
     @Nullable String waitReason,
     @Nullable ShardStop stop) {
 
+  /** Returns the status of a replica that has not joined its Raft group yet. */
+  public static ShardStatus ofOpening(int shard, int node) {
+    return new ShardStatus(shard, node, -1, 0, 0, List.of(), "the replica is opening", null);
+  }
+
+  public ShardStatus withWaitReason(String newWaitReason) {
+    return new ShardStatus(
+        shard, node, leaderNode, term, appliedIndex, votingNodes, newWaitReason, stop);
+  }
+
   /** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
   public ShardStatus withStop(ShardStop newStop) {
     return new ShardStatus(

@@ -2,6 +2,7 @@ package io.leglock.storage.archive;
 
 import io.leglock.protocol.group.GroupId;
 import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.LockedDirectory;
 import io.leglock.storage.memory.InlineExecutor;
 import io.leglock.storage.memory.MemoryDisk;
@@ -10,8 +11,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /**
  * The outcome archives of one node: for each shard, an append-only file of groups and its index.
@@ -21,6 +23,9 @@ public final class ArchiveStore implements AutoCloseable {
   /** With more open shards than this, batches shrink so that their total size stays the same. */
   private static final int FULL_BATCH_SHARD_COUNT = 8;
 
+  /** An idle step takes 1 s. */
+  private static final int IDLE_STEPS_BETWEEN_SCRUBS = 10;
+
   final ArchiveWorker writer;
   final ArchiveWorker indexer;
   final ArchiveWorker merger;
@@ -29,7 +34,8 @@ public final class ArchiveStore implements AutoCloseable {
 
   private final LockedDirectory directory;
   private final ArchiveSettings settings;
-  private final Map<Integer, FileArchive> openArchives = new ConcurrentHashMap<>();
+  private final Map<Integer, FileArchive> openArchives = new ConcurrentSkipListMap<>();
+  private long idleScrubStepCount;
 
   /** Opens or creates the store in {@code path}, which may be of any file system. */
   public ArchiveStore(Path path, DiskFaults faults, ArchiveSettings settings) throws IOException {
@@ -41,6 +47,10 @@ public final class ArchiveStore implements AutoCloseable {
     merger = new ArchiveWorker(settings.executorFactory().apply("archive-merger"));
     writer.repeatEverySecond(directory::refreshFreeSpace);
     merger.repeatSteps(mergeScheduler::tryAdvanceMerge, MergeScheduler.STEP_DELAY_NS);
+    merger.repeatSteps(
+        () -> tryAdvanceAny(archive -> archive.rebuilder::tryAdvance),
+        MergeScheduler.STEP_DELAY_NS);
+    merger.repeatSteps(this::tryAdvanceScrub, Scrubber.STEP_DELAY_NS);
   }
 
   /** Opens or creates the store in {@code path}. */
@@ -71,10 +81,7 @@ public final class ArchiveStore implements AutoCloseable {
     }
   }
 
-  /**
-   * Opens or creates the archive of {@code shard}, which must not be open. This method and those of
-   * the archive throw {@link io.leglock.storage.log.CorruptLogException} on damaged data.
-   */
+  /** Opens or creates the archive of {@code shard}, which must not be open. */
   public synchronized OutcomeArchive openArchive(int shard) {
     requireClosed(shard);
     try {
@@ -128,6 +135,15 @@ public final class ArchiveStore implements AutoCloseable {
     return directory.getPath().resolve("shard-" + shard + ".index");
   }
 
+  Path getJoinedMarker(int shard) {
+    return directory.getPath().resolve("shard-" + shard + ".joined");
+  }
+
+  void createJoinedMarker(int shard) throws IOException {
+    DurableFiles.createPrivateFile(getJoinedMarker(shard));
+    directory.syncEntries();
+  }
+
   boolean hasSpaceFor(long byteCount) {
     return directory.hasSpaceFor(byteCount);
   }
@@ -138,8 +154,32 @@ public final class ArchiveStore implements AutoCloseable {
     merger.throwIfFailed();
   }
 
-  void onArchiveClosed(int shard) {
-    openArchives.remove(shard);
+  /** No step of the archive's scrubber or rebuilder runs after this call. */
+  void onArchiveClosing(int shard) {
+    synchronized (mergeScheduler) {
+      openArchives.remove(shard);
+    }
+  }
+
+  private boolean tryAdvanceScrub() throws IOException {
+    boolean hasAdvanced = tryAdvanceAny(archive -> archive.scrubber::tryAdvance);
+    if (!hasAdvanced && idleScrubStepCount++ % IDLE_STEPS_BETWEEN_SCRUBS == 0) {
+      openArchives.values().forEach(archive -> archive.scrubber.startPass());
+    }
+    return hasAdvanced;
+  }
+
+  /** Advances the step of the first archive that has work to do. */
+  private boolean tryAdvanceAny(Function<FileArchive, ArchiveWorker.Step> stepSelector)
+      throws IOException {
+    synchronized (mergeScheduler) {
+      for (FileArchive archive : openArchives.values()) {
+        if (stepSelector.apply(archive).tryAdvance()) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   private void requireClosed(int shard) {

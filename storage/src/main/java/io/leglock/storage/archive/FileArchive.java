@@ -2,11 +2,18 @@ package io.leglock.storage.archive;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoded;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -17,27 +24,40 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileArchive implements OutcomeArchive {
   private static final int LOOKUP_BUFFER_BYTES = 512;
-  private static final int SCAN_BUFFER_BYTES = 64 << 10;
+  private static final int RECOVERY_STEP_GROUPS = 2_048;
   private static final int FIRST_BATCH_KEY_COUNT = 20_000;
+
+  final Scrubber scrubber;
+  final RunRebuilder rebuilder;
 
   private final int shard;
   private final ArchiveStore store;
   private final GroupFile file;
   private final RunSet runs;
   private final ShardIndex index;
-  private final GroupAppender appender;
+  private final AtomicBoolean isRepairQueued = new AtomicBoolean();
+  private ArchivePrefix recovered;
+
+  /** Null until the opening is complete. */
+  private @Nullable GroupAppender appender;
+
+  private boolean hasJoinedMarker;
   private boolean isClosed;
 
   FileArchive(int shard, GroupFile file, ArchiveStore store) throws IOException {
     this.shard = shard;
     this.file = file;
     this.store = store;
-    runs = new RunSet(store.getIndexDirectory(shard), file.getKeyMultiplier());
+    runs = new RunSet(store.getIndexDirectory(shard), file.getKeyMultiplier(), file.getLength());
     index = new ShardIndex(runs, file.getKeyMultiplier());
+    scrubber = new Scrubber(file, runs);
+    rebuilder = new RunRebuilder(store, file, runs, index);
+    recovered = runs.getPrefix();
+    hasJoinedMarker = Files.exists(store.getJoinedMarker(shard));
     store.mergeScheduler.addRunSet(runs);
     try {
-      appender = new GroupAppender(file, recoverTail(), store.writer, store.faults);
-    } catch (IOException | RuntimeException e) {
+      recoverTail();
+    } catch (RuntimeException e) {
       closeIndex();
       throw e;
     }
@@ -46,8 +66,8 @@ final class FileArchive implements OutcomeArchive {
   @Override
   public void append(GroupId id, Encodable group) {
     requireUsable();
-    long offset = appender.getEndOffset();
-    appender.appendGroup(group);
+    long offset = getAppender().getEndOffset();
+    getAppender().appendGroup(group);
     index.addGroup(store.computeHash(id), getSize() - 1, offset);
     if (isBatchFull(getSize())) {
       storeIndexBatch();
@@ -56,9 +76,9 @@ final class FileArchive implements OutcomeArchive {
 
   /** The writer passes the batch on after the sync, so the index never points past the file. */
   private void storeIndexBatch() {
-    appender.requestSync();
+    getAppender().requestSync();
     ArchiveWorker.Task indexing =
-        index.finishBatch(new ArchivePrefix(getSize(), appender.getEndOffset()));
+        index.finishBatch(new ArchivePrefix(getSize(), getAppender().getEndOffset()));
     store.writer.submitTask(() -> store.indexer.submitTask(indexing));
   }
 
@@ -68,8 +88,8 @@ final class FileArchive implements OutcomeArchive {
     LongArrayList offsets = index.findIdOffsets(store.computeHash(id));
     for (int candidate = 0; candidate < offsets.size(); candidate++) {
       RecordCursor cursor =
-          new RecordCursor(appender, offsets.getLong(candidate), LOOKUP_BUFFER_BYTES);
-      FinalGroup group = FinalGroup.decode(requirePayload(cursor));
+          new RecordCursor(getAppender(), offsets.getLong(candidate), LOOKUP_BUFFER_BYTES);
+      FinalGroup group = FinalGroup.decode(file.requirePayload(cursor));
       if (group.group().id().equals(id)) {
         return group;
       }
@@ -83,12 +103,13 @@ final class FileArchive implements OutcomeArchive {
     int groupCount = 0;
     if (position < getSize()) {
       RecordCursor cursor =
-          new RecordCursor(appender, index.findCheckpointOffset(position), SCAN_BUFFER_BYTES);
+          new RecordCursor(
+              getAppender(), index.findCheckpointOffset(position), RecordCursor.SCAN_BUFFER_BYTES);
       for (long skipCount = position % ShardIndex.CHECKPOINT_INTERVAL; skipCount > 0; skipCount--) {
-        requirePayload(cursor);
+        file.requirePayload(cursor);
       }
       for (; groupCount < Math.min(maxCount, getSize() - position); groupCount++) {
-        visitor.accept(requirePayload(cursor));
+        visitor.accept(file.requirePayload(cursor));
       }
     }
     return groupCount;
@@ -96,25 +117,108 @@ final class FileArchive implements OutcomeArchive {
 
   @Override
   public long getSize() {
-    return appender.getGroupCount();
+    return appender == null ? recovered.groupCount() : appender.getGroupCount();
+  }
+
+  @Override
+  public long getEndOffset() {
+    return appender == null ? file.getSyncedBytes() : appender.getEndOffset();
+  }
+
+  @Override
+  public List<Encoded<FinalGroup>> readRecords(long offset, int maxCount) {
+    requireUsable();
+    RecordCursor cursor =
+        appender == null
+            ? file.openCursor(offset)
+            : new RecordCursor(appender, offset, RecordCursor.SCAN_BUFFER_BYTES);
+    List<Encoded<FinalGroup>> groups = new ArrayList<>();
+    try {
+      while (groups.size() < maxCount && cursor.getOffset() < getEndOffset()) {
+        Decoder payload = file.readExpectedPayload(cursor);
+        if (payload == null) {
+          break;
+        }
+        groups.add(Encoded.copyRemaining(payload));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return groups;
+  }
+
+  @Override
+  public long getDamagedOffset() {
+    return file.getDamagedOffset();
+  }
+
+  @Override
+  public void repairRecords(long offset, List<Encoded<FinalGroup>> groups) {
+    requireUsable();
+    // The source may be ahead of this replica, whose later records only the appender may write.
+    long endOffset = appender == null ? file.getSyncedBytes() : appender.getWrittenOffset();
+    Encoder records = new Encoder();
+    Encoder payload = new Encoder();
+    for (int next = 0; next < groups.size() && offset + records.getLength() < endOffset; next++) {
+      GroupFile.encodeRecord(groups.get(next).copyTo(payload.clear()), records);
+    }
+    if (!isRepairQueued.getAndSet(true)) {
+      store.writer.submitTask(
+          () -> {
+            store.faults.applyToWrite();
+            isRepairQueued.set(false);
+            file.repairRange(offset, records.toByteArray());
+          });
+    }
+  }
+
+  @Override
+  public boolean isIntact() {
+    return getDamagedOffset() == NO_DAMAGE && runs.findDamagedRun() == null;
+  }
+
+  @Override
+  public boolean tryFinishOpening() {
+    requireUsable();
+    try {
+      if (appender == null && getDamagedOffset() == NO_DAMAGE) {
+        recoverGroups();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return appender != null;
+  }
+
+  @Override
+  public boolean hasJoined() {
+    return hasJoinedMarker || getSize() > 0;
+  }
+
+  @Override
+  public void markJoined() {
+    if (!hasJoinedMarker) {
+      hasJoinedMarker = true;
+      store.writer.submitTask(() -> store.createJoinedMarker(shard));
+    }
   }
 
   @Override
   public void flush() {
     requireUsable();
-    appender.requestSync();
+    getAppender().requestSync();
   }
 
   @Override
   public long getDurableSize() {
     store.throwIfFailed();
-    return appender.getDurableGroupCount();
+    return getAppender().getDurableGroupCount();
   }
 
   @Override
   public boolean isBacklogged() {
     store.throwIfFailed();
-    return appender.isBacklogged() || index.isBacklogged() || !store.hasSpaceFor(0);
+    return getAppender().isBacklogged() || index.isBacklogged() || !store.hasSpaceFor(0);
   }
 
   /** Waits until every appended group is synced. */
@@ -124,14 +228,15 @@ final class FileArchive implements OutcomeArchive {
       return;
     }
     isClosed = true;
+    store.onArchiveClosing(shard);
     Closeable indexCloser = this::closeIndex;
     try (file;
         indexCloser) {
-      appender.requestSync();
+      if (appender != null) {
+        appender.requestSync();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } finally {
-      store.onArchiveClosed(shard);
     }
   }
 
@@ -144,36 +249,44 @@ final class FileArchive implements OutcomeArchive {
   private void closeIndex() throws IOException {
     store.writer.awaitTasks();
     store.indexer.awaitTasks();
-    try (runs) {
+    try (runs;
+        rebuilder) {
       store.mergeScheduler.removeRunSet(runs);
     }
   }
 
-  /** Indexes the groups after the stored index's prefix, and truncates a torn tail. */
-  private ArchivePrefix recoverTail() throws IOException {
-    ArchivePrefix indexed = runs.getPrefix();
-    long syncedBytes = file.getSyncedBytesAtOpen();
-    if (file.readBytes(indexed.endOffset() - 1, new byte[1]) == 0) {
-      throw file.createCorruptionError(indexed.endOffset(), "the file is shorter than its index");
+  /** Blocks until the opening is complete or meets damage. */
+  private void recoverTail() {
+    while (!tryFinishOpening() && getDamagedOffset() == NO_DAMAGE) {
+      store.indexer.awaitTasks();
     }
-    RecordCursor cursor = new RecordCursor(file::readBytes, indexed.endOffset(), SCAN_BUFFER_BYTES);
-    long groupCount = indexed.groupCount();
-    long offset = cursor.getOffset();
-    for (Decoder payload = cursor.readPayload(); payload != null; payload = cursor.readPayload()) {
-      index.addGroup(store.computeHash(FinalGroup.decodeId(payload)), groupCount++, offset);
-      offset = cursor.getOffset();
-      if (isBatchFull(groupCount) && offset <= syncedBytes) {
-        store.indexer.submitTask(index.finishBatch(new ArchivePrefix(groupCount, offset)));
-        store.indexer.awaitTasks();
-        store.throwIfFailed();
+  }
+
+  /**
+   * Indexes more of the groups that follow the stored index. At their end, truncates a torn tail.
+   */
+  private void recoverGroups() throws IOException {
+    long syncedBytes = file.getSyncedBytes();
+    RecordCursor cursor = file.openCursor(recovered.endOffset());
+    for (int count = 0; count < RECOVERY_STEP_GROUPS && !index.isBacklogged(); count++) {
+      long offset = cursor.getOffset();
+      Decoder payload =
+          offset < syncedBytes ? file.readExpectedPayload(cursor) : cursor.readPayload();
+      if (payload == null) {
+        if (offset >= syncedBytes) {
+          file.rewriteTail(offset);
+          file.syncPrefix(offset);
+          appender = new GroupAppender(file, recovered, store.writer, store.faults);
+        }
+        return;
+      }
+      index.addGroup(
+          store.computeHash(FinalGroup.decodeId(payload)), recovered.groupCount(), offset);
+      recovered = new ArchivePrefix(recovered.groupCount() + 1, cursor.getOffset());
+      if (isBatchFull(recovered.groupCount()) && recovered.endOffset() <= syncedBytes) {
+        store.indexer.submitTask(index.finishBatch(recovered));
       }
     }
-    if (offset < syncedBytes) {
-      throw file.createCorruptionError(offset, "a synced record is invalid");
-    }
-    file.rewriteTail(offset);
-    file.syncPrefix(offset);
-    return new ArchivePrefix(groupCount, offset);
   }
 
   /**
@@ -186,16 +299,8 @@ final class FileArchive implements OutcomeArchive {
     return index.getBatchKeyCount() >= keyLimit;
   }
 
-  private Decoder requirePayload(RecordCursor cursor) {
-    try {
-      Decoder payload = cursor.readPayload();
-      if (payload == null) {
-        throw file.createCorruptionError(cursor.getOffset(), "an indexed record is invalid");
-      }
-      return payload;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private GroupAppender getAppender() {
+    return Objects.requireNonNull(appender, "the archive has not finished opening");
   }
 
   private void requireUsable() {

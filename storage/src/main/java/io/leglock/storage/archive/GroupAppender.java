@@ -88,6 +88,10 @@ final class GroupAppender implements RecordCursor.ByteSource {
     return chunkOffset + chunk.getLength();
   }
 
+  long getWrittenOffset() {
+    return writtenOffset;
+  }
+
   boolean isBacklogged() {
     return chunkOffset - writtenOffset > BACKLOG_BYTES;
   }

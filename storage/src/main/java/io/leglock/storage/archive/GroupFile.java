@@ -1,5 +1,6 @@
 package io.leglock.storage.archive;
 
+import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.LockedDirectory;
@@ -8,14 +9,21 @@ import io.leglock.storage.log.CorruptLogException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The append-only file of one shard's groups. One thread writes it while another reads it.
@@ -32,6 +40,7 @@ import java.util.zip.CRC32C;
 final class GroupFile implements Closeable {
   static final int DATA_OFFSET = 512;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupFile.class);
   private static final int MAGIC = 0x4C474152;
   private static final int VERSION = 2;
   private static final int HEADER_CHECKSUM_OFFSET = 28;
@@ -40,8 +49,9 @@ final class GroupFile implements Closeable {
   private final Path path;
   private final int shard;
   private final long keyMultiplier;
-  private final long syncedBytesAtOpen;
   private final FileChannel channel;
+  private final NavigableSet<Long> damagedOffsets = new ConcurrentSkipListSet<>();
+  private volatile long syncedBytes;
 
   /** Opens the file of {@code shard}, creating it atomically if it is absent. */
   GroupFile(LockedDirectory directory, int shard, Random random) throws IOException {
@@ -59,8 +69,9 @@ final class GroupFile implements Closeable {
     }
     directory.syncEntries();
     ByteBuffer header = readHeader();
-    keyMultiplier = header.getLong();
-    syncedBytesAtOpen = header.getLong();
+    // Without a header all bytes count as synced, so that none is truncated as a torn tail.
+    keyMultiplier = header == null ? random.nextLong() | 1 : header.getLong();
+    syncedBytes = header == null ? Math.max(DATA_OFFSET, Files.size(path)) : header.getLong();
     channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
   }
 
@@ -84,8 +95,12 @@ final class GroupFile implements Closeable {
     return keyMultiplier;
   }
 
-  long getSyncedBytesAtOpen() {
-    return syncedBytesAtOpen;
+  long getSyncedBytes() {
+    return syncedBytes;
+  }
+
+  long getLength() throws IOException {
+    return channel.size();
   }
 
   int readBytes(long offset, byte[] bytes) throws IOException {
@@ -98,17 +113,57 @@ final class GroupFile implements Closeable {
 
   /** Rewrites the recovered bytes before {@code endOffset} that are not known to be synced. */
   void rewriteTail(long endOffset) throws IOException {
-    PageCache.rewriteRange(path, syncedBytesAtOpen, endOffset);
+    PageCache.rewriteRange(path, syncedBytes, endOffset);
   }
 
   /** Syncs the first {@code byteCount} bytes, and drops any others. */
   void syncPrefix(long byteCount) throws IOException {
     channel.truncate(byteCount).force(false);
     writeBytes(0, encodeHeader(keyMultiplier, byteCount));
+    syncedBytes = byteCount;
   }
 
-  CorruptLogException createCorruptionError(long offset, String problem) {
-    return new CorruptLogException(path.toString(), offset, problem);
+  RecordCursor openCursor(long offset) {
+    return new RecordCursor(this::readBytes, offset, RecordCursor.SCAN_BUFFER_BYTES);
+  }
+
+  /** Reads a record that must exist. If it is invalid, records the damage and returns null. */
+  @Nullable Decoder readExpectedPayload(RecordCursor cursor) throws IOException {
+    Decoder payload = cursor.readPayload();
+    if (payload == null && damagedOffsets.add(cursor.getOffset())) {
+      LOGGER.warn("{} has a damaged record at offset {}", path, cursor.getOffset());
+    }
+    return payload;
+  }
+
+  /** Like {@link #readExpectedPayload}, but throws instead of returning null. */
+  Decoder requirePayload(RecordCursor cursor) {
+    try {
+      Decoder payload = readExpectedPayload(cursor);
+      if (payload == null) {
+        throw new CorruptLogException(path.toString(), cursor.getOffset(), "a record is invalid");
+      }
+      return payload;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  long getDamagedOffset() {
+    return Objects.requireNonNullElse(damagedOffsets.ceiling(0L), OutcomeArchive.NO_DAMAGE);
+  }
+
+  /** Overwrites whole records. Intact bytes keep their values, so a torn write loses nothing. */
+  void repairRange(long offset, byte[] records) throws IOException {
+    writeBytes(offset, records);
+    channel.force(false);
+    long endOffset = offset + records.length;
+    if (endOffset < syncedBytes && openCursor(endOffset).readPayload() == null) {
+      damagedOffsets.add(endOffset);
+    } else {
+      LOGGER.info("{} is repaired up to offset {}", path, endOffset);
+    }
+    damagedOffsets.subSet(offset, endOffset).clear();
   }
 
   @Override
@@ -116,8 +171,8 @@ final class GroupFile implements Closeable {
     channel.close();
   }
 
-  /** Returns the verified header, positioned at the key multiplier. */
-  private ByteBuffer readHeader() throws IOException {
+  /** Returns the verified header, positioned at the key multiplier, or null if it is damaged. */
+  private @Nullable ByteBuffer readHeader() throws IOException {
     byte[] header = new byte[HEADER_BYTES];
     try (InputStream in = Files.newInputStream(path)) {
       in.readNBytes(header, 0, HEADER_BYTES);
@@ -126,7 +181,8 @@ final class GroupFile implements Closeable {
     if (view.getInt() != MAGIC
         || view.getInt(HEADER_CHECKSUM_OFFSET)
             != (int) computeChecksum(header, 0, HEADER_CHECKSUM_OFFSET)) {
-      throw createCorruptionError(0, "the header is invalid");
+      LOGGER.warn("{} has a damaged header; rebuilding it and the index", path);
+      return null;
     }
     int version = view.getInt();
     int storedShard = view.getInt();

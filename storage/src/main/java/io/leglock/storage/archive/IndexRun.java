@@ -30,6 +30,7 @@ final class IndexRun implements Closeable {
   private final Footer footer;
   private final int bucketCount;
   private final MappedByteBuffer summaries;
+  private volatile boolean isDamaged;
 
   private IndexRun(Path path, FileChannel channel) throws IOException {
     this.path = path;
@@ -117,6 +118,25 @@ final class IndexRun implements Closeable {
     }
   }
 
+  int getBucketCount() {
+    return bucketCount;
+  }
+
+  /** Returns whether a read has thrown {@link CorruptLogException}. */
+  boolean isDamaged() {
+    return isDamaged;
+  }
+
+  /** Reads the filter lines and the entries of {@code bucket}. */
+  void verifyBucket(int bucket) {
+    long[] filterLine = new long[DATA_WORDS_PER_LINE];
+    for (int line = 0; line < LINES_PER_BUCKET; line++) {
+      int lineOffset = RunFormat.computeLineOffset(bucket * LINES_PER_BUCKET + line);
+      readLine(lineOffset, summaries.getLong(lineOffset + CHECK_WORD_OFFSET), filterLine);
+    }
+    readBucket(bucket);
+  }
+
   EntryCursor openCursor() {
     return new EntryCursor(IntStream.range(0, bucketCount).mapToObj(this::readBucket).iterator());
   }
@@ -140,9 +160,14 @@ final class IndexRun implements Closeable {
       throw new UncheckedIOException(e);
     }
     if ((int) GroupFile.computeChecksum(entries, 0, entries.length) != (int) location[2]) {
-      throw new CorruptLogException(path.toString(), offset, "a bucket is invalid");
+      throw recordDamage(offset, "a bucket is invalid");
     }
     return ByteBuffer.wrap(entries);
+  }
+
+  private CorruptLogException recordDamage(long offset, String problem) {
+    isDamaged = true;
+    return new CorruptLogException(path.toString(), offset, problem);
   }
 
   private void readLine(int lineOffset, long expectedCheckWord, long[] dataWords) {
@@ -153,7 +178,7 @@ final class IndexRun implements Closeable {
     }
     if (checkWord != expectedCheckWord) {
       long fileOffset = RunFormat.computeSummariesOffset(footer.entryCount()) + lineOffset;
-      throw new CorruptLogException(path.toString(), fileOffset, "a summary line is invalid");
+      throw recordDamage(fileOffset, "a summary line is invalid");
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.leglock.storage.archive;
 
+import io.leglock.storage.log.CorruptLogException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -59,6 +60,7 @@ final class MergeScheduler implements Closeable {
   /** Frees a part of the replaced runs and advances one merge. Returns false if neither was due. */
   synchronized boolean tryAdvanceMerge() throws IOException {
     deletedFiles.freeStep();
+    endMerges(RunMerge::hasDamagedInput);
     endMerges(merge -> !hasSpaceFor.test(merge.countRemainingEntries() * RunFormat.ENTRY_BYTES));
     List<RunMerge> merges = new ArrayList<>(startedMerges);
     runSets.forEach(runSet -> merges.addAll(planMerges(runSet)));
@@ -68,7 +70,12 @@ final class MergeScheduler implements Closeable {
     RunMerge merge =
         Collections.min(merges, Comparator.comparingLong(RunMerge::countRemainingEntries));
     startedMerges.add(merge);
-    merge.writeStep(deletedFiles);
+    try {
+      merge.writeStep(deletedFiles);
+    } catch (CorruptLogException e) {
+      // The merge is planned again once the damaged input is rebuilt.
+      endMerges(merge::equals);
+    }
     endMerges(RunMerge::isComplete);
     return true;
   }
@@ -104,7 +111,8 @@ final class MergeScheduler implements Closeable {
 
   private boolean canStart(RunMerge merge) {
     long entryCount = merge.countRemainingEntries();
-    return entryCount <= RunFormat.MAX_ENTRY_COUNT
+    return !merge.hasDamagedInput()
+        && entryCount <= RunFormat.MAX_ENTRY_COUNT
         && hasSpaceFor.test(2 * entryCount * RunFormat.ENTRY_BYTES)
         && startedMerges.stream()
             .allMatch(other -> Collections.disjoint(other.inputs, merge.inputs));

@@ -13,6 +13,10 @@ final class RecordCursor {
   }
 
   static final int MAX_PAYLOAD_BYTES = 16 << 20;
+  static final int SCAN_BUFFER_BYTES = 64 << 10;
+
+  /** The varints of a length and a checksum. */
+  private static final int MAX_FRAMING_BYTES = 10;
 
   private final ByteSource source;
   private byte[] buffer;
@@ -40,13 +44,23 @@ final class RecordCursor {
       in = new Decoder(buffer, 0, byteCount);
       payload = parseRecord();
       if (payload == null) {
-        if (byteCount < buffer.length || buffer.length > 2 * MAX_PAYLOAD_BYTES) {
+        if (byteCount < buffer.length || !mayExceedBuffer()) {
           return null;
         }
         buffer = new byte[buffer.length * 2];
       }
     }
     return payload;
+  }
+
+  /** Returns whether the full buffer may hold only the start of a valid record. */
+  private boolean mayExceedBuffer() {
+    try {
+      int length = new Decoder(buffer).readInt();
+      return length <= MAX_PAYLOAD_BYTES && length + MAX_FRAMING_BYTES > buffer.length;
+    } catch (MalformedDataException e) {
+      return false;
+    }
   }
 
   /** Returns null if the record is invalid or extends past the buffer. */

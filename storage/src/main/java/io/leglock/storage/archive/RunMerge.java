@@ -30,12 +30,16 @@ final class RunMerge implements Closeable {
     }
     writer.writeStep();
     if (writer.isComplete()) {
-      runSet.publishRun(writer, inputs);
+      runSet.replaceRuns(inputs, List.of(writer.publishRun()));
       for (IndexRun input : inputs) {
         input.close();
         deletedFiles.deleteFile(input.getPath());
       }
     }
+  }
+
+  boolean hasDamagedInput() {
+    return inputs.stream().anyMatch(IndexRun::isDamaged);
   }
 
   boolean isComplete() {

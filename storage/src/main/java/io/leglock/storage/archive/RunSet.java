@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,8 +33,11 @@ final class RunSet implements Closeable {
   private boolean isClosed;
   private volatile int runCount;
 
-  /** Opens the longest chain of valid runs in {@code directory}, and deletes all other files. */
-  RunSet(Path directory, long keyMultiplier) throws IOException {
+  /**
+   * Opens the longest chain of valid runs in {@code directory} that ends by {@code maxEndOffset},
+   * and deletes all other files.
+   */
+  RunSet(Path directory, long keyMultiplier, long maxEndOffset) throws IOException {
     this.directory = directory;
     this.keyMultiplier = keyMultiplier;
     List<IndexRun> storedRuns = Files.exists(directory) ? openValidRuns() : new ArrayList<>();
@@ -45,7 +49,8 @@ final class RunSet implements Closeable {
                 .thenComparingInt(footer -> -footer.entryCount())));
     for (IndexRun run : storedRuns) {
       if (run.getFooter().firstPosition() == getPrefix().groupCount()
-          && run.getFooter().keyMultiplier() == keyMultiplier) {
+          && run.getFooter().keyMultiplier() == keyMultiplier
+          && run.getFooter().prefix().endOffset() <= maxEndOffset) {
         runs.add(run);
       } else {
         run.close();
@@ -79,6 +84,16 @@ final class RunSet implements Closeable {
     }
   }
 
+  synchronized @Nullable IndexRun findDamagedRun() {
+    return runs.stream().filter(IndexRun::isDamaged).findFirst().orElse(null);
+  }
+
+  /** Returns the groups that precede those of {@code run}. */
+  synchronized ArchivePrefix getPrefixBefore(IndexRun run) {
+    int index = runs.indexOf(run);
+    return index == 0 ? ArchivePrefix.EMPTY : runs.get(index - 1).getFooter().prefix();
+  }
+
   /** Returns the runs, which only the merge thread may replace. */
   synchronized List<IndexRun> listRuns() {
     return List.copyOf(runs);
@@ -86,20 +101,22 @@ final class RunSet implements Closeable {
 
   /** Stores {@code batch}, which extends the indexed groups to {@code prefix}. */
   void addRun(IndexBatch batch, ArchivePrefix prefix) throws IOException {
+    replaceRuns(List.of(), List.of(writeRun(batch, getPrefix().groupCount(), prefix)));
+  }
+
+  /** Stores {@code batch} as a run that is not yet in this set. */
+  IndexRun writeRun(IndexBatch batch, long firstPosition, ArchivePrefix prefix) throws IOException {
     ByteBuffer entries = batch.sortEntries();
     IndexRun.Footer footer =
         new IndexRun.Footer(
-            entries.limit() / RunFormat.ENTRY_BYTES,
-            keyMultiplier,
-            getPrefix().groupCount(),
-            prefix);
+            entries.limit() / RunFormat.ENTRY_BYTES, keyMultiplier, firstPosition, prefix);
     DurableFiles.createPrivateDirectories(directory);
     try (RunWriter writer =
         createWriter(footer, List.of(new EntryCursor(List.of(entries).iterator())))) {
       while (!writer.isComplete()) {
         writer.writeStep();
       }
-      publishRun(writer, List.of());
+      return writer.publishRun();
     }
   }
 
@@ -109,11 +126,16 @@ final class RunSet implements Closeable {
   }
 
   /**
-   * Puts the complete output of {@code writer} in place of {@code replacedRuns}, or last. The
-   * caller then closes and deletes those.
+   * Puts {@code newRuns} in place of {@code replacedRuns}, or last. The caller then closes and
+   * deletes those.
    */
-  void publishRun(RunWriter writer, List<IndexRun> replacedRuns) throws IOException {
-    replaceRuns(replacedRuns, writer.publishRun());
+  void replaceRuns(List<IndexRun> replacedRuns, List<IndexRun> newRuns) throws IOException {
+    synchronized (this) {
+      runs.addAll(
+          replacedRuns.isEmpty() ? runs.size() : runs.indexOf(replacedRuns.get(0)), newRuns);
+      runs.removeAll(replacedRuns);
+      runCount = runs.size();
+    }
     DurableFiles.syncPath(directory);
   }
 
@@ -131,12 +153,6 @@ final class RunSet implements Closeable {
     if (isClosed) {
       throw new IllegalStateException("the index in " + directory + " is closed");
     }
-  }
-
-  private synchronized void replaceRuns(List<IndexRun> replacedRuns, IndexRun run) {
-    runs.add(replacedRuns.isEmpty() ? runs.size() : runs.indexOf(replacedRuns.get(0)), run);
-    runs.removeAll(replacedRuns);
-    runCount = runs.size();
   }
 
   private List<IndexRun> openValidRuns() throws IOException {

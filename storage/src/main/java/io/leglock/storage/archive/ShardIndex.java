@@ -8,7 +8,7 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * Maps one shard's ID hashes, and every 256th position, to file offsets. The newest entries are in
- * memory, and the others in a {@link RunSet}. The actor's thread calls every method.
+ * memory, and the others in a {@link RunSet}. The actor's thread calls the methods.
  *
  * <p>An ID's key is even and a position's is odd. Multiplying by the archive's random odd number
  * keeps keys distinct, and spreads them evenly whichever IDs a client chooses.
@@ -31,9 +31,14 @@ final class ShardIndex {
   }
 
   void addGroup(long idHash, long position, long offset) {
-    batch.addOffset(toIdKey(idHash), offset);
+    addGroup(batch, idHash, position, offset);
+  }
+
+  /** Adds a group's keys to {@code target}. Any thread may call this with a batch of its own. */
+  void addGroup(IndexBatch target, long idHash, long position, long offset) {
+    target.addOffset(toIdKey(idHash), offset);
     if (position % CHECKPOINT_INTERVAL == 0) {
-      batch.addOffset(toCheckpointKey(position), offset);
+      target.addOffset(toCheckpointKey(position), offset);
     }
   }
 

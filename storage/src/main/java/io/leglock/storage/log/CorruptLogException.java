@@ -4,7 +4,14 @@ package io.leglock.storage.log;
 public final class CorruptLogException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
+  private final String file;
+
   public CorruptLogException(String file, long offset, String problem) {
     super(file + " is corrupt at offset " + offset + ": " + problem);
+    this.file = file;
+  }
+
+  public String getFile() {
+    return file;
   }
 }

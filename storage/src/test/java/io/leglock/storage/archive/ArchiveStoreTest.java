@@ -303,14 +303,14 @@ class ArchiveStoreTest {
   void reportsCorruptionOfASyncedRecordOnOpening() throws IOException {
     storeGroups(createGroups(0, 10));
     FileDamage.flipBit(getGroupFile(), GroupFile.DATA_OFFSET + 5);
-    assertOpeningFails("shard-0.groups is corrupt at offset 512");
+    assertThat(findDamageOnOpening()).isEqualTo(GroupFile.DATA_OFFSET);
   }
 
   @Test
   void reportsAFileShorterThanItsIndex() throws IOException {
     storeGroups(createGroups(0, 400));
     FileDamage.truncateFile(getGroupFile(), 1000);
-    assertOpeningFails("shorter than its index");
+    assertThat(findDamageOnOpening()).isBetween(850L, 1000L);
   }
 
   @Test
@@ -384,11 +384,11 @@ class ArchiveStoreTest {
         .hasMessageContaining("a summary line is invalid");
   }
 
-  private void assertOpeningFails(String expectedMessage) throws IOException {
+  private long findDamageOnOpening() throws IOException {
     try (ArchiveStore store = openStore()) {
-      assertThatThrownBy(() -> store.openArchive(0))
-          .isInstanceOf(CorruptLogException.class)
-          .hasMessageContaining(expectedMessage);
+      OutcomeArchive archive = store.openArchive(0);
+      assertThat(archive.tryFinishOpening()).isFalse();
+      return archive.getDamagedOffset();
     }
   }
 

@@ -30,8 +30,8 @@ class MergeSchedulerTest {
 
   @BeforeEach
   void openRunSets() throws IOException {
-    firstShard = new RunSet(directory.resolve("first"), KEY_MULTIPLIER);
-    secondShard = new RunSet(directory.resolve("second"), KEY_MULTIPLIER);
+    firstShard = new RunSet(directory.resolve("first"), KEY_MULTIPLIER, Long.MAX_VALUE);
+    secondShard = new RunSet(directory.resolve("second"), KEY_MULTIPLIER, Long.MAX_VALUE);
     scheduler.addRunSet(firstShard);
     scheduler.addRunSet(secondShard);
   }

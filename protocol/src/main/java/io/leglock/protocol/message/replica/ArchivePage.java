@@ -8,8 +8,10 @@ import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 import java.util.List;
 
-/** Replica to replica: consecutive archived outcomes, starting at {@code position}. */
-public record ArchivePage(int shard, long position, List<Encoded<FinalGroup>> groups)
+/**
+ * Replica to replica: consecutive archived outcomes, starting at {@code offset} in the group file.
+ */
+public record ArchivePage(int shard, long offset, List<Encoded<FinalGroup>> groups)
     implements ShardMessage {
 
   @Override
@@ -19,7 +21,7 @@ public record ArchivePage(int shard, long position, List<Encoded<FinalGroup>> gr
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeLong(position).writeList(groups);
+    out.writeInt(shard).writeLong(offset).writeList(groups);
   }
 
   public static ArchivePage decode(Decoder in) {

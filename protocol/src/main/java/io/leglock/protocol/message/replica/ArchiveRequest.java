@@ -5,8 +5,8 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 
-/** Replica to replica: asks for the archived outcomes from {@code position}. */
-public record ArchiveRequest(int shard, long position) implements ShardMessage {
+/** Replica to replica: asks for the archived outcomes from {@code offset} in the group file. */
+public record ArchiveRequest(int shard, long offset) implements ShardMessage {
 
   @Override
   public MessageType getType() {
@@ -15,7 +15,7 @@ public record ArchiveRequest(int shard, long position) implements ShardMessage {
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeLong(position);
+    out.writeInt(shard).writeLong(offset);
   }
 
   public static ArchiveRequest decode(Decoder in) {
