@@ -102,6 +102,7 @@ final class ClientConnections {
       removeClient(client);
       return false;
     }
+    lane.getNetwork().identifyClient(client, grant.name());
     credentials.put(client, new Credential(token, grant));
     return true;
   }

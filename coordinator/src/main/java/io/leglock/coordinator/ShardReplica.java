@@ -247,6 +247,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   ShardStatus runMaintenance(boolean isWarmingUp) {
+    state.timestampLastHalt(lane.getNowNs());
     ShardStatus status =
         replica == null ? ShardStatus.ofOpening(index, lane.getNode()) : replica.getStatus();
     caughtUp |= status.waitReason() == null;

@@ -2,6 +2,7 @@ package io.leglock.gateway;
 
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.transport.ClientQuotas;
 import io.leglock.transport.ClientSocketBudget;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
@@ -21,7 +22,7 @@ import java.net.InetSocketAddress;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The event loops and the listening socket of a gateway, with a limit on its connections. */
@@ -48,7 +49,7 @@ public final class TcpServer implements AutoCloseable {
       @Nullable SslContext tls,
       int maxConnections,
       Metrics metrics,
-      Consumer<SocketChannel> initializer) {
+      BiConsumer<SocketChannel, ClientQuotas.ConnectionUsage> initializer) {
     AtomicLong connectionCount = metrics.getGauge(protocol + "_connections");
     ChannelFuture binding =
         new ServerBootstrap()
@@ -64,16 +65,18 @@ public final class TcpServer implements AutoCloseable {
                   protected void initChannel(SocketChannel channel) {
                     ClientSocketBudget.PROCESS.countChannel(channel);
                     channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
-                    if (connectionCount.incrementAndGet() > maxConnections
-                        || ClientSocketBudget.PROCESS.isExceeded()) {
-                      metrics.countEvent(protocol + "_connection_limit");
-                      var unused = channel.close();
-                    } else {
-                      if (tls != null) {
-                        channel.pipeline().addLast(tls.newHandler(channel.alloc()));
-                      }
-                      initializer.accept(channel);
+                    if (connectionCount.incrementAndGet() > maxConnections) {
+                      ClientQuotas.PROCESS.evictConnection(
+                          other -> channel.parent().equals(other.parent()));
+                    } else if (ClientSocketBudget.PROCESS.isExceeded()) {
+                      ClientQuotas.PROCESS.evictConnection(other -> true);
                     }
+                    channel.pipeline().addLast(new ReadGate());
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    }
+                    initializer.accept(
+                        channel, ClientQuotas.PROCESS.addConnection(channel, metrics));
                   }
                 })
             .bind(endpoint.host(), endpoint.port())

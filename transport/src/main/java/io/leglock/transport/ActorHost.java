@@ -198,6 +198,11 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   }
 
   @Override
+  public void identifyClient(Address client, String tokenName) {
+    router.identifyClient(client, tokenName);
+  }
+
+  @Override
   public boolean isWriteDue() {
     return pacer == null || pacer.isRoundOpen();
   }

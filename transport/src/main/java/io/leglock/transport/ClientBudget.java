@@ -1,16 +1,14 @@
 package io.leglock.transport;
 
 import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds what all clients together cost one event loop: the input handled in one iteration, and the
- * output that waits in memory. Connections past the input budget take turns, and TCP flow control
- * slows their senders.
+ * Bounds the client input that one event loop handles in one iteration. Past the budget, tokens
+ * take turns, as do the connections of each token, and TCP flow control slows their senders.
  */
 final class ClientBudget {
   /** About 1,000 groups. */
@@ -22,20 +20,23 @@ final class ClientBudget {
    */
   static final long INPUT_NS_PER_ITERATION = TimeUnit.MILLISECONDS.toNanos(1);
 
-  static final long MAX_TOTAL_BACKLOG_BYTES = 128L << 20;
-
-  private final ArrayDeque<Connection> deferredConnections = new ArrayDeque<>();
-  private final Map<Connection, Long> backlogs = new HashMap<>();
+  private final Map<String, ArrayDeque<Connection>> deferredByTokenName = new LinkedHashMap<>();
   private int remainingInputBytes = INPUT_BYTES_PER_ITERATION;
   private long remainingInputNs = INPUT_NS_PER_ITERATION;
-  private long totalBacklogBytes;
 
-  /** Renews the input budget, and spends it first on the connections that waited longest. */
+  /** Renews the input budget, and spends it first on the tokens that waited longest. */
   void startIteration() {
     remainingInputNs = INPUT_NS_PER_ITERATION;
     remainingInputBytes = INPUT_BYTES_PER_ITERATION;
     while (hasInputBudget() && hasDeferredInput()) {
-      deferredConnections.remove().resumeInput();
+      String tokenName = deferredByTokenName.keySet().iterator().next();
+      ArrayDeque<Connection> connections =
+          Objects.requireNonNull(deferredByTokenName.remove(tokenName));
+      Connection connection = connections.remove();
+      if (!connections.isEmpty()) {
+        deferredByTokenName.put(tokenName, connections);
+      }
+      connection.resumeInput();
     }
   }
 
@@ -44,7 +45,7 @@ final class ClientBudget {
   }
 
   boolean hasDeferredInput() {
-    return !deferredConnections.isEmpty();
+    return !deferredByTokenName.isEmpty();
   }
 
   void chargeInput(int byteCount, long durationNs) {
@@ -52,20 +53,7 @@ final class ClientBudget {
     remainingInputBytes -= byteCount;
   }
 
-  void deferInput(Connection connection) {
-    deferredConnections.add(connection);
-  }
-
-  void recordBacklog(Connection connection, long backlogBytes) {
-    Long previousBytes =
-        backlogBytes == 0 ? backlogs.remove(connection) : backlogs.put(connection, backlogBytes);
-    totalBacklogBytes += backlogBytes - (previousBytes == null ? 0 : previousBytes);
-  }
-
-  /** Returns the client with the largest backlog if the total is over its limit, or else null. */
-  @Nullable Connection findClientToEvict() {
-    return totalBacklogBytes > MAX_TOTAL_BACKLOG_BYTES
-        ? Collections.max(backlogs.entrySet(), Map.Entry.comparingByValue()).getKey()
-        : null;
+  void deferInput(String tokenName, Connection connection) {
+    deferredByTokenName.computeIfAbsent(tokenName, unused -> new ArrayDeque<>()).add(connection);
   }
 }

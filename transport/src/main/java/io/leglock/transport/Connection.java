@@ -13,6 +13,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,12 @@ final class Connection extends ByteToMessageDecoder {
   /** Null until the handshake completes. */
   private @Nullable Address peerAddress;
 
+  /** Null if this end dialed, or once the peer has proved to be a node. */
+  private ClientQuotas.@Nullable ConnectionUsage usage;
+
+  /** The rest of a client's frame that took too long to handle at once. */
+  private byte @Nullable [] deferredMessages;
+
   private boolean isInputDeferred;
   private boolean isClosed;
 
@@ -42,6 +49,16 @@ final class Connection extends ByteToMessageDecoder {
     this.router = router;
     this.channel = channel;
     this.dialedAddress = dialedAddress;
+    usage =
+        dialedAddress == null
+            ? ClientQuotas.PROCESS.addConnection(channel, router.processMetrics)
+            : null;
+  }
+
+  void setTokenName(String tokenName) {
+    if (usage != null) {
+      usage.setTokenName(tokenName);
+    }
   }
 
   boolean isDialed() {
@@ -76,6 +93,7 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     discardSomeReadBytes();
+    recordUsage();
   }
 
   @Override
@@ -102,6 +120,7 @@ final class Connection extends ByteToMessageDecoder {
     isInputDeferred = false;
     if (!isClosed) {
       readFrames(internalBuffer());
+      recordUsage();
     }
     if (!isClosed && !isInputDeferred) {
       channel.config().setAutoRead(true);
@@ -169,7 +188,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void releaseChannel(boolean isRejected) {
-    router.clientBudget.recordBacklog(this, 0);
+
     channel.close();
     router.onClosed(this, isRejected);
   }
@@ -177,7 +196,7 @@ final class Connection extends ByteToMessageDecoder {
   private void readFrames(ByteBuf input) {
     try {
       boolean hasProgress = true;
-      while (hasProgress && !isClosed && input.isReadable()) {
+      while (hasProgress && !isClosed && (deferredMessages != null || input.isReadable())) {
         hasProgress = readFrame(input);
       }
     } catch (LinkException e) {
@@ -196,8 +215,12 @@ final class Connection extends ByteToMessageDecoder {
     if (isClient && !router.clientBudget.hasInputBudget()) {
       isInputDeferred = true;
       channel.config().setAutoRead(false);
-      router.clientBudget.deferInput(this);
+      router.clientBudget.deferInput(Objects.requireNonNull(usage).getTokenName(), this);
       return false;
+    }
+    if (deferredMessages != null) {
+      handleClientFrame(FrameKind.MESSAGES, new Decoder(deferredMessages), deferredMessages.length);
+      return true;
     }
     int startIndex = input.readerIndex();
     int maxFrameBytes =
@@ -210,12 +233,21 @@ final class Connection extends ByteToMessageDecoder {
     }
     int frameBytes = input.readerIndex() - startIndex;
     router.metrics.receivedBytes.addAndGet(frameBytes);
-    long startNs = isClient ? ActorHost.getNowNs() : 0;
-    handleFrame(FrameKind.decode(payload), payload);
     if (isClient) {
-      router.clientBudget.chargeInput(frameBytes, ActorHost.getNowNs() - startNs);
+      handleClientFrame(FrameKind.decode(payload), payload, frameBytes);
+    } else {
+      handleFrame(FrameKind.decode(payload), payload);
     }
     return true;
+  }
+
+  private void handleClientFrame(FrameKind kind, Decoder payload, int byteCount) {
+    long startNs = ActorHost.getNowNs();
+    handleFrame(kind, payload);
+    deferredMessages =
+        kind == FrameKind.MESSAGES && payload.hasRemaining() ? payload.readRemainingBytes() : null;
+    int handledBytes = byteCount - (deferredMessages == null ? 0 : deferredMessages.length);
+    router.clientBudget.chargeInput(handledBytes, ActorHost.getNowNs() - startNs);
   }
 
   private void handleFrame(FrameKind kind, Decoder payload) {
@@ -244,6 +276,10 @@ final class Connection extends ByteToMessageDecoder {
       return; // TLS can deliver buffered input after the socket has closed.
     }
     peerAddress = address;
+    if (usage != null && !isClientConnection()) {
+      usage.stopCounting();
+      usage = null;
+    }
     Sockets.configureForPeer(channel.config(), address.role());
     router.onEstablished(address, this);
     if (!isDialed()) {
@@ -262,19 +298,21 @@ final class Connection extends ByteToMessageDecoder {
     if (isClosed || !channel.isActive()) {
       return;
     }
-    long backlogBytes =
-        Math.max(
-            0, channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable());
-    if (!channel.isWritable()) {
-      closeWithError(LinkError.SLOW_PEER, "more than " + backlogBytes + " bytes are unread");
-    } else if (isClientConnection()) {
-      router.clientBudget.recordBacklog(this, backlogBytes);
-      Connection slowest = router.clientBudget.findClientToEvict();
-      if (slowest != null) {
-        slowest.closeWithError(
-            LinkError.SLOW_PEER,
-            "clients have more than " + ClientBudget.MAX_TOTAL_BACKLOG_BYTES + " unread bytes");
-      }
+    if (channel.isWritable()) {
+      recordUsage();
+    } else {
+      closeWithError(
+          LinkError.SLOW_PEER,
+          "more than " + channel.config().getWriteBufferHighWaterMark() + " bytes are unread");
+    }
+  }
+
+  private void recordUsage() {
+    if (usage != null) {
+      usage.setByteCount(
+          usage.getUnsentBytes()
+              + internalBuffer().capacity()
+              + (deferredMessages == null ? 0 : deferredMessages.length));
     }
   }
 

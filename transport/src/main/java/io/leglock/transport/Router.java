@@ -29,6 +29,7 @@ final class Router {
   final Address self;
   final PeerDirectory directory;
   final LinkMetrics metrics;
+  final Metrics processMetrics;
   final Connector connector;
   final GuardedActor actor = new GuardedActor();
   final ClientBudget clientBudget = new ClientBudget();
@@ -54,6 +55,7 @@ final class Router {
 
   Router(HostSettings settings, LinkTimeouts timeouts, EventLoop loop, Metrics processMetrics) {
     this.timeouts = timeouts;
+    this.processMetrics = processMetrics;
     self = settings.self();
     int maxWritesPerSecond = settings.maxWritesPerSecond();
     long maxDelayNs =
@@ -151,12 +153,26 @@ final class Router {
     pacedPeers.clear();
   }
 
+  void identifyClient(Address client, String tokenName) {
+    Peer peer = peers.get(client);
+    Connection connection = peer == null ? null : peer.getActiveConnection();
+    if (connection != null) {
+      connection.setTokenName(tokenName);
+    }
+  }
+
+  /**
+   * A frame can hold thousands of costly requests, so it leaves a client's excess in {@code
+   * payload}.
+   */
   void deliverMessages(Address sender, Decoder payload) {
     if (faults != null && faults.isInboundBlocked(sender)) {
+      payload.readRemainingBytes();
       return;
     }
     long nowNs = ActorHost.getNowNs() - inputAgeNs;
-    while (payload.hasRemaining()) {
+    boolean hasBudget = true;
+    while (hasBudget && payload.hasRemaining()) {
       Message message = MessageType.decodeMessage(payload);
       if (!LinkPolicy.isAllowed(sender.role(), self.role(), message)) {
         throw new LinkException(
@@ -164,6 +180,9 @@ final class Router {
             sender + " may not send " + message.getType() + " to " + self);
       }
       actor.onMessage(sender, message, nowNs);
+      hasBudget =
+          sender.role() != Role.CLIENT
+              || ActorHost.getNowNs() - nowNs < ClientBudget.INPUT_NS_PER_ITERATION + inputAgeNs;
     }
   }
 
@@ -185,8 +204,10 @@ final class Router {
     Peer peer = getOrCreatePeer(address);
     peer.addConnection(connection);
     peersWithOutput.add(peer);
-    if (address.role() == Role.CLIENT) {
-      closeIfOverLimit(connection);
+    if (address.role() == Role.CLIENT && connections.size() > MAX_CONNECTION_COUNT) {
+      ClientQuotas.PROCESS.evictConnection(other -> other.eventLoop().inEventLoop());
+    } else if (address.role() == Role.CLIENT && ClientSocketBudget.PROCESS.isExceeded()) {
+      ClientQuotas.PROCESS.evictConnection(other -> true);
     }
   }
 

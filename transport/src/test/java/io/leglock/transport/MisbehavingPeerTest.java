@@ -13,6 +13,7 @@ import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.Rejection;
@@ -24,11 +25,13 @@ import io.leglock.protocol.message.replica.Relay;
 import io.leglock.transport.RecordingActor.Delivery;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -195,6 +198,49 @@ class MisbehavingPeerTest {
       client.close();
     }
     waitUntil(() -> Set.copyOf(coordinator.disconnects).size() == clientCount);
+  }
+
+  @Test
+  void costlyRequestsOfOneTokenDoNotStarveAnother() throws Exception {
+    RecordingActor coordinator =
+        hosts.startHost(
+            hosts.createSettings(C0),
+            new RecordingActor() {
+              @Override
+              public void onMessage(Address sender, Message message, long nowNs) {
+                if (message instanceof Hello hello) {
+                  host.identifyClient(sender, hello.token());
+                }
+                LockSupport.parkNanos(2 * ClientBudget.INPUT_NS_PER_ITERATION);
+                super.onMessage(sender, message, nowNs);
+              }
+            });
+    List<RawPeer> clients = new ArrayList<>();
+    for (int index = 0; index <= 20; index++) {
+      clients.add(RawPeer.connectAs(CLIENT, hosts.getEndpoint(C0)));
+      clients.get(index).writeMessage(new Hello(1, index == 0 ? "other" : "flooding", 0));
+      takeNext(coordinator.deliveries);
+    }
+    CompletableFuture<Void> inputWritten = new CompletableFuture<>();
+    coordinator.host.execute(inputWritten::join);
+    for (int index = clients.size() - 1; index >= 0; index--) {
+      List<Message> queries = Collections.nCopies(50, new FeedQuery(index, 0, 0));
+      clients
+          .get(index)
+          .writeBytes(
+              RawPeer.encodeFrame(
+                  FrameKind.MESSAGES,
+                  out -> queries.forEach(query -> MessageType.encodeMessage(query, out))));
+    }
+    inputWritten.complete(null);
+    List<Message> firstMessages = new ArrayList<>();
+    while (firstMessages.size() < 200) {
+      firstMessages.add(takeNext(coordinator.deliveries).message());
+    }
+    assertThat(Collections.frequency(firstMessages, new FeedQuery(0, 0, 0))).isEqualTo(50);
+    for (RawPeer client : clients) {
+      client.close();
+    }
   }
 
   private void assertOnlyLegitimateMessageArrives(RecordingActor receiver, Address address)

@@ -24,7 +24,11 @@ final class KillSwitches {
   KillSwitches(ShardContext context, CommandLog log) {
     this.lane = context.lane();
     this.log = log;
-    context.state().listHaltedAccounts().forEach(this::recordHalt);
+    Long lastHaltNs = context.state().timestampLastHalt(lane.getNowNs());
+    context
+        .state()
+        .listHaltedAccounts()
+        .forEach(account -> haltedNsByAccount.put(account, lastHaltNs));
   }
 
   boolean isHalted(int account) {
@@ -40,20 +44,16 @@ final class KillSwitches {
     }
     Long haltedNs = haltedNsByAccount.get(request.account());
     if (request.halted()) {
-      recordHalt(request.account());
+      haltedNsByAccount.put(request.account(), Long.valueOf(lane.getNowNs()));
     } else if (haltedNs == null || haltedNs < request.issuedNs()) {
       haltedNsByAccount.remove(request.account());
     } else {
       requester.sendError(
           ErrorCode.CONFLICT,
-          "the kill switch stays on: since this request was issued, the switch was turned on or the shard's leader changed");
+          "the kill switch stays on: since this request was issued, the switch was turned on or the shard's leader restarted");
       return;
     }
     log.append(new Command.SetHalted(request.account(), request.halted()));
     log.runAfterApply(() -> requester.sendReply(new HaltReply(request.requestId())));
-  }
-
-  private void recordHalt(int account) {
-    haltedNsByAccount.put(account, Long.valueOf(lane.getNowNs()));
   }
 }

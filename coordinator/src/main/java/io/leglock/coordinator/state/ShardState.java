@@ -39,6 +39,7 @@ public final class ShardState {
   private final Metrics metrics;
   private SequenceMap<OpenGroup> openGroups = new SequenceMap<>();
   private final IntHashSet haltedAccounts = new IntHashSet();
+  private @Nullable Long lastHaltNs;
   private long[] replayEndByVenue = new long[0];
   private long nextSequence;
   private long outcomeCount;
@@ -134,6 +135,7 @@ public final class ShardState {
   void setHalted(int account, boolean halted) {
     if (halted) {
       haltedAccounts.add(account);
+      lastHaltNs = null;
     } else {
       haltedAccounts.remove(account);
     }
@@ -205,6 +207,17 @@ public final class ShardState {
     return List.copyOf(haltedAccounts);
   }
 
+  /**
+   * Returns an upper bound on when this replica last saw a kill switch turned on: the {@code nowNs}
+   * of the first call since then. It is not replicated.
+   */
+  public long timestampLastHalt(long nowNs) {
+    if (lastHaltNs == null) {
+      lastHaltNs = nowNs;
+    }
+    return lastHaltNs;
+  }
+
   public int getKillSwitchCount() {
     return haltedAccounts.size();
   }
@@ -244,6 +257,7 @@ public final class ShardState {
     openGroups = new SequenceMap<>();
     in.readList(OpenGroup::decode).forEach(open -> openGroups.put(open.getSequence(), open));
     haltedAccounts.clear();
+    lastHaltNs = null;
     haltedAccounts.addAll(in.readList(Decoder::readOptionalIndex));
     replayEndByVenue = in.readList(Decoder::readLong).stream().mapToLong(Long::longValue).toArray();
     stop = version >= 3 ? in.readNullable(ShardStop::decode) : null;

@@ -1,6 +1,7 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.transport.ClientQuotas;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -40,13 +41,19 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
   private static final long MAX_UNSENT_BYTES = 4L * ResendStore.MAX_BYTES;
 
   private final Channel channel;
+  private final ClientQuotas.ConnectionUsage usage;
   private final SessionRegistry sessions;
   private final Metrics metrics;
   private @Nullable FixSession session;
   private int anonymousSeconds;
 
-  FixConnection(Channel channel, SessionRegistry sessions, Metrics metrics) {
+  FixConnection(
+      Channel channel,
+      ClientQuotas.ConnectionUsage usage,
+      SessionRegistry sessions,
+      Metrics metrics) {
     this.channel = channel;
+    this.usage = usage;
     this.sessions = sessions;
     this.metrics = metrics;
   }
@@ -66,12 +73,18 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     if (session == null) {
       try {
         session = sessions.attachSession(text, this, channel.eventLoop());
+        usage.setTokenName(session.getTokenName());
       } catch (RejectLogon e) {
         rejectLogon(text, String.valueOf(e.getMessage()));
         return;
       }
     }
     session.receiveMessage(text);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    recordUsage();
   }
 
   @Override
@@ -114,6 +127,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     ByteBuf buffer = channel.alloc().ioBuffer(byteCount);
     messages.forEach(buffer::writeBytes);
     channel.writeAndFlush(buffer);
+    recordUsage();
     return true;
   }
 
@@ -127,7 +141,15 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     return String.valueOf(channel.remoteAddress());
   }
 
+  private void recordUsage() {
+    FixFrameDecoder decoder = channel.pipeline().get(FixFrameDecoder.class);
+    if (decoder != null && channel.eventLoop().inEventLoop()) {
+      usage.setByteCount(decoder.getHeldBytes() + usage.getUnsentBytes());
+    }
+  }
+
   private void runTimers() {
+    recordUsage();
     try {
       if (session != null) {
         session.runTimers();

@@ -18,6 +18,10 @@ public final class FixFrameDecoder extends ByteToMessageDecoder {
   private static final ByteBuf PREFIX =
       Unpooled.wrappedBuffer("8=FIX.4.4\0019=".getBytes(StandardCharsets.US_ASCII));
 
+  int getHeldBytes() {
+    return internalBuffer().capacity();
+  }
+
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
     int prefixBytes = PREFIX.readableBytes();

@@ -30,13 +30,13 @@ public final class FixGateway implements AutoCloseable {
         settings.serverTls(),
         MAX_CONNECTIONS,
         metrics,
-        channel ->
+        (channel, usage) ->
             channel
                 .pipeline()
                 .addLast(
                     new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
                     new FixFrameDecoder(),
-                    new FixConnection(channel, sessions, metrics)));
+                    new FixConnection(channel, usage, sessions, metrics)));
   }
 
   public int getPort() {

@@ -50,6 +50,10 @@ final class FixSession extends ApplicationAdapter {
     engine = FixEngines.createEngine(compId, this, store);
   }
 
+  String getTokenName() {
+    return engine.getSessionID().getSessionQualifier();
+  }
+
   boolean isAttached() {
     return connection != null;
   }

@@ -16,7 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One request and its response: reading the body, complete, started, answered. */
 final class Exchange {
-  private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+  /** Covers this object, the parsed group and an outcome or an error. */
+  private static final int BASE_BYTES = 3 * 1024;
+
+  /** A query parameter of two characters becomes a map entry, a list and two strings. */
+  private static final int BYTES_PER_URI_CHARACTER = 64;
+
+  private final int fixedBytes;
+  private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
   private final boolean headOnly;
   private final long arrivalNs;
   private RequestRouter.Match match;
@@ -27,6 +34,7 @@ final class Exchange {
 
   Exchange(HttpRequest head, RequestRouter router, long arrivalNs) {
     this.arrivalNs = arrivalNs;
+    fixedBytes = BASE_BYTES + BYTES_PER_URI_CHARACTER * head.uri().length();
     headOnly = head.method().equals(HttpMethod.HEAD);
     match = router.matchRequest(head);
     if (head.decoderResult().isSuccess()) {
@@ -47,6 +55,16 @@ final class Exchange {
       complete = part instanceof LastHttpContent;
       checkBodySize(body.size());
     }
+  }
+
+  /** Estimates the memory of this exchange. The body's buffer grows by doubling. */
+  int getHeldBytes() {
+    return fixedBytes + 2 * body.size();
+  }
+
+  /** Returns the name of the request's token, or null if none was verified. */
+  @Nullable String findTokenName() {
+    return match.route().access() == Route.Access.PUBLIC ? null : match.grant().name();
   }
 
   boolean isRequestComplete() {
@@ -77,6 +95,7 @@ final class Exchange {
   void startHandler(Runnable onAnswered) {
     if (complete && response == null) {
       response = match.startHandler(body.toByteArray(), arrivalNs);
+      body = new ByteArrayOutputStream(0);
       var unused = response.thenRun(onAnswered);
     }
   }

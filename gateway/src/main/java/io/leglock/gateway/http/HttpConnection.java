@@ -2,6 +2,7 @@ package io.leglock.gateway.http;
 
 import io.leglock.gateway.InputDelay;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.transport.ClientQuotas;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_PIPELINED_REQUESTS = 1_024;
+  private static final int MAX_PIPELINED_BYTES = 4 << 20;
 
   /** A connection that is read and idle for this long has no input left from a pause. */
   private static final long DRAIN_TIME_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -37,6 +39,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Queue<Exchange> exchanges = new ArrayDeque<>();
   private final AtomicBoolean writeScheduled = new AtomicBoolean();
   private final SocketChannel channel;
+  private final RequestDecoder decoder;
+  private final ClientQuotas.ConnectionUsage usage;
   private final RequestRouter router;
   private final Metrics metrics;
   private final InputDelay inputDelay;
@@ -51,6 +55,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The last unanswered request that later submissions must wait for. */
   private @Nullable Exchange lastBarrier;
 
+  private long exchangeBytes;
   private long firstPauseNs = NOT_PAUSED;
   private boolean discardingInput;
   private boolean inputEnded;
@@ -59,11 +64,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   HttpConnection(
       SocketChannel channel,
+      RequestDecoder decoder,
+      ClientQuotas.ConnectionUsage usage,
       RequestRouter router,
       Metrics metrics,
       InputDelay inputDelay,
       Duration idleTimeout) {
     this.channel = channel;
+    this.decoder = decoder;
+    this.usage = usage;
     this.router = router;
     this.metrics = metrics;
     this.inputDelay = inputDelay;
@@ -83,15 +92,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (usage.isEvicted()) {
+      return;
+    }
     if (part instanceof HttpRequest head && !discardingInput) {
       partialExchange = new Exchange(head, router, estimateArrivalNs());
       exchanges.add(partialExchange);
+      exchangeBytes += partialExchange.getHeldBytes();
+      String tokenName = partialExchange.findTokenName();
+      if (tokenName != null) {
+        usage.setTokenName(tokenName);
+      }
     }
     Exchange exchange = partialExchange;
     if (exchange == null) {
       return;
     }
+    exchangeBytes -= exchange.getHeldBytes();
     exchange.readPart(part);
+    exchangeBytes += exchange.getHeldBytes();
     if (exchange.isRequestComplete()) {
       partialExchange = null;
       lastProgressNs = System.nanoTime();
@@ -102,7 +121,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (!exchange.isConcurrent()) {
         sequentialRequestCount++;
       } else if (lastBarrier == null) {
-        exchange.startHandler(this::scheduleWrite);
+        startHandler(exchange);
       }
       updateBackPressure();
     }
@@ -110,6 +129,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    updateBackPressure();
     scheduleWrite();
   }
 
@@ -149,9 +169,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
       if (answered.equals(lastBarrier)) {
         lastBarrier = null;
-        exchanges.stream()
-            .filter(Exchange::isConcurrent)
-            .forEach(waiting -> waiting.startHandler(this::scheduleWrite));
+        exchanges.stream().filter(Exchange::isConcurrent).forEach(this::startHandler);
       }
     }
     channel.flush();
@@ -165,7 +183,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (exchange.takeContinueExpectation()) {
       channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
-    exchange.startHandler(this::scheduleWrite);
+    startHandler(exchange);
     FullHttpResponse response = exchange.findResponse();
     if (response == null) {
       return false;
@@ -179,8 +197,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     return true;
   }
 
+  private void startHandler(Exchange exchange) {
+    exchangeBytes -= exchange.getHeldBytes();
+    exchange.startHandler(this::scheduleWrite);
+    exchangeBytes += exchange.getHeldBytes();
+  }
+
   private void updateBackPressure() {
-    boolean hasCapacity = exchanges.size() < MAX_PIPELINED_REQUESTS && sequentialRequestCount <= 1;
+    usage.setByteCount(exchangeBytes + decoder.getHeldBytes() + usage.getUnsentBytes());
+    // Only a response ends a pause, so a connection that awaits none keeps reading.
+    boolean awaitsResponse = !exchanges.isEmpty() && exchanges.element().isRequestComplete();
+    boolean holdsTooMuch = exchangeBytes > MAX_PIPELINED_BYTES || usage.isNearLimit();
+    boolean hasCapacity =
+        exchanges.size() < MAX_PIPELINED_REQUESTS
+            && sequentialRequestCount <= 1
+            && !(awaitsResponse && holdsTooMuch);
     if (!hasCapacity) {
       firstPauseNs = Math.min(firstPauseNs, System.nanoTime());
     }

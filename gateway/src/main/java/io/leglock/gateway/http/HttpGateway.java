@@ -5,7 +5,6 @@ import io.leglock.gateway.InputDelay;
 import io.leglock.gateway.TcpServer;
 import io.leglock.gateway.monitor.ClusterMonitor;
 import io.leglock.protocol.cluster.ShardStatus;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
@@ -87,16 +86,22 @@ public final class HttpGateway implements AutoCloseable {
         settings.serverTls(),
         MAX_CONNECTIONS,
         node.metrics(),
-        channel -> {
+        (channel, usage) -> {
           channel.config().setAllowHalfClosure(true);
-          channel.pipeline().addFirst(new ReadGate());
+          RequestDecoder decoder = new RequestDecoder();
           channel
               .pipeline()
               .addLast(
-                  new HttpRequestDecoder(),
+                  decoder,
                   new HttpResponseEncoder(),
                   new HttpConnection(
-                      channel, router, node.metrics(), inputDelay, settings.idleTimeout()));
+                      channel,
+                      decoder,
+                      usage,
+                      router,
+                      node.metrics(),
+                      inputDelay,
+                      settings.idleTimeout()));
         });
   }
 }

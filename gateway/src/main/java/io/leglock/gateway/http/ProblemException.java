@@ -20,11 +20,14 @@ final class ProblemException extends RuntimeException {
   /** Retry-After has whole seconds only, which is long next to a failover or a throttle window. */
   private static final int RETRY_AFTER_MS = 100;
 
+  /** A detail can quote the request, and is held until the client reads it. */
+  private static final int MAX_DETAIL_LENGTH = 500;
+
   private final int status;
   private final String code;
 
   ProblemException(int status, String code, @Nullable String detail) {
-    super(detail, null, false, false);
+    super(abbreviateDetail(detail), null, false, false);
     this.status = status;
     this.code = code;
   }
@@ -85,6 +88,14 @@ final class ProblemException extends RuntimeException {
               out.writeEndObject();
             });
     return new ApiResponse(httpStatus, "application/problem+json", body, headers);
+  }
+
+  private static @Nullable String abbreviateDetail(@Nullable String detail) {
+    return detail == null || detail.length() <= MAX_DETAIL_LENGTH
+        ? detail
+        : detail.substring(0, MAX_DETAIL_LENGTH / 2)
+            + "..."
+            + detail.substring(detail.length() - MAX_DETAIL_LENGTH / 2);
   }
 
   private boolean isRetryable() {

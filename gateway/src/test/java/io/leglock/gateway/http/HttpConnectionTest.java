@@ -72,6 +72,8 @@ class HttpConnectionTest extends GatewayFixture {
         .startsWith("HTTP/1.1 400");
     assertThat(exchangeText("GET /" + "x".repeat(5_000) + " HTTP/1.1\r\n\r\n"))
         .startsWith("HTTP/1.1 400");
+    assertThat(exchangeText(POST_HEAD + "a: b\r\n".repeat(100) + "\r\n"))
+        .contains("more than 100 headers");
     assertThat(exchangeText("GET /v1/groups/%zz HTTP/1.1\r\n\r\n")).contains("malformed URL");
     assertThat(exchangeText(formatPost("truncated").stripTrailing())).doesNotContain("200 OK");
     assertThat(coordinator.groups).isEmpty();

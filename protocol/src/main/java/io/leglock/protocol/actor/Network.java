@@ -14,4 +14,7 @@ public interface Network {
   default boolean isWriteDue() {
     return true;
   }
+
+  /** Charges what the connection of {@code client} costs to the token {@code tokenName}. */
+  default void identifyClient(Address client, String tokenName) {}
 }

@@ -1,4 +1,4 @@
-package io.leglock.gateway.http;
+package io.leglock.gateway;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;

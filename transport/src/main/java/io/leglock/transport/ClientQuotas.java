@@ -1,0 +1,200 @@
+package io.leglock.transport;
+
+import io.leglock.protocol.metrics.Metrics;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares a process's buffer memory and connections among tokens, over all its listeners. Past a
+ * limit it closes a connection of the token that holds the most, so one token can neither exhaust
+ * the memory nor keep others out. Connections without a token count as one more. It is thread-safe.
+ */
+public final class ClientQuotas {
+  public static final ClientQuotas PROCESS =
+      new ClientQuotas(Math.min(Runtime.getRuntime().maxMemory() / 8, 256L << 20));
+
+  private static final String NO_TOKEN = "";
+
+  /** Byte counts are rounded down to this, so that ordinary traffic takes no lock. */
+  private static final int GRANULARITY_BYTES = 8 * 1024;
+
+  private final Map<String, TokenUsage> usageByTokenName = new HashMap<>();
+  private final long maxTotalBytes;
+  private final long maxTokenBytes;
+  private long totalBytes;
+
+  ClientQuotas(long maxTotalBytes) {
+    this.maxTotalBytes = maxTotalBytes;
+    this.maxTokenBytes = maxTotalBytes / 2;
+  }
+
+  /** Counts the accepted {@code channel} until it closes. */
+  public ConnectionUsage addConnection(Channel channel, Metrics metrics) {
+    ConnectionUsage usage;
+    synchronized (this) {
+      usage = new ConnectionUsage(channel, metrics, getTokenUsage(NO_TOKEN));
+      usage.token.connections.add(usage);
+    }
+    var unused = channel.closeFuture().addListener(closed -> usage.stopCounting());
+    return usage;
+  }
+
+  /** Closes the oldest connection in {@code scope} of the token that has the most there. */
+  public void evictConnection(Predicate<Channel> scope) {
+    Optional<ConnectionUsage> oldest;
+    synchronized (this) {
+      oldest =
+          usageByTokenName.values().stream()
+              .map(
+                  token ->
+                      token.connections.stream()
+                          .filter(usage -> scope.test(usage.channel))
+                          .toList())
+              .max(Comparator.comparingInt(List::size))
+              .flatMap(connections -> connections.stream().findFirst());
+      oldest.ifPresent(ConnectionUsage::stopCounting);
+    }
+    oldest.ifPresent(usage -> usage.closeChannel("client_connection_limit"));
+  }
+
+  /** While a byte limit is exceeded, removes the largest connection of the largest token. */
+  private synchronized @Nullable ConnectionUsage removeExcessConnection(TokenUsage changed) {
+    if (totalBytes <= maxTotalBytes && changed.byteCount <= maxTokenBytes) {
+      return null;
+    }
+    TokenUsage largestToken =
+        Collections.max(
+            usageByTokenName.values(), Comparator.comparingLong(token -> token.byteCount));
+    ConnectionUsage largest =
+        Collections.max(
+            largestToken.connections, Comparator.comparingLong(usage -> usage.byteCount));
+    largest.stopCounting();
+    return largest;
+  }
+
+  private TokenUsage getTokenUsage(String tokenName) {
+    return usageByTokenName.computeIfAbsent(tokenName, TokenUsage::new);
+  }
+
+  private static final class TokenUsage {
+    final String name;
+    final Set<ConnectionUsage> connections = new LinkedHashSet<>();
+    long byteCount;
+    volatile boolean isNearLimit;
+
+    TokenUsage(String name) {
+      this.name = name;
+    }
+  }
+
+  /** What one connection holds. */
+  public final class ConnectionUsage {
+    private final Channel channel;
+    private final Metrics metrics;
+    private volatile TokenUsage token;
+    private volatile long byteCount;
+    private volatile boolean isEvicted;
+
+    private ConnectionUsage(Channel channel, Metrics metrics, TokenUsage token) {
+      this.channel = channel;
+      this.metrics = metrics;
+      this.token = token;
+    }
+
+    /** Charges this connection, from now on, to the token that it has presented. */
+    public void setTokenName(String tokenName) {
+      if (!token.name.equals(tokenName)) {
+        updateUsage(tokenName, byteCount);
+      }
+    }
+
+    /** Records the bytes of input and output in memory. It can close this or another connection. */
+    public void setByteCount(long exactBytes) {
+      long roundedBytes = exactBytes - exactBytes % GRANULARITY_BYTES;
+      if (roundedBytes != byteCount) {
+        updateUsage(token.name, roundedBytes);
+      }
+    }
+
+    /** Returns whether the token holds over half of its limit, so that back pressure is due. */
+    public boolean isNearLimit() {
+      return token.isNearLimit;
+    }
+
+    /** Turns true before the channel's own event loop has closed it. */
+    public boolean isEvicted() {
+      return isEvicted;
+    }
+
+    /** Returns the bytes that wait in the process for a full socket. */
+    public long getUnsentBytes() {
+      if (!channel.isActive()) {
+        return 0;
+      }
+      return channel.isWritable()
+          ? Math.max(
+              0, channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable())
+          : channel.config().getWriteBufferLowWaterMark() + channel.bytesBeforeWritable();
+    }
+
+    String getTokenName() {
+      return token.name;
+    }
+
+    /** Returns false if this connection was no longer counted. */
+    boolean stopCounting() {
+      synchronized (ClientQuotas.this) {
+        if (!token.connections.remove(this)) {
+          return false;
+        }
+        addBytes(-byteCount);
+        if (token.connections.isEmpty()) {
+          usageByTokenName.remove(token.name);
+        }
+        return true;
+      }
+    }
+
+    private void updateUsage(String tokenName, long newByteCount) {
+      synchronized (ClientQuotas.this) {
+        if (!token.name.equals(tokenName) && stopCounting()) {
+          token = getTokenUsage(tokenName);
+          token.connections.add(this);
+          byteCount = 0;
+        }
+        if (token.connections.contains(this)) {
+          addBytes(newByteCount - byteCount);
+        }
+        byteCount = newByteCount;
+      }
+      ConnectionUsage excess;
+      while ((excess = removeExcessConnection(token)) != null) {
+        excess.closeChannel("client_memory_limit");
+      }
+    }
+
+    private void addBytes(long deltaBytes) {
+      totalBytes += deltaBytes;
+      token.byteCount += deltaBytes;
+      token.isNearLimit = token.byteCount > maxTokenBytes / 2;
+    }
+
+    private void closeChannel(String event) {
+      isEvicted = true;
+      metrics.countEvent(event);
+      // Closing in front of the TLS handler skips its wait for the peer to read the backlog.
+      ChannelHandlerContext first = channel.pipeline().firstContext();
+      var unused = first == null ? channel.close() : first.close();
+    }
+  }
+}
