@@ -36,7 +36,7 @@ class VenueIsolationEndToEndTest {
   void sendsAVenueNoTokenThatAnotherProcessAccepts() throws Exception {
     try (CliCluster cluster = new CliCluster(root)) {
       cluster.runCommand(CLUSTER_UP + " --fault-control");
-      cluster.killProcesses("V00");
+      cluster.runCommand("cluster down --only V00");
       Set<String> receivedTokens = ConcurrentHashMap.newKeySet();
       ProcessConfig venue = cluster.directory.readConfig().getProcess("V00");
       HttpServer mockVenue =

@@ -1,0 +1,21 @@
+# Sharing a process among tokens
+
+a92b405 limited HTTP by request count: 1,024 per connection, each holding up to 64 KiB of body and an error
+that quoted it. `ClientMemoryEndToEndTest` ends a 96 MiB gateway that way. Its relatives were incomplete
+bodies on many connections, thousands of tiny headers, FIX decoders that read despite back pressure, idle
+connections that filled a listener, and binary frames of costly requests. In `MisbehavingPeerTest`, a
+second token got 0 of the first 200 turns, and now gets all of its 50.
+
+| Option | Result |
+|---|---|
+| Release the body after parsing, and cut error details | Needed, but the bound still grows with the connections. |
+| Pause every connection of a token at its limit | Incomplete requests never release their bytes, so the token deadlocks, and resuming needs wake-ups across event loops. |
+| A fixed connection limit per token | Refuses a firm that uses one token for everything, on an idle process. |
+| **Pause connections that await a response, then close the largest** | Chosen. The options were compared on paper. |
+
+A paused connection resumes on its own response, and closing always frees memory. One `ClientQuotas`
+serves all three protocols, and replaces each lane's own 128 MiB backlog limit. Counts are rounded down to
+8 KiB, so that a connection with few open requests takes no lock.
+
+Not covered: gateway CPU time is still shared by connection, and FIX resend stores are bounded per token
+but not per process.
