@@ -222,6 +222,7 @@ final class Dispatcher {
         || code == ErrorCode.NO_QUORUM
         || code == ErrorCode.UNAUTHENTICATED
         || (code.isRefusal() && request.mayHaveStarted())) {
+      request.lastRejectionDetail = rejection.detail();
       scheduleRetry(request, nowNs);
     } else if (request.tryResampleClock(code)) {
       links.probeLink(sender);
@@ -247,6 +248,10 @@ final class Dispatcher {
   private String describeTimeout(Request request) {
     if (topology == null) {
       return "no seed answered in time: check that the cluster runs, the endpoints and TLS";
+    }
+    if (request.lastRejectionDetail != null) {
+      return "no result arrived before the timeout; the last error was: "
+          + request.lastRejectionDetail;
     }
     return request.mayHaveStarted()
         ? "no result arrived before the timeout"

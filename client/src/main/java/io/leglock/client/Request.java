@@ -26,6 +26,9 @@ abstract class Request {
   int shard = NO_SHARD;
   int pinnedNode = ClientActor.ANY_NODE;
 
+  /** The detail of the last rejection that was retried, which explains a later timeout. */
+  @Nullable String lastRejectionDetail;
+
   /** When this request next needs attention. Only {@link RequestTable} changes it. */
   long timerNs;
 

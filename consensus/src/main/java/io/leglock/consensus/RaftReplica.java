@@ -154,6 +154,7 @@ final class RaftReplica implements Replica {
             applier.getAppliedIndex(),
             core.getCommittedMembership().voters(),
             findWaitReason(),
+            /* unverifiedVenues= */ List.of(),
             /* stop= */ null);
     Set<Integer> lostNodes =
         probe.isProbing()

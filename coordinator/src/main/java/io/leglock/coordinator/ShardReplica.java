@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,9 @@ final class ShardReplica implements ReplicatedStateMachine {
   private boolean hasLeadership;
   private @Nullable ShardStop localStop;
   private @Nullable ShardStop stop;
+
+  /** True until this replica has applied the first command of a leader that was still leading. */
+  private boolean isColdStart = true;
 
   ShardReplica(
       int index,
@@ -248,6 +252,7 @@ final class ShardReplica implements ReplicatedStateMachine {
 
   ShardStatus runMaintenance(boolean isWarmingUp) {
     state.timestampLastHalt(lane.getNowNs());
+    updateColdStart();
     ShardStatus status =
         replica == null ? ShardStatus.ofOpening(index, lane.getNode()) : replica.getStatus();
     caughtUp |= status.waitReason() == null;
@@ -269,8 +274,21 @@ final class ShardReplica implements ReplicatedStateMachine {
       return status.withStop(stop);
     }
     return isIntact && replica != null
-        ? status
+        ? status.withUnverifiedVenues(listUnverifiedVenues())
         : status.withWaitReason(archiveTransfer.describeRepair());
+  }
+
+  private List<Integer> listUnverifiedVenues() {
+    return isColdStart
+        ? IntStream.range(0, lane.topology.catalog().venueCount()).boxed().toList()
+        : state.getVenueBounds().listVenues();
+  }
+
+  /** A current leader has either logged the venues' bounds or is itself past the cold start. */
+  private void updateColdStart() {
+    if (isColdStart && replica != null && replica.getLeaderNode() >= 0) {
+      isColdStart = state.getVenueBounds().getLastTerm() != replica.getStatus().term();
+    }
   }
 
   private void maintainLeadership(Replica openReplica, boolean isWarmingUp, boolean isIntact) {
@@ -288,6 +306,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   @Override
   public void apply(byte[] entry) {
     state.applyBatch(CommandBatch.decode(new Decoder(entry)));
+    updateColdStart();
     updateStop();
     if (leader != null) {
       leader.onBatchApplied();
@@ -334,6 +353,7 @@ final class ShardReplica implements ReplicatedStateMachine {
         new ShardLeader(
             new ShardContext(index, lane, Objects.requireNonNull(replica), state, archive),
             term,
+            isColdStart,
             announcer);
     announcer.run();
   }

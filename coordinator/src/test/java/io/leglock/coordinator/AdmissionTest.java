@@ -129,6 +129,7 @@ class AdmissionTest {
   @Test
   void takesAVenueAsSilentOnlyIfNoAnswerFollowsItsOwnPause() {
     ScriptedShard script = new ScriptedShard().electLeader();
+    script.commitLog();
     script.advanceTime(1);
     script.advanceTime(200);
     script.submitGroup(createGroup(1, "a"));

@@ -26,6 +26,7 @@ import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.log.MemoryLog;
@@ -120,8 +121,12 @@ final class ScriptedShard implements ReplicaHost, Replica {
 
   void answerLogons() {
     for (int venue = 0; venue < VENUE_COUNT; venue++) {
-      receiveFrom(venue, new LogonReply(0, term, lane.nowNs, true, 1, windowLimit, 0));
+      answerLogon(venue, term, ShardProgress.NONE);
     }
+  }
+
+  void answerLogon(int venue, int venueTerm, ShardProgress progress) {
+    receiveFrom(venue, new LogonReply(0, venueTerm, lane.nowNs, true, 1, windowLimit, 0, progress));
   }
 
   Requester createRequester() {
@@ -242,7 +247,8 @@ final class ScriptedShard implements ReplicaHost, Replica {
 
   @Override
   public ShardStatus getStatus() {
-    return new ShardStatus(0, 0, getLeaderNode(), term, 0, List.of(0, 1, 2), null, replicaStop);
+    return new ShardStatus(
+        0, 0, getLeaderNode(), term, 0, List.of(0, 1, 2), null, List.of(), replicaStop);
   }
 
   void setReplicaStop(ShardStop stop) {

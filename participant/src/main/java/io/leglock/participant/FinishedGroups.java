@@ -24,6 +24,12 @@ final class FinishedGroups {
   private final Long2ObjectHashMap<long[]> pages = new Long2ObjectHashMap<>();
   private final LongHashSet unsettledSequences = new LongHashSet();
   private long watermark;
+  private long nextVerdictSequence;
+
+  /** Returns the sequence number after the last finished or forgotten group. */
+  long getNextSequence() {
+    return Math.max(watermark, nextVerdictSequence);
+  }
 
   long getWatermark() {
     return watermark;
@@ -67,6 +73,9 @@ final class FinishedGroups {
     long[] page =
         pages.computeIfAbsent(sequence / GROUPS_PER_PAGE, unused -> new long[WORDS_PER_PAGE]);
     page[getWordIndex(sequence)] |= word;
+    int groupCount = GROUPS_PER_WORD - Long.numberOfLeadingZeros(word) / 2;
+    nextVerdictSequence =
+        Math.max(nextVerdictSequence, sequence - sequence % GROUPS_PER_WORD + groupCount);
   }
 
   void advanceWatermark(long newWatermark, List<Long> newUnsettledSequences) {

@@ -148,6 +148,7 @@ final class LockTable {
 
   private void registerLock(Lock lock) {
     lock.shard.openLocks.put(lock.sequence, lock);
+    lock.shard.nextLockSequence = Math.max(lock.shard.nextLockSequence, lock.sequence + 1);
     lockMetrics.openLocks.lazySet(++openLockCount);
   }
 

@@ -21,6 +21,7 @@ import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
+import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayList;
@@ -97,6 +98,11 @@ public final class Participant implements Actor {
    */
   public boolean isAccepting(int shard) {
     return shards.get(shard).replay.isComplete() && lockTable.hasCapacity();
+  }
+
+  /** Returns what this venue has seen of {@code shard}, for the reply to each of its logons. */
+  public ShardProgress getProgress(int shard) {
+    return shards.get(shard).getProgress();
   }
 
   public void updateTopology(Topology topology) {

@@ -4,6 +4,7 @@ import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.session.ShardProgress;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,20 @@ final class Shard {
   /** The earliest time at which the next watermark is applied. */
   long nextWatermarkNs;
 
+  /** Above the sequence number of every lock that this process has held. */
+  long nextLockSequence;
+
   Shard(int index, ShardLink link, FinishedGroups finishedGroups, long incarnation) {
     this.index = index;
     this.link = link;
     this.finishedGroups = finishedGroups;
     this.replay = new Replay(index, incarnation, finishedGroups.getWatermark(), link);
+  }
+
+  ShardProgress getProgress() {
+    return new ShardProgress(
+        Math.max(nextLockSequence, finishedGroups.getNextSequence()),
+        finishedGroups.getWatermark());
   }
 
   /** Returns the message that states the group's outcome, or null if this venue knows none. */

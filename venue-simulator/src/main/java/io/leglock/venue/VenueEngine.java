@@ -70,6 +70,7 @@ public final class VenueEngine implements Actor {
             settings.throttle(),
             (sender, message) -> participant.onMessage(sender, message, timerNs),
             this::refreshAccepting,
+            participant::getProgress,
             network,
             metrics);
     lockedLotsGauge = metrics.getGauge("locked_lots");

@@ -34,6 +34,10 @@ final class Attempt {
   final List<Fill> fills = new ArrayList<>();
   Proposal proposal = Proposal.NONE;
   boolean needsOutcome;
+
+  /** Whether an earlier leader began the group. */
+  boolean isInherited;
+
   long admittedNs;
   long startDeadlineNs;
   long leaseDeadlineNs;

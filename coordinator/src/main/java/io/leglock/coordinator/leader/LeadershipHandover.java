@@ -103,7 +103,8 @@ final class LeadershipHandover {
   }
 
   private boolean isDrained() {
-    return attempts.getAll().stream().noneMatch(attempt -> attempt.proposal == Proposal.BEGIN);
+    return attempts.getAll().stream()
+        .noneMatch(attempt -> attempt.proposal == Proposal.BEGIN && !attempt.isInherited);
   }
 
   private void enterStep(Step nextStep) {

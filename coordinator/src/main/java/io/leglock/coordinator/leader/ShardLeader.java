@@ -29,6 +29,7 @@ import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.replica.RatePermitReply;
 import io.leglock.protocol.message.replica.RatePermitRequest;
+import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ReplayRequest;
 import java.util.concurrent.TimeUnit;
 
@@ -45,6 +46,7 @@ public final class ShardLeader implements GroupListener {
   private final int term;
   private final Attempts attempts = new Attempts();
   private final CommandLog log;
+  private final RollbackDetector rollbackDetector;
   private final VenueLinks venueLinks;
   private final LeaderMetrics metrics;
   private final RateCounter rateCounter;
@@ -59,12 +61,19 @@ public final class ShardLeader implements GroupListener {
   private long nextTickNs;
   private long nextHeartbeatNs;
 
-  /** Takes over the shard. {@code announcer} tells the clients that this node leads it. */
-  public ShardLeader(ShardContext context, int term, Runnable announcer) {
+  /**
+   * Takes over the shard.
+   *
+   * @param isColdStart whether every replica may have restarted since the last leadership
+   * @param announcer tells the clients that this node leads the shard
+   */
+  public ShardLeader(ShardContext context, int term, boolean isColdStart, Runnable announcer) {
     this.context = context;
     this.lane = context.lane();
     this.term = term;
     this.log = new CommandLog(context, term);
+    this.rollbackDetector =
+        new RollbackDetector(context, log, term, isColdStart, this::abortInheritedGroups);
     this.venueLinks = new VenueLinks(context, term);
     this.metrics = new LeaderMetrics(lane.getMetrics(), context.shard());
     this.rateCounter = new RateCounter(lane);
@@ -75,8 +84,9 @@ public final class ShardLeader implements GroupListener {
     this.recovery = new RecoveryResponder(context, log, attempts, voting, settlement);
     this.replay = new ReplayResponder(context, log, attempts, settlement);
     this.handover = new LeadershipHandover(context, log, attempts, admission, announcer);
-    this.statusReader = new StatusReader(context, attempts);
+    this.statusReader = new StatusReader(context, attempts, rollbackDetector);
     context.state().listOpenGroups().forEach(this::inheritGroup);
+    abortInheritedGroups();
     context.state().setListener(this);
   }
 
@@ -85,11 +95,23 @@ public final class ShardLeader implements GroupListener {
     attempts.add(new Attempt(open.getGroup(), venueLinks));
     Attempt attempt = attempts.attachOpenGroup(open);
     attempt.admittedNs = lane.getNowNs();
+    attempt.isInherited = true;
     if (open.getPhase() == OpenGroup.Phase.BEGUN) {
       attempt.proposal = Proposal.BEGIN;
-      voting.abortIfUndecided(attempt, AbortReason.of(AbortCode.LEADER_CHANGED));
     } else {
       settlement.resumeCommit(attempt);
+    }
+  }
+
+  /** Without a verified venue, an undecided group may have a decision that a rollback lost. */
+  private void abortInheritedGroups() {
+    for (OpenGroup open : context.state().listOpenGroups()) {
+      Attempt attempt = attempts.getAttempt(open);
+      if (attempt.isInherited
+          && attempt.proposal == Proposal.BEGIN
+          && rollbackDetector.hasVerifiedVenue(attempt)) {
+        voting.abortIfUndecided(attempt, AbortReason.of(AbortCode.LEADER_CHANGED));
+      }
     }
   }
 
@@ -133,10 +155,15 @@ public final class ShardLeader implements GroupListener {
    */
   public void onVenueMessage(int venue, Address route, ShardMessage message) {
     VenueLink link = venueLinks.findLink(venue);
-    if (link == null) {
+    if (link == null
+        || (message instanceof LogonReply reply
+            && !rollbackDetector.checkLogonReply(venue, reply))) {
       return;
     }
     link.onMessage(route, message);
+    if (!rollbackDetector.isVerified(venue)) {
+      return;
+    }
     GroupMessage answer = message.asGroupMessage();
     if (message instanceof Inquiry inquiry) {
       recovery.onInquiry(link, route, inquiry.sequence());
@@ -189,7 +216,11 @@ public final class ShardLeader implements GroupListener {
 
   /** Runs {@code read} once this replica provably has every outcome reported before this call. */
   public void readLinearizably(Requester requester, Runnable read) {
-    statusReader.readLinearizably(requester, read);
+    if (rollbackDetector.isAnyVenueVerified()) {
+      statusReader.readLinearizably(requester, read);
+    } else {
+      requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
+    }
   }
 
   public void readStatus(Requester requester, GroupId id) {

@@ -14,11 +14,13 @@ final class StatusReader {
 
   private final ShardContext context;
   private final Attempts attempts;
+  private final RollbackDetector rollbackDetector;
   private int pendingReadCount;
 
-  StatusReader(ShardContext context, Attempts attempts) {
+  StatusReader(ShardContext context, Attempts attempts, RollbackDetector rollbackDetector) {
     this.context = context;
     this.attempts = attempts;
+    this.rollbackDetector = rollbackDetector;
   }
 
   void readStatus(Requester requester, GroupId id) {
@@ -49,8 +51,12 @@ final class StatusReader {
     Attempt attempt = attempts.findById(id);
     if (archived != null) {
       requester.sendStatus(archived.group(), archived.outcome());
-    } else if (attempt != null && attempt.hasBegun()) {
+    } else if (attempt != null
+        && attempt.hasBegun()
+        && rollbackDetector.hasVerifiedVenue(attempt)) {
       requester.sendStatus(attempt.group, null);
+    } else if (!rollbackDetector.isEveryVenueVerified()) {
+      requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
     } else {
       requester.sendError(ErrorCode.NOT_FOUND, "no group with id \"" + id.text() + "\" has begun");
     }

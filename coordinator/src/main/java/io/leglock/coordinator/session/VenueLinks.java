@@ -78,6 +78,8 @@ public final class VenueLinks {
       nextHeartbeatNs = (nowNs / heartbeatIntervalNs + 1) * heartbeatIntervalNs;
       Watermarks watermarks = new Watermarks(links.size(), context.state().getNextSequence());
       openGroupSource.accept(watermarks);
+      // Until its verification is applied, the next leader would compare a venue with its bound.
+      context.state().getVenueBounds().listVenues().forEach(watermarks::withholdWatermark);
       sendLogons(watermarks, heartbeatCount++ % HEARTBEATS_PER_IDLE_LOGON == 0);
     }
     return nextHeartbeatNs;

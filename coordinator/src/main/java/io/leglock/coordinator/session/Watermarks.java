@@ -37,6 +37,10 @@ public final class Watermarks {
     }
   }
 
+  void withholdWatermark(int venue) {
+    watermarkByVenue[venue] = 0;
+  }
+
   long getWatermark(int venue) {
     return watermarkByVenue[venue];
   }

@@ -10,7 +10,9 @@ import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.paxos.Ballot;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One change to a {@link ShardState}. A command that lost a race is applied as a no-op. */
@@ -35,6 +37,8 @@ public sealed interface Command extends Encodable {
           new JoinBallot(in.readLong(), Ballot.decode(in), in.readNullable(Verdict::decode));
       case SetHalted.CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean());
       case SetStop.CODE -> new SetStop(in.readNullable(ShardStop::decode));
+      case StartTerm.CODE -> new StartTerm(in.readList(ShardProgress::decode));
+      case VerifyVenue.CODE -> new VerifyVenue(in.readInt());
       default -> throw new MalformedDataException("unknown shard command code " + code);
     };
   }
@@ -126,6 +130,39 @@ public sealed interface Command extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.writeInt(CODE).writeLong(sequence).write(ballot).writeNullable(value);
+    }
+  }
+
+  /**
+   * A leader's first command. {@code bounds} has each venue's {@linkplain VenueBounds bound} after
+   * a cold start, and is otherwise empty.
+   */
+  record StartTerm(List<ShardProgress> bounds) implements Command {
+    private static final int CODE = 8;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.getVenueBounds().startTerm(term, bounds);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeList(bounds);
+    }
+  }
+
+  /** Removes the bound of {@code venue}, whose logon reply was within it. */
+  record VerifyVenue(int venue) implements Command {
+    private static final int CODE = 9;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.getVenueBounds().removeBound(venue);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeInt(venue);
     }
   }
 

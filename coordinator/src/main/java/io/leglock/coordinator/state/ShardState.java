@@ -44,6 +44,7 @@ public final class ShardState {
   private long nextSequence;
   private long outcomeCount;
   private @Nullable ShardStop stop;
+  private VenueBounds venueBounds = new VenueBounds();
 
   /** The most groups that had no outcome when another began. */
   private long maxPendingCount;
@@ -145,6 +146,10 @@ public final class ShardState {
     this.stop = stop;
   }
 
+  public VenueBounds getVenueBounds() {
+    return venueBounds;
+  }
+
   public @Nullable ShardStop getStop() {
     return stop;
   }
@@ -230,7 +235,7 @@ public final class ShardState {
     haltedAccounts.stream().sorted().forEach(out::writeOptionalIndex);
     out.writeInt(replayEndByVenue.length);
     Arrays.stream(replayEndByVenue).forEach(out::writeLong);
-    return out.writeNullable(stop).toByteArray();
+    return out.writeNullable(stop).write(venueBounds).toByteArray();
   }
 
   /** Returns how many outcomes the archive must hold before {@code snapshot} is restored. */
@@ -261,5 +266,6 @@ public final class ShardState {
     haltedAccounts.addAll(in.readList(Decoder::readOptionalIndex));
     replayEndByVenue = in.readList(Decoder::readLong).stream().mapToLong(Long::longValue).toArray();
     stop = version >= 3 ? in.readNullable(ShardStop::decode) : null;
+    venueBounds = version >= 3 ? VenueBounds.decode(in) : new VenueBounds();
   }
 }

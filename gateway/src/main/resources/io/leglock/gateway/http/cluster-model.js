@@ -48,6 +48,7 @@ function describeShard(shard, replicas) {
     shard,
     term,
     leaderName: leader?.process.name,
+    hasUnverifiedVenue: leader?.unverifiedVenues.length > 0,
     stop: replicas.find((replica) => replica.stop)?.stop,
     members: [...nodes].sort((left, right) => left - right).map((node) => {
       const replica = replicas.find((candidate) => candidate.node === node);
@@ -86,6 +87,7 @@ function listAlerts(processes, shards, venues) {
   for (const [error, group] of Map.groupBy(processes, (process) => process.error)) {
     if (error) addAlert("error", `Unreachable (${error})`, listNames(group));
   }
+  addAlert("warning", "Shards that await a venue's first logon", listShards((shard) => shard.hasUnverifiedVenue));
   addAlert("warning", "A kill switch is on at shards", listShards((shard) => shard.halted));
   for (const [reason, group] of Map.groupBy(processes, (process) => process.status?.waitReason)) {
     if (reason) addAlert("warning", `Not ready (${reason})`, listNames(group));

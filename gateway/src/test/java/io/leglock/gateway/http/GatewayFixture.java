@@ -75,7 +75,7 @@ abstract class GatewayFixture {
             new HttpSettings(new Endpoint("127.0.0.1", 0), null, null, idleTimeout),
             createNodeInfo("C0"),
             client,
-            () -> List.of(new ShardStatus(0, 0, 0, 3, 42, List.of(0), null, null)));
+            () -> List.of(new ShardStatus(0, 0, 0, 3, 42, List.of(0), null, List.of(), null)));
     httpUrls.put("C0", URI.create("http://127.0.0.1:" + gateway.getPort()));
   }
 

@@ -52,7 +52,11 @@ public record ClusterHealth(
         return process.name() + ": " + report.waitReason();
       }
     }
-    return null;
+    return shards.stream()
+        .filter(shard -> !shard.problems().isEmpty())
+        .findFirst()
+        .map(ShardHealth::describeProblems)
+        .orElse(null);
   }
 
   /** Describes the worst shard whose state is worse than {@code minimum}, or returns null. */

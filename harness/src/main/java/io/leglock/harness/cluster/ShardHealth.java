@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The state of one shard, derived from the reports of its replicas.
  *
  * @param desiredNodes the configured placement, with the preferred leader first
- * @param problems what keeps the shard from being {@code HEALTHY}, and what to do about it
+ * @param problems what is wrong with the shard, and what to do about it
  */
 public record ShardHealth(
     int shard,
@@ -92,6 +92,12 @@ public record ShardHealth(
     } else if (!Set.copyOf(votingNodes).equals(Set.copyOf(desiredNodes))) {
       state = State.MOVING;
       problems.add(0, "replicas are moving from " + votingNodes + " to " + desiredNodes);
+    }
+    // The shard's state stays HEALTHY, so that a dead venue blocks no operation on the nodes.
+    for (int venue : leader.map(ShardStatus::unverifiedVenues).orElse(List.of())) {
+      problems.add(
+          NameFormat.VENUE.format(venue)
+              + " has not logged on since the replicas restarted: until it does, no ID reads NOT_FOUND");
     }
     String leaderName =
         leader.map(status -> NameFormat.COORDINATOR.format(status.node())).orElse(null);

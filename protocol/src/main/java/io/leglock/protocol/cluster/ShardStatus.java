@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderNode the leader's node index, or -1 if this replica knows none
  * @param votingNodes the committed voting membership
  * @param waitReason why this replica cannot serve and what the operator should do, or null
+ * @param unverifiedVenues the venues that may yet show that the shard has lost groups
  * @param stop why the shard serves nothing, or null
  */
 public record ShardStatus(
@@ -19,16 +20,31 @@ public record ShardStatus(
     long appliedIndex,
     List<Integer> votingNodes,
     @Nullable String waitReason,
+    List<Integer> unverifiedVenues,
     @Nullable ShardStop stop) {
 
   /** Returns the status of a replica that has not joined its Raft group yet. */
   public static ShardStatus ofOpening(int shard, int node) {
-    return new ShardStatus(shard, node, -1, 0, 0, List.of(), "the replica is opening", null);
+    return new ShardStatus(
+        shard, node, -1, 0, 0, List.of(), "the replica is opening", List.of(), null);
   }
 
   public ShardStatus withWaitReason(String newWaitReason) {
     return new ShardStatus(
-        shard, node, leaderNode, term, appliedIndex, votingNodes, newWaitReason, stop);
+        shard,
+        node,
+        leaderNode,
+        term,
+        appliedIndex,
+        votingNodes,
+        newWaitReason,
+        unverifiedVenues,
+        stop);
+  }
+
+  public ShardStatus withUnverifiedVenues(List<Integer> venues) {
+    return new ShardStatus(
+        shard, node, leaderNode, term, appliedIndex, votingNodes, waitReason, venues, stop);
   }
 
   /** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
@@ -41,6 +57,7 @@ public record ShardStatus(
         appliedIndex,
         votingNodes,
         newStop.describeShard(shard),
+        unverifiedVenues,
         newStop);
   }
 }

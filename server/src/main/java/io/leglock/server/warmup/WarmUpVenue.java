@@ -23,6 +23,7 @@ import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.paxos.Ballot;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +59,14 @@ final class WarmUpVenue implements Actor {
       network.send(
           sender,
           new LogonReply(
-              logon.shard(), logon.term(), logon.sentNs(), true, SESSION_COUNT, WINDOW_LIMIT, 0));
+              logon.shard(),
+              logon.term(),
+              logon.sentNs(),
+              true,
+              SESSION_COUNT,
+              WINDOW_LIMIT,
+              0,
+              ShardProgress.NONE));
     } else if (message instanceof SessionMessage envelope) {
       GroupMessage reply = createReply(envelope.body());
       boolean isRelayed = reply instanceof Prepare;

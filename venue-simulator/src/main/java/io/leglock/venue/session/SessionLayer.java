@@ -11,12 +11,14 @@ import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.venue.VenueSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -33,6 +35,7 @@ public final class SessionLayer {
   private final SessionThrottle throttle;
   private final BiConsumer<Address, Message> receiver;
   private final IntPredicate isAccepting;
+  private final IntFunction<ShardProgress> progressSource;
   private final Network network;
   private final Metrics metrics;
   private final AtomicLong messageCounter;
@@ -43,18 +46,21 @@ public final class SessionLayer {
    *
    * @param receiver gets the admitted messages, without their session envelope
    * @param isAccepting whether the venue takes new locks from a shard
+   * @param progressSource what the venue has seen of a shard
    */
   public SessionLayer(
       int shardCount,
       VenueSettings.Throttle settings,
       BiConsumer<Address, Message> receiver,
       IntPredicate isAccepting,
+      IntFunction<ShardProgress> progressSource,
       Network network,
       Metrics metrics) {
     this.termsByShard = new int[shardCount];
     this.throttle = new SessionThrottle(settings, receiver, network, metrics);
     this.receiver = receiver;
     this.isAccepting = isAccepting;
+    this.progressSource = progressSource;
     this.network = network;
     this.metrics = metrics;
     this.messageCounter = metrics.getCounter("session_messages");
@@ -132,10 +138,6 @@ public final class SessionLayer {
 
   private void onLogon(Address sender, Logon logon, long nowNs) {
     int shard = logon.shard();
-    if (logon.term() < termsByShard[shard]) {
-      metrics.countEvent("session_stale_term");
-      return;
-    }
     List<Session> sessions = sessionsByShard.get(shard);
     int windowUsage = 0;
     for (Session session : sessions) {
@@ -144,17 +146,23 @@ public final class SessionLayer {
       }
       windowUsage += session.getWindowUsage(nowNs);
     }
-    termsByShard[shard] = logon.term();
-    receiver.accept(sender, logon);
+    if (logon.term() < termsByShard[shard]) {
+      // It is still answered, because a shard that was rolled back has lost its terms too.
+      metrics.countEvent("session_stale_term");
+    } else {
+      termsByShard[shard] = logon.term();
+      receiver.accept(sender, logon);
+    }
     network.send(
         sender,
         new LogonReply(
             shard,
-            logon.term(),
+            termsByShard[shard],
             logon.sentNs(),
             isAccepting.test(shard),
             sessions.size(),
             throttle.getSettings().windowLimit(),
-            windowUsage));
+            windowUsage,
+            progressSource.apply(shard)));
   }
 }

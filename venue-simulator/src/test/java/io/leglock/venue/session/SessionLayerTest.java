@@ -13,6 +13,7 @@ import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.venue.VenueSettings.Overflow;
 import io.leglock.venue.VenueSettings.Throttle;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 class SessionLayerTest {
   private static final long MS = 1_000_000;
+  private static final ShardProgress PROGRESS = new ShardProgress(9, 8);
   private static final Address LEADER = Address.ofCoordinator(0, 0);
 
   private final List<Long> admittedSequences = new ArrayList<>();
@@ -38,6 +40,7 @@ class SessionLayerTest {
             }
           },
           shard -> shard == 0,
+          shard -> PROGRESS,
           (receiver, message) -> replies.add(message),
           metrics);
 
@@ -68,8 +71,8 @@ class SessionLayerTest {
     sendConfirms(1, 2, 0, 9);
     assertThat(replies)
         .containsExactly(
-            new LogonReply(0, 1, 77, true, 2, 2, 0),
-            new LogonReply(1, 1, 77, false, 1, 2, 0),
+            new LogonReply(0, 1, 77, true, 2, 2, 0, PROGRESS),
+            new LogonReply(1, 1, 77, false, 1, 2, 0, PROGRESS),
             new Throttled(0, 9));
     assertThatThrownBy(() -> sessions.updateSettings(new Throttle(1, 2, Overflow.REJECT)))
         .hasMessageContaining("sessionCount 1 is less than the shard count 2");
@@ -84,8 +87,8 @@ class SessionLayerTest {
     sendConfirms(2, 0, MS, 4);
     sendConfirms(2, 1, MS, 5);
     assertThat(admittedSequences).containsExactly(1L, 2L, 5L);
-    assertThat(replies)
-        .containsExactly(new LogonReply(0, 2, 77, true, 2, 2, 2), new Throttled(0, 4));
+    LogonReply expectedReply = new LogonReply(0, 2, 77, true, 2, 2, 2, PROGRESS);
+    assertThat(replies).containsExactly(expectedReply, expectedReply, new Throttled(0, 4));
   }
 
   @Test

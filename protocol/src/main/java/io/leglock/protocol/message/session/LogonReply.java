@@ -8,9 +8,11 @@ import io.leglock.protocol.message.ShardMessage;
 /**
  * Venue to shard leader: the state of the shard's sessions.
  *
+ * @param term the highest term that has logged on. A leader of a lower one has no sessions.
  * @param accepting whether the venue has completed its replay and has disk space for new locks
  * @param windowLimit the messages that each session may deliver in any {@link #WINDOW_NS}
  * @param windowUsage the messages in the current window, summed over the shard's sessions
+ * @param progress what the venue has seen of the shard, which stops if it has less
  */
 public record LogonReply(
     int shard,
@@ -19,7 +21,8 @@ public record LogonReply(
     boolean accepting,
     int sessionCount,
     int windowLimit,
-    int windowUsage)
+    int windowUsage,
+    ShardProgress progress)
     implements ShardMessage {
   /** The length of the sliding throttle window. */
   public static final long WINDOW_NS = 100_000_000;
@@ -37,7 +40,8 @@ public record LogonReply(
         .writeBoolean(accepting)
         .writeInt(sessionCount)
         .writeInt(windowLimit)
-        .writeInt(windowUsage);
+        .writeInt(windowUsage)
+        .write(progress);
   }
 
   public static LogonReply decode(Decoder in) {
@@ -48,6 +52,7 @@ public record LogonReply(
         in.readBoolean(),
         in.readInt(),
         in.readInt(),
-        in.readInt());
+        in.readInt(),
+        ShardProgress.decode(in));
   }
 }

@@ -1,0 +1,124 @@
+package io.leglock.coordinator.leader;
+
+import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.state.Command;
+import io.leglock.coordinator.state.OpenGroup;
+import io.leglock.protocol.cluster.ShardStop;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.message.session.LogonReply;
+import io.leglock.protocol.message.session.ShardProgress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops a shard that is behind one of its venues. Replicas that were all restored or emptied agree
+ * with each other, so after a cold start only the venues can tell. The leader therefore exchanges
+ * nothing but logons with a venue until it has verified it. See journal/shard-rollback.md.
+ */
+final class RollbackDetector {
+  private final ShardContext context;
+  private final CommandLog log;
+  private final int term;
+  private final Runnable verificationListener;
+  private final SortedMap<Integer, ShardProgress> boundByVenue;
+  private boolean isStopProposed;
+
+  /** Appends the first command of {@code term}, so {@code log} must be empty. */
+  RollbackDetector(
+      ShardContext context,
+      CommandLog log,
+      int term,
+      boolean isColdStart,
+      Runnable verificationListener) {
+    this.context = context;
+    this.log = log;
+    this.term = term;
+    this.verificationListener = verificationListener;
+    List<ShardProgress> newBounds = isColdStart ? computeBounds(context) : List.of();
+    boundByVenue = context.state().getVenueBounds().mergeBounds(newBounds);
+    log.append(new Command.StartTerm(newBounds));
+  }
+
+  /** No earlier leader's watermark has passed a group of its venue that has no outcome. */
+  private static List<ShardProgress> computeBounds(ShardContext context) {
+    long nextSequence = context.state().getNextSequence();
+    long[] watermarks = new long[context.lane().getTopology().catalog().venueCount()];
+    Arrays.fill(watermarks, nextSequence);
+    for (OpenGroup open : context.state().listOpenGroups()) {
+      if (open.getPhase() != OpenGroup.Phase.COMMITTED) {
+        for (int venue : open.getGroup().listVenues()) {
+          watermarks[venue] = Math.min(watermarks[venue], open.getSequence());
+        }
+      }
+    }
+    return Arrays.stream(watermarks)
+        .mapToObj(watermark -> new ShardProgress(nextSequence, watermark))
+        .toList();
+  }
+
+  boolean isVerified(int venue) {
+    return boundByVenue.isEmpty() || !boundByVenue.containsKey(venue);
+  }
+
+  boolean hasVerifiedVenue(Attempt attempt) {
+    return boundByVenue.isEmpty() || !boundByVenue.keySet().containsAll(attempt.venues);
+  }
+
+  boolean isEveryVenueVerified() {
+    return boundByVenue.isEmpty();
+  }
+
+  boolean isAnyVenueVerified() {
+    return boundByVenue.size() < context.lane().getTopology().catalog().venueCount();
+  }
+
+  /** Says why a read must wait. Some venue must be unverified. */
+  String describeWait() {
+    return "venue %s has not logged on since the replicas of shard %d restarted, and may know of groups that they lost"
+        .formatted(NameFormat.VENUE.format(boundByVenue.firstKey()), context.shard());
+  }
+
+  /** Returns whether {@code reply} may open or renew this leader's sessions at {@code venue}. */
+  boolean checkLogonReply(int venue, LogonReply reply) {
+    ShardProgress bound = boundByVenue.get(venue);
+    long nextSequence = context.state().getNextSequence();
+    String evidence =
+        findEvidence(
+            reply.progress(),
+            bound != null ? bound : new ShardProgress(nextSequence, nextSequence));
+    if (evidence != null) {
+      proposeStop("venue " + NameFormat.VENUE.format(venue) + " " + evidence);
+      return false;
+    }
+    if (bound != null && reply.term() > term) {
+      // A rollback may have lost terms and no group. The venue fences this term, so try the next.
+      context.replica().resignLeadership();
+    } else if (bound != null && reply.term() == term) {
+      boundByVenue.remove(venue);
+      log.append(new Command.VerifyVenue(venue));
+      verificationListener.run();
+    }
+    return reply.term() == term;
+  }
+
+  private static @Nullable String findEvidence(ShardProgress progress, ShardProgress bound) {
+    if (progress.nextSequence() > bound.nextSequence()) {
+      return "knows that the shard began %d groups, but its replicas had %d"
+          .formatted(progress.nextSequence(), bound.nextSequence());
+    }
+    return progress.watermark() > bound.watermark()
+        ? "knows that sequence %d has an outcome, but the shard's replicas had none"
+            .formatted(bound.watermark())
+        : null;
+  }
+
+  /** A deposed leader is also behind its venues, but cannot commit this command. */
+  private void proposeStop(String detail) {
+    if (!isStopProposed) {
+      isStopProposed = true;
+      log.append(new Command.SetStop(new ShardStop(ShardStop.Cause.BEHIND_VENUE, detail)));
+    }
+  }
+}

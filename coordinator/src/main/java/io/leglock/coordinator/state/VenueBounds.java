@@ -1,0 +1,58 @@
+package io.leglock.coordinator.state;
+
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.message.session.ShardProgress;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * For each venue that is unverified since a cold start, the most that it can have seen unless the
+ * shard was rolled back. A bound never moves, so later groups cannot overtake the venue.
+ */
+public final class VenueBounds implements Encodable {
+  private final SortedMap<Integer, ShardProgress> boundByVenue = new TreeMap<>();
+  private int lastTerm;
+
+  void startTerm(int term, List<ShardProgress> newBounds) {
+    lastTerm = term;
+    boundByVenue.putAll(mergeBounds(newBounds));
+  }
+
+  void removeBound(int venue) {
+    boundByVenue.remove(venue);
+  }
+
+  /** Returns a copy of the bounds, in which each venue without one has its {@code newBounds}. */
+  public SortedMap<Integer, ShardProgress> mergeBounds(List<ShardProgress> newBounds) {
+    SortedMap<Integer, ShardProgress> merged = new TreeMap<>(boundByVenue);
+    for (int venue = 0; venue < newBounds.size(); venue++) {
+      merged.putIfAbsent(venue, newBounds.get(venue));
+    }
+    return merged;
+  }
+
+  public List<Integer> listVenues() {
+    return List.copyOf(boundByVenue.keySet());
+  }
+
+  /** Returns the term of the last applied {@link Command.StartTerm}, or 0. */
+  public int getLastTerm() {
+    return lastTerm;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.writeInt(lastTerm).writeIntList(listVenues());
+    boundByVenue.values().forEach(out::write);
+  }
+
+  static VenueBounds decode(Decoder in) {
+    VenueBounds bounds = new VenueBounds();
+    bounds.lastTerm = in.readInt();
+    in.readIntList().forEach(venue -> bounds.boundByVenue.put(venue, ShardProgress.decode(in)));
+    return bounds;
+  }
+}

@@ -1,0 +1,125 @@
+package io.leglock.coordinator;
+
+import static io.leglock.coordinator.ScriptedShard.createGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.protocol.cluster.ShardStop;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.commit.Inquiry;
+import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.session.ReplayRequest;
+import io.leglock.protocol.message.session.ShardProgress;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The first leadership of a {@link ScriptedShard} is a cold start. */
+class RollbackTest {
+  private ScriptedShard script = new ScriptedShard();
+
+  @Test
+  void lateVenueStopsShardThatOvertookItUnderLaterLeader() {
+    electLeaderWithoutVenue2();
+    for (int index = 0; index < 3; index++) {
+      script.submitGroup(createGroup(0, "new-" + index));
+    }
+    script.commitLog();
+    assertThat(script.takeVenueMessages(0)).hasSize(3).hasOnlyElementsOfType(Reserve.class);
+    electLeaderWithoutVenue2();
+    for (int heartbeat = 0; heartbeat < 10; heartbeat++) {
+      script.advanceTime(50);
+    }
+
+    script.receiveFrom(2, new Inquiry(0, 0));
+    script.receiveFrom(2, new ReplayRequest(0, 7, 0, ReplayRequest.FIRST_PAGE));
+    script.commitLog();
+    script.answerLogon(2, script.term, new ShardProgress(1, 0));
+    script.commitLog();
+
+    assertStopped(script, "venue V02 knows that the shard began 1 groups, but its replicas had 0");
+    assertThat(script.takeVenueMessages(2)).isEmpty();
+    assertThat(script.lastLogonByVenue.get(0).watermark()).isEqualTo(3);
+    assertThat(script.lastLogonByVenue.get(2).watermark()).isZero();
+  }
+
+  @Test
+  void boundAndStopSurviveSnapshotsAndLaterColdStarts() {
+    electLeaderWithoutVenue2();
+    script.submitGroup(createGroup(0, "new"));
+    script.commitLog();
+    ScriptedShard restarted = restartFromSnapshot(script);
+
+    restarted.answerLogon(2, restarted.term, new ShardProgress(1, 0));
+    restarted.commitLog();
+
+    assertStopped(
+        restartFromSnapshot(restarted),
+        "venue V02 knows that the shard began 1 groups, but its replicas had 0");
+  }
+
+  @Test
+  void notFoundNeedsEveryVenueAfterColdStartAndNoneAfterFailover() {
+    electLeaderWithoutVenue2();
+    assertThat(readErrorCodes("absent")).containsExactly(ErrorCode.UNKNOWN);
+
+    script.answerLogon(2, script.term, ShardProgress.NONE);
+    assertThat(readErrorCodes("absent")).containsExactly(ErrorCode.NOT_FOUND);
+
+    script.startNextTerm();
+    assertThat(readErrorCodes("absent")).containsExactly(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void undecidedGroupOfCopyIsNotAbortedIfItsVenueSawItFinish() {
+    script.electLeader().submitGroup(createGroup(0, "undecided"));
+    script.commitLog();
+    script = restartFromSnapshot(script);
+    script.answerLogon(2, script.term, new ShardProgress(1, 1));
+    assertThat(readErrorCodes("undecided")).containsExactly(ErrorCode.UNKNOWN);
+
+    script.answerLogon(0, script.term, new ShardProgress(1, 1));
+    script.commitLog();
+
+    assertStopped(
+        script,
+        "venue V00 knows that sequence 0 has an outcome, but the shard's replicas had none");
+    assertThat(script.shard.getOutcomeCount()).isZero();
+  }
+
+  @Test
+  void lostTermsAloneCauseElectionAndNoStop() {
+    script.startNextTerm();
+
+    script.answerLogon(0, script.term + 1, ShardProgress.NONE);
+    script.commitLog();
+
+    assertThat(script.hasResigned).isTrue();
+    assertThat(script.shard.getStop()).isNull();
+  }
+
+  private void electLeaderWithoutVenue2() {
+    script.startNextTerm();
+    script.answerLogon(0, script.term, ShardProgress.NONE);
+    script.answerLogon(1, script.term, ShardProgress.NONE);
+    script.commitLog();
+  }
+
+  private List<ErrorCode> readErrorCodes(String id) {
+    script.shard.readStatus(script.createRequester(), new GroupId(0, id));
+    script.commitLog();
+    return script.takeErrorCodes();
+  }
+
+  private static ScriptedShard restartFromSnapshot(ScriptedShard source) {
+    ScriptedShard restarted = new ScriptedShard();
+    restarted.shard.installSnapshot(source.shard.takeSnapshot().data());
+    restarted.term = source.term;
+    restarted.startNextTerm();
+    return restarted;
+  }
+
+  private static void assertStopped(ScriptedShard script, String expectedDetail) {
+    assertThat(script.shard.getStop())
+        .isEqualTo(new ShardStop(ShardStop.Cause.BEHIND_VENUE, expectedDetail));
+  }
+}

@@ -1,0 +1,48 @@
+# A shard whose replicas were all rolled back
+
+## Problem
+
+Stop a cluster, copy the coordinators' data, trade, and restore all three copies. On a92b405 the status
+said healthy, sequence numbers were reused and IDs traded twice. The restart probe cannot help, because it
+compares replicas with each other. Only the venues hold evidence, and any of them may be down.
+
+## Options for the evidence
+
+| Option | Result |
+|---|---|
+| Compare the venue's highest sequence number with the shard's current one | Misses a venue that is down until new groups have overtaken it. It stays, as a second check on every heartbeat. |
+| Compare terms | A restored shard reuses terms, and a restarted venue has forgotten them. |
+| A random ID for each leadership, stored at the venues and listed at the shard | Detects any divergence. It needs a ledger entry, a list that grows with each election, and a check before the first message of every failover. Not built. |
+| The venue names its last group, and the shard looks the ID up | A resubmitted file gives the same IDs the same sequence numbers. Venues without a leg know nothing. Not built. |
+| **Log a fixed bound for each venue at a cold start** | Chosen. An unverified venue gets no group and no watermark, so anything beyond its bound comes from a lost history. The ledger already has both numbers. |
+
+A rollback of every replica restarts every process. So a process that has seen a live leader apply its first
+command knows that none has happened since, and its leadership sets no bound. An ordinary failover costs one
+small log entry, in parallel with the logons. A restarted follower that wins an election before it has seen
+a leader counts as a cold start, which is only conservative.
+
+## Options while venues are missing
+
+| Option | Result |
+|---|---|
+| Serve nothing until every venue is verified | The only one with no gap. But after a power loss, one dead venue of 40, run by another company, would stop all trading. |
+| Wait for a majority | Still has the gap, since the lost groups can be on a minority. With two venues it is the first option. |
+| **Each answer waits for the venues that could contradict it** | Chosen. A group that traded is known at all its venues, so a resubmission needs only those. NOT_FOUND needs all. |
+
+The feed's end could be contradicted by any venue, but waits for only one. Otherwise a dead venue would hide
+new outcomes while trading continues. docs/protocol.md lists the gap that remains.
+
+## What the first design missed
+
+- A running venue dropped logons of a lower term without an answer, so an emptied shard would never have
+  met the evidence. It now answers. If only terms were lost, the leader resigns until its term is high enough.
+- A deposed leader is behind its venues too. So the stop is a log command, which that leader cannot commit.
+- A copy of a running node has undecided groups that later executed. A new leader aborted those at once,
+  before any logon reply. It now waits for one of the group's venues, and the bound includes the watermark.
+- A watermark sent before the verification is applied would make the next leader stop a sound shard.
+- A refusal would tell a FIX initiator that a filled list was rejected. `SHARD_STOPPED` has the status UNKNOWN.
+
+## Evidence
+
+`RollbackEndToEndTest` runs the restored and the emptied case on real processes. `RollbackTest` scripts the
+races. The Spin models do not cover this rule, which only delays or withholds messages.

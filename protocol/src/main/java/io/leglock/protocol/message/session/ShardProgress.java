@@ -1,0 +1,24 @@
+package io.leglock.protocol.message.session;
+
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoder;
+
+/**
+ * How much of a shard's history one venue has seen.
+ *
+ * @param nextSequence the venue knows of no group at or above this sequence number
+ * @param watermark the highest watermark that the venue has applied
+ */
+public record ShardProgress(long nextSequence, long watermark) implements Encodable {
+  public static final ShardProgress NONE = new ShardProgress(0, 0);
+
+  @Override
+  public void encode(Encoder out) {
+    out.writeLong(nextSequence).writeLong(watermark);
+  }
+
+  public static ShardProgress decode(Decoder in) {
+    return new ShardProgress(in.readLong(), in.readLong());
+  }
+}
