@@ -30,34 +30,21 @@ public record ShardStatus(
   }
 
   public ShardStatus withWaitReason(String newWaitReason) {
-    return new ShardStatus(
-        shard,
-        node,
-        leaderNode,
-        term,
-        appliedIndex,
-        votingNodes,
-        newWaitReason,
-        unverifiedVenues,
-        stop);
+    return copyWith(newWaitReason, unverifiedVenues, stop);
   }
 
   public ShardStatus withUnverifiedVenues(List<Integer> venues) {
-    return new ShardStatus(
-        shard, node, leaderNode, term, appliedIndex, votingNodes, waitReason, venues, stop);
+    return copyWith(waitReason, venues, stop);
   }
 
   /** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
   public ShardStatus withStop(ShardStop newStop) {
+    return copyWith(newStop.describeShard(shard), unverifiedVenues, newStop);
+  }
+
+  private ShardStatus copyWith(
+      @Nullable String newWaitReason, List<Integer> venues, @Nullable ShardStop newStop) {
     return new ShardStatus(
-        shard,
-        node,
-        leaderNode,
-        term,
-        appliedIndex,
-        votingNodes,
-        newStop.describeShard(shard),
-        unverifiedVenues,
-        newStop);
+        shard, node, leaderNode, term, appliedIndex, votingNodes, newWaitReason, venues, newStop);
   }
 }
