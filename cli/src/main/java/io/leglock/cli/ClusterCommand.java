@@ -9,12 +9,15 @@ import io.leglock.harness.cluster.Provisioner;
 import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ClusterDirectory;
 import io.leglock.server.config.ProcessConfig;
+import io.leglock.server.control.ConfigChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** Creates, starts, inspects and stops a cluster. */
 @Command(name = "cluster", description = "Creates, starts, inspects and stops a cluster.")
@@ -122,9 +125,33 @@ final class ClusterCommand {
     }
   }
 
-  @Command(name = "apply", description = "Sends an edited cluster.yaml to every process.")
-  void applyConfig(@Mixin OperatorOptions options) {
-    options.createOperator().changeConfig(ClusterConfig::withNextRevision);
+  @Command(name = "apply", description = "Commits an edited cluster.yaml as the next revision.")
+  void applyConfig(
+      @Mixin OperatorOptions options,
+      @Parameters(
+              arity = "0..1",
+              paramLabel = "FILE",
+              description = "An edited copy (default: the directory's cluster.yaml).")
+          @Nullable Path file) {
+    options
+        .createConfigClient()
+        .applyFile(file == null ? options.getDirectory().configFile() : file);
+  }
+
+  @Command(name = "pull", description = "Replaces cluster.yaml with the cluster's current config.")
+  void pullConfig(@Mixin OperatorOptions options) {
+    ClusterConfig config = options.createConfigClient().fetchConfig();
+    options.getDirectory().writeConfig(config);
+    System.err.println("Wrote config revision " + config.revision() + ".");
+  }
+
+  @Command(
+      name = "history",
+      description = "Prints the time and the author of each config revision.")
+  void printHistory(@Mixin OperatorOptions options) {
+    for (ConfigChange change : options.createConfigClient().fetchHistory()) {
+      System.out.println(change.revision() + "\t" + change.time() + "\t" + change.author());
+    }
   }
 
   @Command(

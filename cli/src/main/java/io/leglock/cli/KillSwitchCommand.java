@@ -6,11 +6,7 @@ import io.leglock.protocol.group.NameFormat;
 import io.leglock.server.config.AccountRanges;
 import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ClusterDirectory;
-import io.leglock.server.config.YamlFiles;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
@@ -45,7 +41,7 @@ final class KillSwitchCommand implements Runnable {
   @Override
   public void run() {
     ClusterDirectory directory = cluster.getDirectory();
-    ClusterConfig config = readConfigOrFallback(directory);
+    ClusterConfig config = directory.readConfigOrFallback();
     int accountIndex = LeglockClient.ALL_ACCOUNTS;
     if (account != null) {
       accountIndex = NameFormat.ACCOUNT.parse(account.toUpperCase(Locale.ROOT));
@@ -63,18 +59,5 @@ final class KillSwitchCommand implements Runnable {
     System.err.printf(
         "The kill switch for %s is %s.%n",
         Objects.requireNonNullElse(account, "all accounts"), position);
-  }
-
-  private static ClusterConfig readConfigOrFallback(ClusterDirectory directory) {
-    try {
-      return directory.readConfig();
-    } catch (IllegalArgumentException | UncheckedIOException e) {
-      Path fallbackFile = directory.getFallbackConfigFile();
-      if (!Files.exists(fallbackFile)) {
-        throw e;
-      }
-      System.err.println("Warning: using " + fallbackFile + ", because " + e.getMessage());
-      return YamlFiles.readFile(fallbackFile, ClusterConfig.class);
-    }
   }
 }

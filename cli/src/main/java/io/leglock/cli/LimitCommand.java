@@ -40,7 +40,7 @@ final class LimitCommand {
     }
     LimitConfig requested = new LimitConfig(accounts, quantity, notional, rate);
     options
-        .createOperator()
+        .createConfigClient()
         .changeConfig(config -> config.withLimits(mergeLimit(config.limits(), requested)));
   }
 
@@ -52,7 +52,7 @@ final class LimitCommand {
       @Parameters(paramLabel = "RANGE", description = RANGE_DESCRIPTION) String accounts) {
     AccountRange range = AccountRanges.parseRange(accounts);
     options
-        .createOperator()
+        .createConfigClient()
         .changeConfig(
             config -> {
               List<LimitConfig> limits = new ArrayList<>(config.limits());
@@ -67,8 +67,9 @@ final class LimitCommand {
   @Command(
       name = "list",
       description = "Prints the limits. For each limit, the narrowest range that sets it applies.")
-  void listLimits(@Mixin ClusterOption cluster) {
-    System.out.print(YamlFiles.formatValue(cluster.getDirectory().readConfig().limits()));
+  void listLimits(@Mixin OperatorOptions options) {
+    System.out.print(
+        YamlFiles.formatValue(options.createConfigClient().fetchOrReadConfig().limits()));
   }
 
   private static List<LimitConfig> mergeLimit(List<LimitConfig> existing, LimitConfig requested) {

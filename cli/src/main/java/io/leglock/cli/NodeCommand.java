@@ -52,13 +52,15 @@ final class NodeCommand {
     System.err.println("Every shard has its planned replicas.");
   }
 
-  @Command(name = "drain", description = "Moves every replica off a running or dead node.")
+  @Command(
+      name = "drain",
+      description = "Moves every replica off a running or dead node, and revokes its token.")
   void drainNode(
       @Mixin OperatorOptions options,
       @Parameters(paramLabel = "NODE", description = "Such as C1.") String name) {
     options.createOperator().drainNode(name);
     System.err.printf(
-        "%s votes in no shard. Stop it on its host with: leglock cluster down --only %s%n",
+        "%s votes in no shard, and its token is revoked. Stop it on its host with: leglock cluster down --only %s%n",
         name, name);
   }
 

@@ -1,6 +1,7 @@
 package io.leglock.cli;
 
 import io.leglock.harness.cluster.ClusterOperator;
+import io.leglock.harness.cluster.ConfigClient;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.server.config.ClusterDirectory;
 import java.time.Duration;
@@ -22,8 +23,15 @@ final class OperatorOptions {
   }
 
   ClusterOperator createOperator() {
+    return new ClusterOperator(getDirectory(), getTimeout(), System.err::println);
+  }
+
+  ConfigClient createConfigClient() {
+    return new ConfigClient(getDirectory(), getTimeout(), System.err::println);
+  }
+
+  private Duration getTimeout() {
     FieldChecks.requireRange("--timeout", timeoutSeconds, 1, Integer.MAX_VALUE);
-    return new ClusterOperator(
-        getDirectory(), Duration.ofSeconds(timeoutSeconds), System.err::println);
+    return Duration.ofSeconds(timeoutSeconds);
   }
 }

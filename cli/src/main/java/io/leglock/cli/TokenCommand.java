@@ -32,7 +32,7 @@ final class TokenCommand {
     String token = Tokens.generateToken();
     TokenConfig entry = new TokenConfig(name, AccessPolicy.hashToken(token), accounts, admin);
     options
-        .createOperator()
+        .createConfigClient()
         .changeConfig(
             config ->
                 config.withTokens(
@@ -41,8 +41,8 @@ final class TokenCommand {
   }
 
   @Command(name = "list", description = "Prints each token's name, role and accounts.")
-  void listTokens(@Mixin ClusterOption cluster) {
-    for (TokenConfig token : cluster.getDirectory().readConfig().tokens()) {
+  void listTokens(@Mixin OperatorOptions options) {
+    for (TokenConfig token : options.createConfigClient().fetchOrReadConfig().tokens()) {
       System.out.println(
           String.join(
               "\t",
@@ -56,21 +56,18 @@ final class TokenCommand {
   void revokeToken(
       @Mixin OperatorOptions options,
       @Parameters(paramLabel = "NAME", description = "As `token list` prints it.") String name) {
-    String ownHash = AccessPolicy.hashToken(options.getDirectory().readAdminToken());
-    options.createOperator().changeConfig(config -> removeToken(config, name, ownHash));
+
+    options.createConfigClient().changeConfig(config -> removeToken(config, name));
   }
 
-  private static ClusterConfig removeToken(ClusterConfig config, String name, String ownHash) {
+  private static ClusterConfig removeToken(ClusterConfig config, String name) {
     List<TokenConfig> remaining =
         config.tokens().stream().filter(token -> !token.name().equals(name)).toList();
     if (remaining.size() == config.tokens().size()) {
       throw new IllegalArgumentException(
           "token \"" + name + "\" is unknown: see `leglock token list`");
     }
-    if (remaining.stream().noneMatch(token -> token.admin() && token.sha256().equals(ownHash))) {
-      throw new IllegalArgumentException(
-          "token \"" + name + "\" is the one in admin.token: put another admin token there first");
-    }
+
     if (config.coordinators().stream()
         .anyMatch(node -> !node.drained() && Tokens.getServiceTokenName(node).equals(name))) {
       throw new IllegalArgumentException(

@@ -3,7 +3,7 @@ package io.leglock.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.cli.CliCluster.Response;
-import io.leglock.server.ConfigStore;
+import io.leglock.server.control.ConfigRoutes;
 import io.leglock.server.fault.FaultRequest;
 import java.nio.file.Path;
 import java.util.List;
@@ -84,7 +84,7 @@ class HttpEndToEndTest {
     String token = cluster.runCommand("token create desk --accounts A0100-A0199");
     assertCommitted(submitGroup(token, formatGroup("scoped", "A0100")));
     assertProblem(submitGroup(token, formatGroup("scoped", "A0200")), 403, "");
-    assertProblem(cluster.sendRequest("C0", token, ConfigStore.PUSH_PATH, "{}"), 403, "");
+    assertProblem(cluster.sendRequest("C0", token, ConfigRoutes.CHANGE_PATH, "{}"), 403, "");
 
     cluster.runCommand("token revoke desk");
     assertProblem(submitGroup(token, formatGroup("scoped", "A0100")), 401, "");
@@ -151,7 +151,7 @@ class HttpEndToEndTest {
     assertThat(response.body().path("detail").asText()).isNotEmpty().contains(expectedDetail);
   }
 
-  private static String formatGroup(String id, String account) {
+  static String formatGroup(String id, String account) {
     return """
         {"id": "%s", "account": "%s", "timeoutMs": 30000, "legs": [
           {"venue": "V00", "symbol": "S0001", "side": "BUY", "quantity": 10, "limitPrice": "100.25"},

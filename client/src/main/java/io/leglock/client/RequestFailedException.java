@@ -2,13 +2,13 @@ package io.leglock.client;
 
 import io.leglock.protocol.message.client.ErrorCode;
 
-/** A topology, feed or kill switch request failed. */
+/** A topology, feed, kill switch or config request failed. */
 public final class RequestFailedException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final ErrorCode code;
 
-  RequestFailedException(ErrorCode code, String detail) {
+  public RequestFailedException(ErrorCode code, String detail) {
     super(code + ": " + detail);
     this.code = code;
   }

@@ -85,7 +85,10 @@ final class ClientConnections {
   private void authenticateClient(Requester requester, Hello hello) {
     boolean isNewConnection = !credentials.containsKey(requester.client());
     if (!applyToken(requester.client(), hello.token())) {
-      requester.sendError(ErrorCode.UNAUTHENTICATED, "the token is unknown");
+      // An expired policy may lack a new token. The client repeats an unanswered Hello.
+      if (!isPolicyExpired()) {
+        requester.sendError(ErrorCode.UNAUTHENTICATED, "the token is unknown");
+      }
       return;
     }
     Topology newerTopology =
@@ -155,7 +158,7 @@ final class ClientConnections {
 
   private @Nullable ShardReplica findShardOrReply(Requester requester, int index) {
     requireInRange("shard", index, 0, lane.topology.shards().size() - 1L);
-    ShardReplica shard = shards.get(index);
+    ShardReplica shard = isPolicyExpired() ? null : shards.get(index);
     if (shard == null) {
       requester.sendReply(new Redirect(requester.requestId(), index, -1));
       return null;
@@ -167,6 +170,10 @@ final class ClientConnections {
       return null;
     }
     return shard;
+  }
+
+  private boolean isPolicyExpired() {
+    return lane.nowNs >= lane.policyExpiryNs;
   }
 
   private static void requireInRange(String field, long value, long min, long max) {

@@ -68,6 +68,11 @@ public final class CoordinatorLane implements Actor {
     applyPlacement();
   }
 
+  /** Has the lane redirect clients from {@code expiryNs} on. Without a call it never does. */
+  public void setPolicyExpiry(long expiryNs) {
+    context.policyExpiryNs = expiryNs;
+  }
+
   /** Hands every present and future leadership of this lane to another node. */
   public void beginShutdown() {
     context.shuttingDown = true;

@@ -20,6 +20,7 @@ public final class LaneContext {
   private final Metrics metrics;
   Topology topology;
   AccessPolicy policy;
+  long policyExpiryNs = Long.MAX_VALUE;
   long nowNs;
   boolean shuttingDown;
 

@@ -107,7 +107,7 @@ public final class ClusterHttpClient {
     }
     if (response.statusCode() / 100 != 2) {
       String text = new String(response.body(), StandardCharsets.UTF_8).strip();
-      throw new IOException(baseUrl + path + " answered " + response.statusCode() + ": " + text);
+      throw new HttpStatusException(baseUrl + path, response.statusCode(), text);
     }
     return response.body();
   }

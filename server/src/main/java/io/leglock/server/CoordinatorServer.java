@@ -4,6 +4,7 @@ import io.leglock.client.LeglockClient;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.gateway.http.HttpGateway;
+import io.leglock.gateway.http.NodeInfo;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStatus;
@@ -60,24 +61,34 @@ final class CoordinatorServer implements Server {
       lanes.add(
           ServerContext.HostedActor.start(
               host,
-              nowNs ->
-                  new CoordinatorLane(
-                      address,
-                      topology,
-                      context.configStore.getPolicy(),
-                      new ShardSettings(config.lockTtlMs()),
-                      host,
-                      log,
-                      shard -> archives.computeIfAbsent(shard, store::openArchive),
-                      ServerContext.createRandom(),
-                      context.metrics,
-                      nowNs)));
+              nowNs -> {
+                CoordinatorLane actor =
+                    new CoordinatorLane(
+                        address,
+                        topology,
+                        context.configStore.getPolicy(),
+                        new ShardSettings(config.lockTtlMs()),
+                        host,
+                        log,
+                        shard -> archives.computeIfAbsent(shard, store::openArchive),
+                        ServerContext.createRandom(),
+                        context.metrics,
+                        nowNs);
+                actor.setPolicyExpiry(0);
+                return actor;
+              }));
     }
   }
 
   static Server start(ServerContext context) throws IOException {
     String serviceToken = context.readServiceToken();
     CoordinatorServer server = new CoordinatorServer(context);
+    ActorHost socketHost = server.lanes.get(0).host();
+    ActorHost configHost = socketHost.createSibling("config");
+    Map<String, NodeInfo.AdminHandler> configRoutes =
+        context
+            .createConfigService(socketHost, configHost)
+            .startNode(server.node, context.openLog("config-log", configHost));
     LeglockClient client =
         context.addResource(
             context.directory.connectClient(context.configStore.getConfig(), serviceToken));
@@ -87,10 +98,10 @@ final class CoordinatorServer implements Server {
     context.addResource(
         HttpGateway.startCoordinator(
             context.createHttpSettings(context.self.httpPort()),
-            context.registerServer(server),
+            context.registerServer(server, configRoutes),
             client,
             server::listShardStatuses));
-    context.addResource(new ConfigGossip(context));
+
     context.addResource(
         FollowerWarmUp.start(server.lanes.stream().map(ServerContext.HostedActor::actor).toList()));
     return server;
@@ -118,7 +129,7 @@ final class CoordinatorServer implements Server {
         }
       }
     }
-    return Optional.empty();
+    return context.configStore.findWaitReason();
   }
 
   @Override
@@ -132,6 +143,11 @@ final class CoordinatorServer implements Server {
             actor.updateConfiguration(topology, policy);
           });
     }
+  }
+
+  @Override
+  public void extendLease(long expiryNs) {
+    lanes.forEach(lane -> lane.runOnActor(actor -> actor.setPolicyExpiry(expiryNs)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.leglock.server;
 
 import io.leglock.server.config.AtomicFiles;
 import io.leglock.server.config.ClusterConfig;
+import io.leglock.server.config.FixedSettings;
 import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.log.LogQuarantine;
 import java.io.IOException;
@@ -20,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /**
  * The exclusively locked data directory of one process. Its identity file records whose data it
@@ -96,12 +96,12 @@ final class DataDirectory implements AutoCloseable {
 
   private void verifyIdentity(List<String> expected) throws IOException {
     Path file = path.resolve(IDENTITY_FILE);
-    String expectedChecksum = formatChecksum("checksum", expected);
+    String expectedChecksum = FixedSettings.formatChecksum("checksum", expected);
     String expectedText = String.join("\n", expected) + "\n" + expectedChecksum + "\n";
     String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
     List<String> stored = new ArrayList<>(text.lines().toList());
     String checksum = stored.isEmpty() ? "" : stored.remove(stored.size() - 1);
-    if (!checksum.equals(formatChecksum("checksum", stored))) {
+    if (!checksum.equals(FixedSettings.formatChecksum("checksum", stored))) {
       // Another identity differs in a field and in the checksum.
       boolean isOwnIdentity =
           text.contains(expectedChecksum) || differsInOneCharacter(text, expectedText);
@@ -148,28 +148,7 @@ final class DataDirectory implements AutoCloseable {
   private static List<String> formatIdentity(ClusterConfig config, String name) {
     List<String> lines =
         new ArrayList<>(List.of("formatVersion=" + FORMAT_VERSION, "name=" + name));
-    lines.addAll(formatImmutableSettings(config));
+    lines.addAll(FixedSettings.formatImmutableSettings(config));
     return lines;
-  }
-
-  /** Returns the settings that are fixed for the life of a cluster, as {@code field=value}. */
-  static List<String> formatImmutableSettings(ClusterConfig config) {
-    return List.of(
-        "clusterId=" + config.clusterId(),
-        "shardCount=" + config.shards().size(),
-        "laneCount=" + config.laneCount(),
-        "venueCount=" + config.venues().size(),
-        "symbolCount=" + config.symbolCount(),
-        formatChecksum(
-            "initialNodesChecksum",
-            config.shards().stream()
-                .map(shard -> String.join(",", shard.initialNodes()))
-                .toList()));
-  }
-
-  private static String formatChecksum(String field, List<String> lines) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(String.join("\n", lines).getBytes(StandardCharsets.UTF_8));
-    return field + "=" + Long.toHexString(checksum.getValue());
   }
 }

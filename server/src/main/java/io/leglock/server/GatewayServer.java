@@ -5,14 +5,17 @@ import io.leglock.gateway.fix.FixSettings;
 import io.leglock.gateway.http.HttpGateway;
 import io.leglock.gateway.http.HttpSettings;
 import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.metrics.Metrics;
 import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ClusterDirectory;
 import io.leglock.server.config.ProcessConfig;
+import io.leglock.server.control.ConfigStore;
+import io.leglock.transport.ActorHost;
+import io.leglock.transport.HostSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,22 +34,36 @@ public final class GatewayServer {
   public static void runServer(Path configFile, String name, int httpPort, int fixPort)
       throws IOException, InterruptedException {
     ClusterDirectory directory = ClusterDirectory.ofConfigFile(configFile);
-    ConfigStore configStore = new ConfigStore(directory, name);
+    ConfigStore configStore = ConfigStore.openInMemory(directory);
     ProcessConfig node = configStore.getConfig().getProcess(name).requireRole("coordinator");
     ServerMain.installHaltHandlers();
     try (ServerContext context =
         new ServerContext(directory, configStore, node, ServerMain::haltProcess)) {
-      context.addResource(new ConfigPuller(context));
+      followConfig(context);
       if (fixPort != 0) {
         startFix(context, fixPort);
       }
       if (httpPort != 0) {
         startHttp(context, httpPort);
       }
-      while (true) {
-        Thread.sleep(ServerMain.CONFIG_POLL_INTERVAL_MS);
-        configStore.reloadIfModified();
-      }
+      Thread.currentThread().join();
+    }
+  }
+
+  /** Polls the nodes as a client, and returns once the gateway has their tokens. */
+  private static void followConfig(ServerContext context) throws InterruptedException {
+    ClusterConfig config = context.configStore.getConfig();
+    HostSettings settings =
+        HostSettings.forClient(config.listSeeds()).withTls(context.directory.findClientTls(config));
+    ActorHost host =
+        context.addResource(new ActorHost(settings, new Metrics(), ServerMain::haltProcess));
+    context.configStore.setListener(changed -> host.updateTopology(changed.toTopology()));
+    context
+        .createConfigService(host, host)
+        .startFollower(settings.self(), context.readServiceToken());
+    LOG.info("waiting for the config from {}", config.listSeeds());
+    while (!context.configStore.hasLease()) {
+      Thread.sleep(10);
     }
   }
 
@@ -55,7 +72,7 @@ public final class GatewayServer {
     context.addResource(
         HttpGateway.startCoordinator(
             settings,
-            context.createNodeInfo(Optional::empty, Map.of()),
+            context.createNodeInfo(context.configStore::findWaitReason, Map.of()),
             context.connectClient(),
             List::of));
     LOG.info("the HTTP gateway listens on {}", settings.listen());
@@ -69,7 +86,7 @@ public final class GatewayServer {
             new Endpoint(context.getBindHost(), port),
             context.createHttpSettings(port).serverTls(),
             config.toTopology().catalog(),
-            context.configStore::getPolicy,
+            context.configStore,
             FixSettings.DEFAULT_MAX_LIST_AGE);
     context.addResource(new FixGateway(settings, context.connectClient(), context.metrics));
     LOG.info("the FIX gateway listens on {}", settings.listen());

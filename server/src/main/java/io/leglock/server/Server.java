@@ -1,15 +1,13 @@
 package io.leglock.server;
 
-import io.leglock.server.config.ClusterConfig;
+import io.leglock.server.control.ConfigStore;
 import io.leglock.server.fault.FaultRequest;
 import java.util.Optional;
 
 /** A running coordinator node or venue. Its {@link ServerContext} owns its resources. */
-interface Server {
+interface Server extends ConfigStore.Listener {
   /** Returns why the process cannot serve groups, or nothing if it is ready. */
   Optional<String> findWaitReason();
-
-  void applyConfig(ClusterConfig config);
 
   /** Applies the clock step and the venue settings of {@code request}. */
   void injectVenueFault(FaultRequest request);

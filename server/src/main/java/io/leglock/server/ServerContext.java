@@ -5,6 +5,7 @@ import io.leglock.gateway.http.HttpSettings;
 import io.leglock.gateway.http.NodeInfo;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
@@ -14,6 +15,8 @@ import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ClusterDirectory;
 import io.leglock.server.config.ProcessConfig;
 import io.leglock.server.config.YamlFiles;
+import io.leglock.server.control.ConfigService;
+import io.leglock.server.control.ConfigStore;
 import io.leglock.server.fault.FaultRequest;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.log.FileLog;
@@ -42,7 +45,6 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +131,10 @@ final class ServerContext implements AutoCloseable {
     }
   }
 
+  ConfigService createConfigService(ActorHost socketHost, ActorHost actorHost) {
+    return new ConfigService(socketHost, actorHost, configStore, createRandom(), metrics);
+  }
+
   /** Actors draw their restart nonces from this source, so no two starts may share a seed. */
   static Random createRandom() {
     return new Random(new SecureRandom().nextLong());
@@ -140,15 +146,9 @@ final class ServerContext implements AutoCloseable {
   }
 
   /** Subscribes {@code server} to config changes, and describes it to the HTTP server. */
-  NodeInfo registerServer(Server server) {
-    configStore.setListener(
-        config -> {
-          server.applyConfig(config);
-          metrics.getGauge("config_revision").set(config.revision());
-        });
-    Map<String, UnaryOperator<byte[]>> commands = new HashMap<>();
-    commands.put(ConfigStore.PUSH_PATH, createRoute(configStore::acceptPush));
-    commands.put(ConfigPuller.PATH, body -> ConfigPuller.encodeResponse(configStore.getConfig()));
+  NodeInfo registerServer(Server server, Map<String, NodeInfo.AdminHandler> configRoutes) {
+    configStore.setListener(server);
+    Map<String, NodeInfo.AdminHandler> commands = new HashMap<>(configRoutes);
     if (linkFaults != null) {
       commands.put(FaultRequest.PATH, createRoute(body -> injectFault(server, linkFaults, body)));
     }
@@ -156,30 +156,28 @@ final class ServerContext implements AutoCloseable {
   }
 
   NodeInfo createNodeInfo(
-      Supplier<Optional<String>> waitReason, Map<String, UnaryOperator<byte[]>> commands) {
+      Supplier<Optional<String>> waitReason, Map<String, NodeInfo.AdminHandler> commands) {
     return new NodeInfo(
         self.name(),
         metrics,
         configStore.getConfig().toTopology().catalog(),
-        self.isCoordinator() ? configStore::getPolicy : createVenuePolicy(),
+        self.isCoordinator() ? configStore : createVenuePolicy(),
         this::listHttpUrls,
         waitReason,
         commands);
   }
 
-  /** Adds the venue's own token, so that nobody has to send it one that a coordinator accepts. */
-  private Supplier<AccessPolicy> createVenuePolicy() {
+  /** A venue accepts only its own token, so that nobody sends it one that a coordinator accepts. */
+  private PolicySource createVenuePolicy() {
+    Map<String, Grant> grants = new HashMap<>();
     try {
-      String tokenHash = AccessPolicy.hashToken(directory.readVenueToken(self.name()));
-      return () -> {
-        Map<String, Grant> grants = new HashMap<>(configStore.getPolicy().grantsByTokenHash());
-        grants.put(tokenHash, new Grant(self.name(), List.of(), true));
-        return new AccessPolicy(grants, List.of());
-      };
+      grants.put(
+          AccessPolicy.hashToken(directory.readVenueToken(self.name())),
+          new Grant(self.name(), List.of(), true));
     } catch (IOException e) {
       LOG.warn("{}", e.getMessage());
-      return configStore::getPolicy;
     }
+    return new PolicySource.Fixed(new AccessPolicy(grants, List.of()));
   }
 
   HttpSettings createHttpSettings(int port) throws IOException {
@@ -221,8 +219,8 @@ final class ServerContext implements AutoCloseable {
     return urls;
   }
 
-  private static UnaryOperator<byte[]> createRoute(Consumer<byte[]> handler) {
-    return body -> {
+  private static NodeInfo.AdminHandler createRoute(Consumer<byte[]> handler) {
+    return (token, body) -> {
       handler.accept(body);
       return "{}".getBytes(StandardCharsets.UTF_8);
     };

@@ -2,6 +2,7 @@ package io.leglock.server;
 
 import io.leglock.server.config.ClusterDirectory;
 import io.leglock.server.config.ProcessConfig;
+import io.leglock.server.control.ConfigStore;
 import io.leglock.server.warmup.CoordinatorWarmUp;
 import io.leglock.server.warmup.VenueWarmUp;
 import io.leglock.storage.log.CorruptLogException;
@@ -31,7 +32,7 @@ public final class ServerMain {
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerMain.class);
   private static final int FAILURE_EXIT_CODE = 2;
-  static final long CONFIG_POLL_INTERVAL_MS = 500;
+
   private static final long SHUTDOWN_TIMEOUT_MS = 8_000;
 
   private final ClusterDirectory directory;
@@ -44,7 +45,7 @@ public final class ServerMain {
 
   private ServerMain(Path configFile, String name) {
     directory = ClusterDirectory.ofConfigFile(configFile);
-    configStore = new ConfigStore(directory, name);
+    configStore = ConfigStore.open(directory, name);
     self = configStore.getConfig().getProcess(name);
   }
 
@@ -109,9 +110,7 @@ public final class ServerMain {
         if (failure != null) {
           throw failure;
         }
-        if (!wakeUps.tryAcquire(CONFIG_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
-          configStore.reloadIfModified();
-        }
+        wakeUps.acquire();
       }
       server.prepareShutdown();
     }

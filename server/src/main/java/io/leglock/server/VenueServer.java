@@ -19,6 +19,7 @@ import io.leglock.venue.VenueSettings;
 import io.leglock.venue.link.LatencyInjector;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -117,9 +118,14 @@ final class VenueServer implements Server {
 
   static Server start(ServerContext context) throws IOException {
     VenueServer server = new VenueServer(context);
+    ActorHost socketHost = server.injector.host();
+    context
+        .createConfigService(socketHost, context.addResource(socketHost.createSibling("config")))
+        .startFollower(Address.ofVenue(context.self.getIndex()), "");
     context.addResource(
         HttpGateway.startVenue(
-            context.createHttpSettings(context.self.httpPort()), context.registerServer(server)));
+            context.createHttpSettings(context.self.httpPort()),
+            context.registerServer(server, Map.of())));
     return server;
   }
 

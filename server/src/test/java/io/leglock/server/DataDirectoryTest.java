@@ -5,6 +5,7 @@ import static io.leglock.server.TestConfigs.parseConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.server.config.FixedSettings;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -37,7 +38,7 @@ class DataDirectoryTest {
   void refusesDataIndexedByAnEarlierIdHash() throws IOException {
     String fields =
         "formatVersion=1\nname=C0\n"
-            + String.join("\n", DataDirectory.formatImmutableSettings(parseConfig(TEXT)));
+            + String.join("\n", FixedSettings.formatImmutableSettings(parseConfig(TEXT)));
     CRC32C checksum = new CRC32C();
     checksum.update(fields.getBytes(StandardCharsets.UTF_8));
     Files.writeString(

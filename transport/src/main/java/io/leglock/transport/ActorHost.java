@@ -6,6 +6,7 @@ import io.leglock.protocol.actor.Address.Role;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
 import io.netty.channel.ChannelFuture;
@@ -24,6 +25,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -234,6 +236,17 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     router.directory.setTopology(topology);
     if (offload != null) {
       offload.getSocketHost().updateTopology(topology);
+    }
+  }
+
+  /**
+   * Passes every {@link ConfigMessage} to {@code receiver} instead of the actor. It runs on the
+   * threads that read sockets, and must check the sender's role.
+   */
+  public void setConfigReceiver(BiConsumer<Address, ConfigMessage> receiver) {
+    router.configReceiver = receiver;
+    if (offload != null) {
+      offload.getSocketHost().setConfigReceiver(receiver);
     }
   }
 

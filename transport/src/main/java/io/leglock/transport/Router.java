@@ -5,6 +5,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Address.Role;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.metrics.Metrics;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Moves messages between one actor and its peers' connections. Only the event loop calls it. */
@@ -52,6 +54,8 @@ final class Router {
 
   /** Another host sends to the peers of this role, so only it reports their disconnections. */
   @Nullable Role offloadedRole;
+
+  volatile BiConsumer<Address, ConfigMessage> configReceiver = (sender, message) -> {};
 
   Router(HostSettings settings, LinkTimeouts timeouts, EventLoop loop, Metrics processMetrics) {
     this.timeouts = timeouts;
@@ -174,6 +178,10 @@ final class Router {
     boolean hasBudget = true;
     while (hasBudget && payload.hasRemaining()) {
       Message message = MessageType.decodeMessage(payload);
+      if (message instanceof ConfigMessage configMessage) {
+        configReceiver.accept(sender, configMessage);
+        continue;
+      }
       if (!LinkPolicy.isAllowed(sender.role(), self.role(), message)) {
         throw new LinkException(
             LinkError.FORBIDDEN_MESSAGE,

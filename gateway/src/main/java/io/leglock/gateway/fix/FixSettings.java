@@ -1,11 +1,10 @@
 package io.leglock.gateway.fix;
 
-import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.group.Catalog;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,7 @@ public record FixSettings(
     Endpoint listen,
     @Nullable SslContext serverTls,
     Catalog catalog,
-    Supplier<AccessPolicy> accessPolicy,
+    PolicySource accessPolicy,
     Duration maxListAge) {
   public static final Duration DEFAULT_MAX_LIST_AGE = Duration.ofSeconds(5);
 }

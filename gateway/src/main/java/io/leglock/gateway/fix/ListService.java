@@ -8,6 +8,7 @@ import io.leglock.client.GroupStatus;
 import io.leglock.client.LeglockClient;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
@@ -136,6 +137,9 @@ final class ListService {
 
   private CompletableFuture<GroupResult> runRequest(
       GroupId id, Supplier<CompletableFuture<GroupResult>> request) {
+    if (!settings.accessPolicy().hasLease()) {
+      return createError(id, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
+    }
     if (!grant.allowsAccount(id.account())) {
       return createError(
           id,

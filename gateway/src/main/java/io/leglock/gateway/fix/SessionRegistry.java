@@ -3,6 +3,7 @@ package io.leglock.gateway.fix;
 import io.leglock.client.LeglockClient;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.Collection;
 import java.util.HashMap;
@@ -82,7 +83,10 @@ final class SessionRegistry {
   }
 
   private TokenSessions authenticateToken(String tokenHash) throws RejectLogon {
-    Grant grant = settings.accessPolicy().get().grantsByTokenHash().get(tokenHash);
+    if (!settings.accessPolicy().hasLease()) {
+      throw new RejectLogon(PolicySource.NO_LEASE_REASON);
+    }
+    Grant grant = settings.accessPolicy().getPolicy().grantsByTokenHash().get(tokenHash);
     if (grant == null) {
       throw new RejectLogon("Password(554) is not a token of this cluster");
     }
@@ -98,6 +102,6 @@ final class SessionRegistry {
   }
 
   private boolean isGrantCurrent(String tokenHash, Grant grant) {
-    return grant.equals(settings.accessPolicy().get().grantsByTokenHash().get(tokenHash));
+    return grant.equals(settings.accessPolicy().getPolicy().grantsByTokenHash().get(tokenHash));
   }
 }

@@ -1,5 +1,6 @@
 package io.leglock.gateway.http;
 
+import io.leglock.protocol.access.AccessPolicy;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -26,6 +27,8 @@ final class Exchange {
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
   private final boolean headOnly;
   private final long arrivalNs;
+  private final RequestRouter router;
+  private final AccessPolicy matchedPolicy;
   private RequestRouter.Match match;
   private boolean keepAlive;
   private boolean continueExpected;
@@ -36,6 +39,8 @@ final class Exchange {
     this.arrivalNs = arrivalNs;
     fixedBytes = BASE_BYTES + BYTES_PER_URI_CHARACTER * head.uri().length();
     headOnly = head.method().equals(HttpMethod.HEAD);
+    this.router = router;
+    matchedPolicy = router.getPolicy();
     match = router.matchRequest(head);
     if (head.decoderResult().isSuccess()) {
       keepAlive = HttpUtil.isKeepAlive(head);
@@ -94,7 +99,8 @@ final class Exchange {
   /** Starts the handler if it can start and has not. {@code onAnswered} runs on any thread. */
   void startHandler(Runnable onAnswered) {
     if (complete && response == null) {
-      response = match.startHandler(body.toByteArray(), arrivalNs);
+      response =
+          router.refreshMatch(match, matchedPolicy).startHandler(body.toByteArray(), arrivalNs);
       body = new ByteArrayOutputStream(0);
       var unused = response.thenRun(onAnswered);
     }

@@ -51,7 +51,8 @@ public final class HttpGateway implements AutoCloseable {
         new ArrayList<>(
             new TradingRoutes(client, node.catalog(), workers, gateway.inputDelay).listRoutes());
     routes.addAll(
-        new MonitoringRoutes(node, shardStatuses, workers).listNodeRoutes(Route.Access.ADMIN));
+        new MonitoringRoutes(node, shardStatuses, workers)
+            .listNodeRoutes(Route.Access.ADMIN_WITHOUT_LEASE));
     routes.addAll(
         MonitoringRoutes.listOperatorRoutes(
             new ClusterMonitor(node.httpUrls(), settings.authorities(), workers)));

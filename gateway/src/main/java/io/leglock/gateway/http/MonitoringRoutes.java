@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /** Health, metrics, node status, the operator page and the process's own admin routes. */
 final class MonitoringRoutes {
@@ -67,10 +66,10 @@ final class MonitoringRoutes {
                     new Route(
                         HttpMethod.POST,
                         path,
-                        Access.ADMIN,
+                        Access.ADMIN_WITHOUT_LEASE,
                         MAX_ADMIN_BODY_BYTES,
                         false,
-                        request -> runOnWorker(() -> runAdminCommand(command, request.body)))));
+                        request -> runOnWorker(() -> runAdminCommand(command, request)))));
     return routes;
   }
 
@@ -80,7 +79,7 @@ final class MonitoringRoutes {
         new Route(
             HttpMethod.GET,
             "/v1/cluster",
-            Access.ADMIN,
+            Access.ADMIN_WITHOUT_LEASE,
             request ->
                 monitor
                     .fetchClusterJson(request.token)
@@ -123,9 +122,10 @@ final class MonitoringRoutes {
     return ApiResponse.ofBytes(ApiResponse.JSON_TYPE, status.toJson());
   }
 
-  private static ApiResponse runAdminCommand(UnaryOperator<byte[]> command, byte[] body) {
+  private static ApiResponse runAdminCommand(NodeInfo.AdminHandler command, ApiRequest request) {
     try {
-      return ApiResponse.ofBytes(ApiResponse.JSON_TYPE, command.apply(body));
+      return ApiResponse.ofBytes(
+          ApiResponse.JSON_TYPE, command.handleRequest(request.token, request.body));
     } catch (IllegalArgumentException e) {
       return ProblemException.ofInvalid(e.getMessage()).toResponse();
     }

@@ -2,6 +2,7 @@ package io.leglock.gateway.http;
 
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -10,7 +11,6 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Selects a request's route and checks its token, before any of its body is buffered. */
@@ -38,9 +38,9 @@ final class RequestRouter {
   }
 
   private final List<Route> routes;
-  private final Supplier<AccessPolicy> accessPolicy;
+  private final PolicySource accessPolicy;
 
-  RequestRouter(List<Route> routes, Supplier<AccessPolicy> accessPolicy) {
+  RequestRouter(List<Route> routes, PolicySource accessPolicy) {
     this.routes = routes;
     this.accessPolicy = accessPolicy;
   }
@@ -62,6 +62,26 @@ final class RequestRouter {
     }
   }
 
+  AccessPolicy getPolicy() {
+    return accessPolicy.getPolicy();
+  }
+
+  /**
+   * Checks the token again if {@code matchedPolicy} has ended, since a body can come much later.
+   */
+  @SuppressWarnings("ReferenceEquality") // An equal policy only costs a second check.
+  Match refreshMatch(Match match, AccessPolicy matchedPolicy) {
+    if (accessPolicy.hasLease() && getPolicy() == matchedPolicy) {
+      return match;
+    }
+    try {
+      return new Match(
+          match.route(), authorizeToken(match.token(), match.route()), match.token(), match.uri());
+    } catch (ProblemException problem) {
+      return Match.ofError(problem.toResponse());
+    }
+  }
+
   private Grant authorizeToken(String token, Route route) {
     if (route.access() == Route.Access.PUBLIC) {
       return ANONYMOUS;
@@ -70,11 +90,14 @@ final class RequestRouter {
       throw new ProblemException(
           ErrorCode.UNAUTHENTICATED, "the header \"Authorization: Bearer TOKEN\" is missing");
     }
-    Grant grant = accessPolicy.get().findGrant(token);
+    if (route.access() != Route.Access.ADMIN_WITHOUT_LEASE && !accessPolicy.hasLease()) {
+      throw new ProblemException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
+    }
+    Grant grant = accessPolicy.getPolicy().findGrant(token);
     if (grant == null) {
       throw new ProblemException(ErrorCode.UNAUTHENTICATED, "the bearer token is unknown");
     }
-    if (route.access() == Route.Access.ADMIN && !grant.admin()) {
+    if (route.access() != Route.Access.TOKEN && !grant.admin()) {
       throw new ProblemException(
           ErrorCode.FORBIDDEN,
           "token \"" + grant.name() + "\" is not an admin token, which " + route.path() + " needs");

@@ -26,7 +26,9 @@ record Route(
   enum Access {
     PUBLIC,
     TOKEN,
-    ADMIN
+    ADMIN,
+    /** Uses the last known policy, so that an operator can inspect a node that has no quorum. */
+    ADMIN_WITHOUT_LEASE
   }
 
   interface Handler {

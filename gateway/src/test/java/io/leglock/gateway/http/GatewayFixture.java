@@ -7,6 +7,7 @@ import io.leglock.client.LeglockClient;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.metrics.Metrics;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -45,6 +45,8 @@ abstract class GatewayFixture {
 
   final Metrics metrics = new Metrics();
   final Map<String, URI> httpUrls = new ConcurrentSkipListMap<>();
+  volatile AccessPolicy policy = POLICY;
+  volatile boolean hasLease = true;
   volatile String waitReason;
   FakeCoordinator coordinator;
   HttpGateway gateway;
@@ -80,8 +82,8 @@ abstract class GatewayFixture {
   }
 
   NodeInfo createNodeInfo(String name) {
-    UnaryOperator<byte[]> echoBody =
-        body -> {
+    NodeInfo.AdminHandler echoBody =
+        (token, body) -> {
           if (body.length == 0) {
             throw new IllegalArgumentException("the body is empty");
           }
@@ -91,7 +93,17 @@ abstract class GatewayFixture {
         name,
         metrics,
         coordinator.topology.catalog(),
-        () -> POLICY,
+        new PolicySource() {
+          @Override
+          public AccessPolicy getPolicy() {
+            return policy;
+          }
+
+          @Override
+          public boolean hasLease() {
+            return hasLease;
+          }
+        },
         () -> httpUrls,
         () -> Optional.ofNullable(waitReason),
         Map.of("/v1/echo", echoBody));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.protocol.access.AccessPolicy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -11,6 +12,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -45,6 +47,15 @@ class HttpConnectionTest extends GatewayFixture {
       socket.shutdownOutput();
       assertThat(listCommittedIds(responses.get())).isEqualTo(ids);
     }
+  }
+
+  @Test
+  void checksTheTokenAgainWhenADelayedBodyArrives() throws IOException {
+    assertThat(submitWithDelayedBody(() -> hasLease = false)).contains("HTTP/1.1 503");
+    hasLease = true;
+    assertThat(submitWithDelayedBody(() -> policy = new AccessPolicy(Map.of(), List.of())))
+        .contains("HTTP/1.1 401");
+    assertThat(coordinator.submissions.availablePermits()).isZero();
   }
 
   @Test
@@ -108,6 +119,17 @@ class HttpConnectionTest extends GatewayFixture {
                 }
               })
           .isInstanceOf(SocketException.class);
+    }
+  }
+
+  private String submitWithDelayedBody(Runnable afterHead) throws IOException {
+    String[] parts = formatPost("delayed").split("\r\n\r\n", 2);
+    try (Socket socket = openSocket()) {
+      writeText(socket, parts[0] + "\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n");
+      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 100");
+      afterHead.run();
+      writeText(socket, parts[1]);
+      return readToEnd(socket);
     }
   }
 

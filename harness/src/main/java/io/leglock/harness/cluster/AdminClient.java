@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.gateway.monitor.NodeStatus;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.server.ClusterHttpClient;
-import io.leglock.server.ConfigStore;
 import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ClusterDirectory;
 import io.leglock.server.config.ProcessConfig;
@@ -15,7 +14,6 @@ import java.nio.file.Files;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -67,23 +65,25 @@ public final class AdminClient {
   }
 
   public void injectFault(String name, FaultRequest request) throws IOException {
-    http.sendCommand(config.getProcess(name), FaultRequest.PATH, YamlFiles.formatValue(request));
+    sendCommand(name, FaultRequest.PATH, YamlFiles.formatValue(request));
   }
 
-  /** Sends the config to {@code processes}, and describes each one that did not apply it. */
-  List<String> pushConfig(List<ProcessConfig> processes) {
-    String text = YamlFiles.formatValue(config);
-    return callConcurrently(processes, name -> sendConfig(name, text)).values().stream()
-        .flatMap(Optional::stream)
-        .toList();
+  byte[] sendCommand(String name, String path, String body) throws IOException {
+    return http.sendCommand(config.getProcess(name), path, body);
   }
 
-  private Optional<String> sendConfig(String name, String text) {
+  /** Returns the committed config revision of each reachable process. It sends no token. */
+  Map<String, Long> fetchRevisions(List<ProcessConfig> processes) {
+    Map<String, Long> revisions = callConcurrently(processes, this::fetchRevision);
+    revisions.values().removeIf(revision -> revision < 0);
+    return revisions;
+  }
+
+  private long fetchRevision(String name) {
     try {
-      http.sendCommand(config.getProcess(name), ConfigStore.PUSH_PATH, text);
-      return Optional.empty();
+      return http.fetchConfigRevision(config.getProcess(name));
     } catch (IOException e) {
-      return Optional.of(name + ": " + e.getMessage());
+      return -1;
     }
   }
 

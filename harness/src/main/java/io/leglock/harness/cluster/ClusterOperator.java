@@ -2,6 +2,7 @@ package io.leglock.harness.cluster;
 
 import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ClusterDirectory;
+import io.leglock.server.config.FileLocks;
 import io.leglock.server.config.ProcessConfig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,55 +21,25 @@ public final class ClusterOperator {
   private final ClusterDirectory directory;
   private final Duration timeout;
   private final Consumer<String> progress;
+  private final ConfigClient configClient;
 
   /** {@code timeout} bounds each wait for the cluster. */
   public ClusterOperator(ClusterDirectory directory, Duration timeout, Consumer<String> progress) {
     this.directory = directory;
     this.timeout = timeout;
     this.progress = progress;
-  }
-
-  /** Writes a changed config, and returns it once every reachable process has applied it. */
-  public ClusterConfig changeConfig(UnaryOperator<ClusterConfig> change) {
-    Map<String, ProcessReport> reports = fetchHealth(ClusterConfig::listProcesses).reports();
-    ClusterConfig config =
-        directory.updateConfig(
-            current -> {
-              reports.forEach((name, report) -> requireCurrent(current, name, report));
-              return change.apply(current);
-            });
-    List<ProcessConfig> reachable = new ArrayList<>();
-    List<String> skipped = new ArrayList<>();
-    reports.forEach(
-        (name, report) -> {
-          ProcessConfig process = config.getProcess(name);
-          if (report.reachable()) {
-            reachable.add(process);
-          } else if (!process.drained()) {
-            skipped.add(name + ": " + report.waitReason());
-          }
-        });
-    List<String> failures = new AdminClient(directory, config).pushConfig(reachable);
-    if (!failures.isEmpty()) {
-      throw new ClusterException(
-          "revision %d is saved, but %d processes did not apply it: %s"
-              .formatted(config.revision(), failures.size(), failures.get(0)));
-    }
-    progress.accept(
-        "Config revision %d is active on %d processes."
-            .formatted(config.revision(), reachable.size()));
-    if (!skipped.isEmpty()) {
-      progress.accept(
-          "Warning: %d processes get it only when they are reachable again, such as %s"
-              .formatted(skipped.size(), skipped.get(0)));
-    }
-    return config;
+    configClient = new ConfigClient(directory, timeout, progress);
   }
 
   /** Adds a coordinator node with no replica to the config, and writes its credentials. */
   public ProcessConfig registerNode(Host host) {
+    // Two commands would otherwise write different credentials under one node name.
     ClusterConfig config =
-        changeConfig(current -> Provisioner.provisionNode(directory, current, host));
+        FileLocks.callLocked(
+            directory.root().resolve(".provision.lock"),
+            () ->
+                configClient.changeConfig(
+                    current -> Provisioner.provisionNode(directory, current, host)));
     return config.coordinators().get(config.coordinators().size() - 1);
   }
 
@@ -83,7 +53,7 @@ public final class ClusterOperator {
     movePlacement(ClusterConfig::coordinators);
   }
 
-  /** Moves every replica off a running or dead node, and waits until it can be stopped. */
+  /** Revokes a running or dead node's token, and waits until its replicas have moved. */
   public void drainNode(String name) {
     movePlacement(
         config -> {
@@ -114,7 +84,7 @@ public final class ClusterOperator {
     // Only a leader can change a membership, so no move starts until every shard has one.
     awaitShards(ShardHealth.State.MOVING);
     Map<String, ProcessReport> reports = fetchHealth(ClusterConfig::coordinators).reports();
-    changeConfig(
+    configClient.changeConfig(
         current -> {
           ClusterConfig next = PlacementPlanner.planRebalance(current, listNodes.apply(current));
           requireReachableTargets(current, next, reports);
@@ -138,14 +108,6 @@ public final class ClusterOperator {
     }
   }
 
-  private void requireCurrent(ClusterConfig config, String name, ProcessReport report) {
-    if (report.configRevision() > config.revision()) {
-      throw new ClusterException(
-          "%s has revision %d, but %s runs revision %d: copy cluster.yaml from its host first"
-              .formatted(directory.configFile(), config.revision(), name, report.configRevision()));
-    }
-  }
-
   private ClusterHealth fetchHealth(Function<ClusterConfig, List<ProcessConfig>> listProcesses) {
     ClusterConfig config = directory.readConfig();
     return new AdminClient(directory, config).fetchHealth(listProcesses.apply(config));
@@ -164,7 +126,6 @@ public final class ClusterOperator {
   }
 
   private void waitWithProgress(Supplier<@Nullable String> findWaitReason) {
-    Polling.waitUntilClear(
-        timeout, findWaitReason, reason -> progress.accept("Waiting: " + reason));
+    Polling.waitUntilClear(timeout, findWaitReason, progress);
   }
 }

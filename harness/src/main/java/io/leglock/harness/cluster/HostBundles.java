@@ -48,16 +48,18 @@ public final class HostBundles {
       ClusterDirectory directory, ClusterConfig config, String host, boolean isOperator) {
     List<Path> files =
         new ArrayList<>(
-            List.of(
-                directory.configFile(),
-                directory.getCaFile(),
-                directory.getAuthorityFiles().venueCaFile()));
+            List.of(directory.getCaFile(), directory.getAuthorityFiles().venueCaFile()));
 
     if (isOperator) {
       Collections.addAll(files, directory.getAdminTokenFile(), directory.getAuditTokenFile());
     }
-    if (isOperator || config.coordinators().stream().anyMatch(node -> node.host().equals(host))) {
-      files.add(directory.getFallbackConfigFile());
+
+    boolean isTrusted =
+        isOperator || config.coordinators().stream().anyMatch(node -> node.host().equals(host));
+    new ClusterDirectory(getBundlePath(directory, host))
+        .writeConfig(isTrusted ? config : config.withoutPolicy());
+    if (isTrusted) {
+
       config.venues().forEach(venue -> files.add(directory.getVenueTokenFile(venue.name())));
     }
     for (ProcessConfig process : config.listProcesses()) {

@@ -36,7 +36,7 @@ public final class Polling {
       }
       if (System.nanoTime() - reportedNs >= PROGRESS_INTERVAL_NS) {
         reportedNs = System.nanoTime();
-        progress.accept(reason);
+        progress.accept("Waiting: " + reason);
       }
       try {
         Thread.sleep(intervalMs);

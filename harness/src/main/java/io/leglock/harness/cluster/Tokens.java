@@ -3,6 +3,7 @@ package io.leglock.harness.cluster;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.server.config.AccountRanges;
 import io.leglock.server.config.AtomicFiles;
+import io.leglock.server.config.ClusterConfig;
 import io.leglock.server.config.ClusterDirectory;
 import io.leglock.server.config.ProcessConfig;
 import io.leglock.server.config.TokenConfig;
@@ -11,7 +12,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Generates bearer tokens. */
 public final class Tokens {
@@ -43,6 +46,17 @@ public final class Tokens {
       ClusterDirectory directory, ProcessConfig node, UnaryOperator<String> createToken) {
     return issueAdminToken(
         getServiceTokenName(node), directory.getServiceTokenFile(node.name()), createToken);
+  }
+
+  /** Returns {@code config} without the service tokens of its drained nodes. */
+  static ClusterConfig revokeDrainedTokens(ClusterConfig config) {
+    Set<String> names =
+        config.coordinators().stream()
+            .filter(ProcessConfig::drained)
+            .map(Tokens::getServiceTokenName)
+            .collect(Collectors.toSet());
+    return config.withTokens(
+        config.tokens().stream().filter(token -> !names.contains(token.name())).toList());
   }
 
   public static String getServiceTokenName(ProcessConfig node) {

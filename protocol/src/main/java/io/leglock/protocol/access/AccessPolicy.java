@@ -14,6 +14,11 @@ public record AccessPolicy(Map<String, Grant> grantsByTokenHash, List<AccountLim
     return grantsByTokenHash.get(hashToken(token));
   }
 
+  public boolean isAdmin(String token) {
+    Grant grant = findGrant(token);
+    return grant != null && grant.admin();
+  }
+
   /** Returns the first entry of {@code limits} that covers {@code account}. */
   public AccountLimits getLimits(int account) {
     for (AccountLimits entry : limits) {

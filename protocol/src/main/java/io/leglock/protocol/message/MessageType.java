@@ -79,7 +79,8 @@ public enum MessageType {
   RELAY(Relay::decode),
   PEER_HEARTBEAT(PeerHeartbeat::decode),
   RATE_PERMIT_REQUEST(RatePermitRequest::decode),
-  RATE_PERMIT_REPLY(RatePermitReply::decode);
+  RATE_PERMIT_REPLY(RatePermitReply::decode),
+  CONFIG_MESSAGE(ConfigMessage::decode);
 
   private static final MessageType[] VALUES = values();
 

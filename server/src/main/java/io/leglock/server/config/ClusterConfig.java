@@ -140,22 +140,33 @@ public record ClusterConfig(
   /** Returns the next revision, with other coordinator nodes and placement. */
   public ClusterConfig withPlacement(
       List<ProcessConfig> newCoordinators, List<ShardConfig> newShards) {
-    return createRevision(newCoordinators, newShards, tokens, limits);
+    return createCopy(revision + 1, newCoordinators, newShards, tokens, limits);
   }
 
-  public ClusterConfig withNextRevision() {
-    return createRevision(coordinators, shards, tokens, limits);
+  public ClusterConfig withRevision(long newRevision) {
+    return createCopy(newRevision, coordinators, shards, tokens, limits);
+  }
+
+  /** Returns what a venue may know of this revision: no token hash and no limit. */
+  public ClusterConfig withoutPolicy() {
+    return createCopy(revision, coordinators, shards, List.of(), List.of());
+  }
+
+  /** Returns this config with the revision, placement, tokens and limits of {@code source}. */
+  public ClusterConfig withReplicatedState(ClusterConfig source) {
+    return createCopy(source.revision, coordinators, source.shards, source.tokens, source.limits);
   }
 
   public ClusterConfig withTokens(List<TokenConfig> newTokens) {
-    return createRevision(coordinators, shards, newTokens, limits);
+    return createCopy(revision + 1, coordinators, shards, newTokens, limits);
   }
 
   public ClusterConfig withLimits(List<LimitConfig> newLimits) {
-    return createRevision(coordinators, shards, tokens, newLimits);
+    return createCopy(revision + 1, coordinators, shards, tokens, newLimits);
   }
 
-  private ClusterConfig createRevision(
+  private ClusterConfig createCopy(
+      long newRevision,
       List<ProcessConfig> newCoordinators,
       List<ShardConfig> newShards,
       List<TokenConfig> newTokens,
@@ -163,7 +174,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         formatVersion,
         clusterId,
-        revision + 1,
+        newRevision,
         laneCount,
         lockTtlMs,
         symbolCount,

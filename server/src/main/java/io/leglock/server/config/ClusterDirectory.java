@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +40,20 @@ public record ClusterDirectory(Path root, Path configFile) {
     return YamlFiles.readFile(configFile, ClusterConfig.class);
   }
 
+  /** Like {@link #readConfig}, but warns and returns the last valid copy if the file is invalid. */
+  public ClusterConfig readConfigOrFallback() {
+    try {
+      return readConfig();
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      Path fallbackFile = getFallbackConfigFile();
+      if (!Files.exists(fallbackFile)) {
+        throw e;
+      }
+      System.err.println("Warning: using " + fallbackFile + ", because " + e.getMessage());
+      return YamlFiles.readFile(fallbackFile, ClusterConfig.class);
+    }
+  }
+
   private void requireConfig() {
     if (!Files.isRegularFile(configFile)) {
       throw new IllegalArgumentException(
@@ -51,9 +64,10 @@ public record ClusterDirectory(Path root, Path configFile) {
   public void writeConfig(ClusterConfig config) {
     writeFallbackConfig(config);
     AtomicFiles.writeText(configFile, YamlFiles.formatValue(config));
+    writeFallbackConfig(config);
   }
 
-  /** Returns the valid copy of the config that the kill switch uses if the config is invalid. */
+  /** Returns the valid copy of the config that operator commands use if the file is invalid. */
   public Path getFallbackConfigFile() {
     return root.resolve(configFile.getFileName() + ".last-valid");
   }
@@ -62,18 +76,16 @@ public record ClusterDirectory(Path root, Path configFile) {
     AtomicFiles.writeText(getFallbackConfigFile(), YamlFiles.formatValue(config));
   }
 
-  /** Reads, changes and writes the config under a lock, and returns the result. */
-  public ClusterConfig updateConfig(UnaryOperator<ClusterConfig> change) {
-    requireConfig();
-    return FileLocks.callLocked(
+  /** Replaces the file unless it has the revision of {@code config} or a later one. */
+  public void writeConfigIfNewer(ClusterConfig config) {
+    FileLocks.callLocked(
         root.resolve(".config.lock"),
         () -> {
-          ClusterConfig current = readConfig();
-          ClusterConfig next = change.apply(current);
-          if (!next.equals(current)) {
-            writeConfig(next);
+          boolean isNewer = config.revision() > readConfig().revision();
+          if (isNewer) {
+            writeConfig(config);
           }
-          return next;
+          return isNewer;
         });
   }
 

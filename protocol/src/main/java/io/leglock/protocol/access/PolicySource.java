@@ -1,0 +1,27 @@
+package io.leglock.protocol.access;
+
+/** A process's view of the replicated access policy. It is thread-safe. */
+public interface PolicySource {
+  /** Why a process serves no trading request while {@link #hasLease} is false. */
+  String NO_LEASE_REASON =
+      "tokens and limits are unconfirmed: no majority of any shard's nodes has answered";
+
+  /** Returns the last known policy. */
+  AccessPolicy getPolicy();
+
+  /** Returns whether the next call of {@link #getPolicy} includes every completed change. */
+  boolean hasLease();
+
+  /** A policy that never changes. */
+  record Fixed(AccessPolicy policy) implements PolicySource {
+    @Override
+    public AccessPolicy getPolicy() {
+      return policy;
+    }
+
+    @Override
+    public boolean hasLease() {
+      return true;
+    }
+  }
+}
