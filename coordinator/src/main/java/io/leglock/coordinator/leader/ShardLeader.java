@@ -216,11 +216,7 @@ public final class ShardLeader implements GroupListener {
 
   /** Runs {@code read} once this replica provably has every outcome reported before this call. */
   public void readLinearizably(Requester requester, Runnable read) {
-    if (rollbackDetector.isAnyVenueVerified()) {
-      statusReader.readLinearizably(requester, read);
-    } else {
-      requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
-    }
+    statusReader.readLinearizably(requester, read);
   }
 
   public void readStatus(Requester requester, GroupId id) {

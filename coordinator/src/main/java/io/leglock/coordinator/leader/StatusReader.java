@@ -28,6 +28,10 @@ final class StatusReader {
   }
 
   void readLinearizably(Requester requester, Runnable read) {
+    if (!rollbackDetector.isAnyVenueVerified()) {
+      requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
+      return;
+    }
     if (pendingReadCount >= MAX_PENDING_READS) {
       requester.sendError(ErrorCode.OVERLOADED, MAX_PENDING_READS + " reads are waiting");
       return;
