@@ -1,5 +1,6 @@
 package io.leglock.simulation;
 
+import io.leglock.simulation.fault.DataLoss;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.ClusterShape;
@@ -97,7 +98,7 @@ public final class Simulation {
     if (context.random().nextBoolean(0.25)) {
       ScriptedFaults scripts = new ScriptedFaults(cluster, workload, faults, liveness);
       List<Runnable> choices =
-          List.of(scripts::runStaleMajority, scripts::runFullRestart, scripts::runNodeReplacement);
+          List.of(scripts::runStaleMajority, scripts::runFullRestart, scripts::runNodeReplacement, scripts::runScatteredDamage);
       context.random().pickElement(choices).run();
       liveness.awaitReadyCluster();
     }
@@ -108,6 +109,9 @@ public final class Simulation {
         List.of(liveness::checkPeersOnly, liveness::checkShardOnly, () -> {});
     context.random().pickElement(partialChecks).run();
     liveness.checkFullRecovery();
+    if (context.random().nextBoolean(0.25)) {
+      new DataLoss(cluster, workload, faults, liveness).runPhase();
+    }
   }
 
   private RunResult createResult(@Nullable Violation violation) {

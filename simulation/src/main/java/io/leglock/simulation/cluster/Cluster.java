@@ -1,5 +1,6 @@
 package io.leglock.simulation.cluster;
 
+import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
@@ -28,6 +29,7 @@ public final class Cluster {
   private final History history;
   private final LedgerInvariants ledgerInvariants;
   private final ClientInvariants clientInvariants;
+  private final MessageInvariants messageInvariants;
   private final SimulatedNetwork network;
   private final List<CoordinatorProcess> coordinators = new ArrayList<>();
   private final List<VenueProcess> venues = new ArrayList<>();
@@ -42,7 +44,8 @@ public final class Cluster {
     ledgerInvariants = new LedgerInvariants(history);
     clientInvariants = new ClientInvariants(history, context.scheduler());
     network = new SimulatedNetwork(context);
-    network.addObserver(new MessageInvariants(history));
+    messageInvariants = new MessageInvariants(history);
+    network.addObserver(messageInvariants);
     topology =
         shape.createTopology(
             1,
@@ -82,6 +85,10 @@ public final class Cluster {
     return ledgerInvariants;
   }
 
+  public MessageInvariants getMessageInvariants() {
+    return messageInvariants;
+  }
+
   public SimulatedNetwork getNetwork() {
     return network;
   }
@@ -117,7 +124,26 @@ public final class Cluster {
 
   /** Describes a shard that lacks a leader, its desired membership or a ready replica. */
   public Optional<String> findUnreadyShard() {
-    for (int shard = 0; shard < shape.shardCount(); shard++) {
+    return shape.listShards().stream().flatMap(shard -> findUnreadyReplica(shard).stream()).findFirst();
+  }
+
+  /** Describes a replica of {@code shard} whose group file has other bytes than were archived. */
+  public Optional<String> findDamagedGroupFile(int shard) {
+    return listReplicas(shard).stream()
+        .filter(replica -> replica.findGroupFile(shard).map(DiskFiles::readFile).filter(history.getArchive(shard)::matchesFile).isEmpty())
+        .findFirst()
+        .map(replica -> replica + " has a damaged group file and reports " + replica.findStatus(shard));
+  }
+
+  /** Returns whether no replica of {@code shard} claims to be ready, and one names a stop. */
+  public boolean isShardStopped(int shard) {
+    List<ShardStatus> statuses = listReplicas(shard).stream().flatMap(replica -> replica.findStatus(shard).stream()).toList();
+    return statuses.stream().allMatch(status -> status.waitReason() != null)
+        && statuses.stream().anyMatch(status -> status.stop() != null);
+  }
+
+  /** Like {@link #findUnreadyShard}, for one {@code shard}. */
+  public Optional<String> findUnreadyReplica(int shard) {
       List<Integer> desiredNodes = topology.shards().get(shard).nodes();
       for (CoordinatorProcess replica : listReplicas(shard)) {
         Optional<ShardStatus> status = replica.findStatus(shard);
@@ -131,7 +157,6 @@ public final class Cluster {
           || !Set.copyOf(leader.get().votingNodes()).equals(Set.copyOf(desiredNodes))) {
         return Optional.of("shard " + shard + " on " + desiredNodes + " has the leader " + leader);
       }
-    }
     return Optional.empty();
   }
 

@@ -48,6 +48,14 @@ public record ClusterShape(
         random.pickElement(List.of(-1L, 0xFFL)));
   }
 
+  public List<Integer> listShards() {
+    return IntStream.range(0, shardCount).boxed().toList();
+  }
+
+  public List<Integer> listShardsOfLane(int lane) {
+    return listShards().stream().filter(shard -> shard % laneCount == lane).toList();
+  }
+
   /** Returns a membership for one shard. */
   public List<Integer> drawReplicaNodes(SeededRandom random) {
     return random.pickElements(IntStream.range(0, nodeCount).boxed().toList(), replicaCount);

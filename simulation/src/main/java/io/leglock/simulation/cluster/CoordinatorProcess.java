@@ -1,5 +1,7 @@
 package io.leglock.simulation.cluster;
 
+import io.leglock.simulation.runtime.DiskFiles;
+import java.nio.file.Path;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.protocol.access.AccessPolicy;
@@ -54,6 +56,18 @@ public final class CoordinatorProcess extends NodeProcess {
     return archive == null ? 0 : archive.getSize();
   }
 
+  public Optional<Path> findGroupFile(int shard) {
+    return DiskFiles.listFiles(getPath("archive"), "shard-" + shard + ".groups").stream().findFirst();
+  }
+
+  public List<Path> listIndexRuns(int shard) {
+    return DiskFiles.listFiles(getPath("archive/shard-" + shard + ".index"), ".run");
+  }
+
+  public List<Path> listLogSegments(int lane) {
+    return DiskFiles.listFiles(getPath("log-" + lane), ".log");
+  }
+
   public void beginShutdown() {
     submitToLanes(CoordinatorLane::beginShutdown);
   }
@@ -64,7 +78,7 @@ public final class CoordinatorProcess extends NodeProcess {
   }
 
   @Override
-  protected List<EventLoop> createLoops() {
+  List<EventLoop> openActors() {
     ArchiveStore store = openStore();
     return IntStream.range(0, cluster.getShape().laneCount())
         .mapToObj(laneIndex -> createLoop(laneIndex, store))
@@ -106,7 +120,7 @@ public final class CoordinatorProcess extends NodeProcess {
             context.random(),
             name -> createExecutor());
     try {
-      return new ArchiveStore(getDisk().getRoot().resolve("archive"), diskFaults, settings);
+      return new ArchiveStore(getPath("archive"), diskFaults, settings);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

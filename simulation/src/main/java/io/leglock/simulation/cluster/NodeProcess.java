@@ -1,6 +1,12 @@
 package io.leglock.simulation.cluster;
 
+import io.leglock.storage.log.CorruptLogException;
+import io.leglock.storage.log.LogQuarantine;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.nio.file.Path;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.SeededRandom;
 import io.leglock.simulation.runtime.SimulatedExecutor;
 import io.leglock.simulation.runtime.SimulatedProcess;
@@ -36,8 +42,8 @@ public abstract class NodeProcess extends SimulatedProcess {
     return index;
   }
 
-  public final MemoryDisk getDisk() {
-    return disk;
+  public final MemoryDisk getBackup() {
+    return backup;
   }
 
   /** Keeps a copy of what is durable now. Before the first call, the backup is an empty disk. */
@@ -61,8 +67,15 @@ public abstract class NodeProcess extends SimulatedProcess {
   /** Passes the cluster's current topology to the running actors. */
   abstract void reloadTopology();
 
-  /** Called after a crash, when {@link #getDisk} has what the next start will find. */
+  /** Called after a crash, when the disk has what the next start will find. */
   abstract void onStopped();
+
+  /** Creates the actors from what is on disk, in lane order. */
+  abstract List<EventLoop> openActors();
+
+  final Path getPath(String relativePath) {
+    return disk.getRoot().resolve(relativePath);
+  }
 
   final MemoryLog openLog(String directoryName) {
     MemoryLog log = new MemoryLog(disk, directoryName, diskFaults);
@@ -78,6 +91,29 @@ public abstract class NodeProcess extends SimulatedProcess {
     BackgroundExecutor executor = new SimulatedExecutor(this);
     writers.add(executor::awaitTasks);
     return executor;
+  }
+
+  /** As the server does, moves each damaged log aside and starts again. */
+  @Override
+  protected final List<EventLoop> createLoops() {
+    while (true) {
+      try {
+        return openActors();
+      } catch (CorruptLogException damage) {
+        context.trace().recordEvent(this + " finds that " + damage.getMessage());
+        context.metrics().countEvent("log_quarantined");
+        quarantineLog(damage);
+        stopProcess(/* isHostUp= */ true);
+      }
+    }
+  }
+
+  private void quarantineLog(CorruptLogException damage) {
+    try {
+      LogQuarantine.moveDamagedLog(disk.getRoot(), damage);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.leglock.simulation.cluster;
 
+import io.leglock.simulation.runtime.DiskFiles;
+import io.leglock.storage.log.CorruptLogException;
 import io.leglock.participant.ParticipantSettings;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
@@ -67,8 +69,21 @@ public final class VenueProcess extends NodeProcess {
   @Override
   public void restoreBackup() {
     super.restoreBackup();
+    onLedgerChanged();
+  }
+
+  public List<Path> listLedgerSegments() {
+    return DiskFiles.listFiles(getPath(LEDGER_DIRECTORY), ".log");
+  }
+
+  /** Rewinds the recorded ledger to what the next start will find. */
+  public void onLedgerChanged() {
     durableEvents.clear();
-    durableEvents.addAll(readLedger());
+    try {
+      durableEvents.addAll(readLedger());
+    } catch (CorruptLogException e) {
+      context.trace().recordEvent(this + " has lost its ledger");
+    }
     cluster.getLedgerInvariants().onDiskReplaced(getIndex(), durableEvents);
   }
 
@@ -78,7 +93,7 @@ public final class VenueProcess extends NodeProcess {
   }
 
   @Override
-  protected List<EventLoop> createLoops() {
+  List<EventLoop> openActors() {
     Address address = Address.ofVenue(getIndex());
     MemoryLog log = openLog(LEDGER_DIRECTORY);
     // Each start writes a checkpoint first, so a new reader needs none of the earlier records.
@@ -109,7 +124,7 @@ public final class VenueProcess extends NodeProcess {
 
   private List<LedgerEvent> readLedger() {
     List<LedgerEvent> events = new ArrayList<>();
-    Path directory = getDisk().getRoot().resolve(LEDGER_DIRECTORY);
+    Path directory = getPath(LEDGER_DIRECTORY);
     if (Files.exists(directory)) {
       LogReader.readRecords(directory, new LedgerReader(events::add)::readRecord);
     }

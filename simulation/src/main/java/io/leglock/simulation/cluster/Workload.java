@@ -20,6 +20,7 @@ public final class Workload {
   private static final long MID_TICKS = 10_000;
   private static final long LIMIT_DISTANCE_TICKS = 25;
   private static final int RECENT_GROUP_COUNT = 8;
+  private static final int REPEATED_GROUP_COUNT = 30;
 
   private final Cluster cluster;
   private final SeededRandom random;
@@ -45,6 +46,25 @@ public final class Workload {
       submitGroup(new Group(known.id(), drawLegs()));
     } else {
       submitGroup(known);
+    }
+  }
+
+  /** Sends 5 to 19 requests, and lets up to 20 ms pass after each. */
+  public void sendRandomRequests() {
+    for (int count = random.nextInt(5, 20); count > 0; count--) {
+      sendRandomRequest();
+      cluster.getContext().scheduler().runFor(random.nextLong(20 * MILLISECOND_NS));
+    }
+  }
+
+  /** Reads or resubmits each of the newest groups, which a shard with old data has forgotten. */
+  public void repeatRecentGroups() {
+    for (Group group : groups.subList(Math.max(0, groups.size() - REPEATED_GROUP_COUNT), groups.size())) {
+      if (random.nextBoolean()) {
+        readStatusOnRandomNode(group.id());
+      } else {
+        submitGroup(group);
+      }
     }
   }
 

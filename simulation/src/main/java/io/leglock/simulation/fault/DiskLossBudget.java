@@ -1,5 +1,6 @@
 package io.leglock.simulation.fault;
 
+import java.util.List;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.ClusterShape;
 import io.leglock.simulation.cluster.NodeProcess;
@@ -10,7 +11,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
- * Keeps old and empty disks within what the protocol tolerates: a minority of a shard's replicas at
+ * Keeps old, empty and damaged disks within what the protocol tolerates: a minority of a shard's replicas at
  * a time, and one venue of a group.
  */
 final class DiskLossBudget {
@@ -18,56 +19,72 @@ final class DiskLossBudget {
 
   private final Cluster cluster;
   private final VenueProcess unreliableVenue;
-  private final Set<Integer> damagedNodes = new TreeSet<>();
-  private final int[] archiveSizesAtLoss;
-  private long caughtUpNs = NOT_CAUGHT_UP;
+  private final List<ShardBudget> shardBudgets;
 
   DiskLossBudget(Cluster cluster) {
     this.cluster = cluster;
     unreliableVenue = cluster.getContext().random().pickElement(cluster.getVenues());
-    archiveSizesAtLoss = new int[cluster.getShape().shardCount()];
+    shardBudgets = cluster.getShape().listShards().stream().map(ShardBudget::new).toList();
   }
 
   VenueProcess getUnreliableVenue() {
     return unreliableVenue;
   }
 
-  /** Returns whether {@code node} may lose its disk now, and if so counts the loss. */
-  boolean tryAcquire(NodeProcess node) {
+  /** Returns whether {@code node} may lose data of {@code shards} now, and if so counts the loss. */
+  boolean tryAcquire(NodeProcess node, List<Integer> shards) {
     if (node instanceof VenueProcess) {
       return node == unreliableVenue;
     }
-    ClusterShape shape = cluster.getShape();
-    // A shard that moves between nodes can have one voter fewer for a while.
-    int maxDamagedCount = shape.nodeCount() > shape.replicaCount() ? 1 : shape.replicaCount() / 2;
-    if (!damagedNodes.contains(node.getIndex()) && damagedNodes.size() >= maxDamagedCount) {
+    if (!shards.stream().allMatch(shard -> shardBudgets.get(shard).permitsLoss(node.getIndex()))) {
       return false;
     }
-    damagedNodes.add(node.getIndex());
-    Arrays.setAll(archiveSizesAtLoss, cluster.getHistory()::getArchiveSize);
-    caughtUpNs = NOT_CAUGHT_UP;
+    shards.forEach(shard -> shardBudgets.get(shard).addLoss(node.getIndex()));
     return true;
   }
 
-  /** Frees the budget once the damaged nodes have caught up and have synced what they received. */
   void releaseRepairedNodes() {
-    if (damagedNodes.isEmpty() || !hasCaughtUp()) {
-      caughtUpNs = NOT_CAUGHT_UP;
-    } else if (caughtUpNs == NOT_CAUGHT_UP) {
-      caughtUpNs = cluster.getContext().scheduler().getNowNs();
-    } else {
-      damagedNodes.removeIf(
-          node -> cluster.getCoordinators().get(node).hasSyncedThrough(caughtUpNs));
-    }
+    shardBudgets.forEach(ShardBudget::releaseRepairedNodes);
   }
 
-  private boolean hasCaughtUp() {
-    return cluster.findUnreadyShard().isEmpty()
-        && IntStream.range(0, archiveSizesAtLoss.length)
-            .allMatch(
-                shard ->
-                    cluster.listReplicas(shard).stream()
-                        .allMatch(
-                            replica -> replica.getArchiveSize(shard) >= archiveSizesAtLoss[shard]));
+  private final class ShardBudget {
+    private final int shard;
+    private final Set<Integer> damagedNodes = new TreeSet<>();
+    private int archiveSizeAtLoss;
+    private long caughtUpNs = NOT_CAUGHT_UP;
+
+    ShardBudget(int shard) {
+      this.shard = shard;
+    }
+
+    boolean permitsLoss(int node) {
+      ClusterShape shape = cluster.getShape();
+      // A shard that moves between nodes can have one voter fewer for a while.
+      int maxDamagedCount = shape.nodeCount() > shape.replicaCount() ? 1 : shape.replicaCount() / 2;
+      return damagedNodes.contains(node) || damagedNodes.size() < maxDamagedCount;
+    }
+
+    void addLoss(int node) {
+      damagedNodes.add(node);
+      archiveSizeAtLoss = cluster.getHistory().getArchive(shard).getSize();
+      caughtUpNs = NOT_CAUGHT_UP;
+    }
+
+    /** Frees the budget once the damaged nodes have caught up and have synced what they received. */
+    void releaseRepairedNodes() {
+      if (damagedNodes.isEmpty() || !hasCaughtUp()) {
+        caughtUpNs = NOT_CAUGHT_UP;
+      } else if (caughtUpNs == NOT_CAUGHT_UP) {
+        caughtUpNs = cluster.getContext().scheduler().getNowNs();
+      } else {
+        damagedNodes.removeIf(node -> cluster.getCoordinators().get(node).hasSyncedThrough(caughtUpNs));
+      }
+    }
+
+    private boolean hasCaughtUp() {
+      return cluster.findUnreadyReplica(shard).isEmpty()
+          && cluster.listReplicas(shard).stream().allMatch(replica -> replica.getArchiveSize(shard) >= archiveSizeAtLoss)
+          && cluster.findDamagedGroupFile(shard).isEmpty();
+    }
   }
 }

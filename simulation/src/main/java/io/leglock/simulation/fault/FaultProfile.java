@@ -74,5 +74,22 @@ record FaultProfile(
           0.05,
           500);
 
-  static final List<FaultProfile> PROFILES = List.of(EVEN_MIX, VENUE_RESTARTS, REPLICA_CHANGES);
+  private static final FaultProfile FAILING_DISKS =
+      new FaultProfile(
+          List.of(
+              FaultKind.ARCHIVE_DAMAGE,
+              FaultKind.ARCHIVE_DAMAGE,
+              FaultKind.ARCHIVE_DAMAGE,
+              FaultKind.LOG_DAMAGE,
+              FaultKind.LOG_DAMAGE,
+              FaultKind.OLD_DISK,
+              FaultKind.CRASH,
+              FaultKind.CRASH_COORDINATORS,
+              FaultKind.SLOW_DISK,
+              FaultKind.ISOLATION),
+          List.of(MessageType.CONSENSUS_MESSAGE, MessageType.ARCHIVE_REQUEST, MessageType.ARCHIVE_PAGE),
+          0.15,
+          500);
+
+  static final List<FaultProfile> PROFILES = List.of(EVEN_MIX, VENUE_RESTARTS, REPLICA_CHANGES, FAILING_DISKS);
 }

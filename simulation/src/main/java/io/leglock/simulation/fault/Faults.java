@@ -29,6 +29,7 @@ public final class Faults {
   private final SeededRandom random;
   private final SimulatedNetwork network;
   private final DiskLossBudget diskLossBudget;
+  private final DiskDamage damage;
   private final Set<NodeProcess> stoppingNodes = new LinkedHashSet<>();
   private int healCount;
 
@@ -37,6 +38,7 @@ public final class Faults {
     context = cluster.getContext();
     random = context.random();
     network = cluster.getNetwork();
+    damage = new DiskDamage(cluster);
     diskLossBudget = new DiskLossBudget(cluster);
     context
         .scheduler()
@@ -75,7 +77,7 @@ public final class Faults {
   /** Crashes {@code node}, and gives it its backup or an empty disk if the budget allows. */
   void replaceDisk(NodeProcess node, boolean isEmpty) {
     crashNode(node);
-    if (diskLossBudget.tryAcquire(node)) {
+    if (diskLossBudget.tryAcquire(node, cluster.getShape().listShards())) {
       String event =
           (node instanceof VenueProcess ? "venue" : "replica")
               + (isEmpty ? "_empty_disk" : "_old_disk");
@@ -86,6 +88,19 @@ public final class Faults {
       }
       node.restoreBackup();
     }
+  }
+
+  /** Damages the group file of {@code shard} on {@code node}, if the budget allows. */
+  void damageGroupFile(CoordinatorProcess node, int shard) {
+    if (diskLossBudget.tryAcquire(node, List.of(shard))) {
+      damage.damageGroupFile(node, shard);
+    }
+  }
+
+  /** Damages the index of {@code shard} on any number of nodes. An index is derived data. */
+  void damageIndexes(int shard) {
+    List<CoordinatorProcess> nodes = cluster.getCoordinators();
+    random.pickElements(nodes, random.nextInt(nodes.size() + 1)).forEach(node -> damage.damageIndex(node, shard));
   }
 
   /** Returns the only venue whose disk may be replaced. */
@@ -105,6 +120,8 @@ public final class Faults {
       case GRACEFUL_RESTART -> restartGracefully(node, durationNs);
       case OLD_DISK -> restartOnOldDisk(node, durationNs);
       case EMPTY_DISK -> restartOnOtherDisk(node, true, durationNs);
+      case ARCHIVE_DAMAGE -> damageArchive(node, durationNs);
+      case LOG_DAMAGE -> damageLog(node, durationNs);
       case PAUSE -> node.pauseFor(durationNs);
       case ISOLATION -> isolateNode(node, durationNs);
       case PARTITION -> splitCluster(durationNs);
@@ -210,6 +227,31 @@ public final class Faults {
   private void restartOnOtherDisk(NodeProcess node, boolean isEmpty, long downtimeNs) {
     replaceDisk(node, isEmpty);
     scheduleUnlessHealed(downtimeNs, node::startProcess);
+  }
+
+  private void damageArchive(NodeProcess node, long downtimeNs) {
+    if (random.nextBoolean()) {
+      restartNode(node, downtimeNs);
+    }
+    int shard = random.nextInt(cluster.getShape().shardCount());
+    if (node instanceof CoordinatorProcess coordinator && random.nextBoolean(0.7)) {
+      damageGroupFile(coordinator, shard);
+    } else {
+      damageIndexes(shard);
+    }
+  }
+
+  private void damageLog(NodeProcess node, long downtimeNs) {
+    restartNode(node, downtimeNs);
+    int lane = random.nextInt(cluster.getShape().laneCount());
+    if (!diskLossBudget.tryAcquire(node, cluster.getShape().listShardsOfLane(lane))) {
+      return;
+    }
+    if (node instanceof CoordinatorProcess coordinator) {
+      damage.damageLog(coordinator, lane);
+    } else {
+      damage.damageLedger((VenueProcess) node);
+    }
   }
 
   private void isolateNode(NodeProcess node, long durationNs) {

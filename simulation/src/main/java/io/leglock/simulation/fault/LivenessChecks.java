@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 /** Heals part or all of a cluster and requires progress, which no safety check does. */
 public final class LivenessChecks {
   private static final long RECOVERY_TIMEOUT_NS = 10 * SECOND_NS;
+  private static final long SCRUB_INTERVAL_NS = 10 * SECOND_NS;
   private static final long RETRY_INTERVAL_NS = 50 * MILLISECOND_NS;
 
   private final Cluster cluster;
@@ -96,31 +97,69 @@ public final class LivenessChecks {
   /** With everything healed, new groups commit, every group finishes and no outcome is lost. */
   public void checkFullRecovery() {
     awaitReadyCluster();
-    List<Integer> shards = IntStream.range(0, cluster.getShape().shardCount()).boxed().toList();
+    List<Integer> shards = cluster.getShape().listShards();
+    awaitNewCommits(shards);
+    List<Integer> venues = cluster.getVenues().stream().map(VenueProcess::getIndex).toList();
+    awaitTermination("healed", () -> ledgers.findOpenLock(venues));
+    awaitReadableOutcomes(shards);
+    awaitRecovery(cluster.getHistory()::findUnfinishedGroup);
+    shards.forEach(shard -> awaitRecovery(() -> findShortArchive(shard)));
+    shards.forEach(shard -> awaitScrub(() -> findUnrepairedReplica(shard)));
+  }
+
+  /** With everything healed, each shard has every outcome and serves, or is damaged and stopped. */
+  void checkStopOrRecovery(List<Integer> damagedShards) {
+    faults.healCluster();
+    context.scheduler().runFor(RETRY_INTERVAL_NS);
+    Predicate<Integer> isStopped = shard -> damagedShards.contains(shard) && cluster.isShardStopped(shard);
+    List<Integer> servingShards = new ArrayList<>();
+    for (int shard : cluster.getShape().listShards()) {
+      awaitScrub(() -> isStopped.test(shard) ? Optional.empty() : findUnrepairedReplica(shard));
+      if (!isStopped.test(shard)) {
+        servingShards.add(shard);
+      }
+      if (damagedShards.contains(shard)) {
+        context.metrics().countEvent(isStopped.test(shard) ? "loss_stopped" : "loss_repaired");
+      }
+    }
+    awaitNewCommits(servingShards);
+    awaitReadableOutcomes(servingShards);
+  }
+
+  /** Commits a group with a leg at every venue on each of {@code shards}. */
+  void awaitNewCommits(List<Integer> shards) {
     awaitResults(
         "no new group commits on shard ",
         shards,
         workload::submitToAllVenues,
         result -> result.status() == GroupStatus.COMMITTED);
-    List<Integer> venues = cluster.getVenues().stream().map(VenueProcess::getIndex).toList();
-    awaitTermination("healed", () -> ledgers.findOpenLock(venues));
-    awaitResults(
-        "no outcome is readable for ",
-        workload.listBegunIds(),
-        workload::readStatus,
-        result -> result.outcome() != null);
-    awaitRecovery(cluster.getHistory()::findUnfinishedGroup);
-    shards.forEach(shard -> awaitRecovery(() -> findShortArchive(shard)));
   }
 
   void awaitRecovery(Supplier<Optional<String>> problemFinder) {
     awaitNoProblem(Invariant.RECOVERY, RECOVERY_TIMEOUT_NS, problemFinder);
   }
 
+  private void awaitScrub(Supplier<Optional<String>> problemFinder) {
+    awaitNoProblem(Invariant.RECOVERY, SCRUB_INTERVAL_NS + RECOVERY_TIMEOUT_NS, problemFinder);
+  }
+
+  private void awaitReadableOutcomes(List<Integer> shards) {
+    int shardCount = cluster.getShape().shardCount();
+    awaitResults(
+        "no outcome is readable for ",
+        workload.listBegunIds().stream().filter(id -> shards.contains(id.computeShard(shardCount))).toList(),
+        workload::readStatus,
+        result -> result.outcome() != null);
+  }
+
+  private Optional<String> findUnrepairedReplica(int shard) {
+    return cluster.findUnreadyReplica(shard).or(() -> findShortArchive(shard)).or(() -> cluster.findDamagedGroupFile(shard));
+  }
+
   private Optional<String> findShortArchive(int shard) {
     return cluster.listReplicas(shard).stream()
         .filter(
-            replica -> replica.getArchiveSize(shard) < cluster.getHistory().getArchiveSize(shard))
+            replica -> replica.getArchiveSize(shard) < cluster.getHistory().getArchive(shard).getSize())
         .findFirst()
         .map(replica -> replica + " lacks outcomes of shard " + shard);
   }

@@ -46,19 +46,19 @@ public final class ScriptedFaults {
     followers.remove(leader);
     List<CoordinatorProcess> staleNodes = random.pickElements(followers, followers.size() / 2 + 1);
     CoordinatorProcess restoredNode = staleNodes.get(0);
-    submitGroups();
+    workload.sendRandomRequests();
     restoredNode.takeBackup();
     Runnable reconnection =
         faults.cutLinks(staleNodes.subList(1, staleNodes.size()), cluster.getCoordinators());
-    submitGroups();
+    workload.sendRandomRequests();
     cluster.listReplicas(SHARD).stream()
         .filter(node -> !staleNodes.contains(node))
         .forEach(faults::crashNode);
     faults.replaceDisk(restoredNode, random.nextBoolean(0.3));
     restoredNode.startProcess();
     reconnection.run();
-    int outcomeCount = cluster.getHistory().getArchiveSize(SHARD);
-    submitGroups();
+    int outcomeCount = cluster.getHistory().getArchive(SHARD).getSize();
+    workload.sendRandomRequests();
     context.scheduler().runFor(SECOND_NS);
     if (staleNodes.stream().allMatch(node -> node.getArchiveSize(SHARD) < outcomeCount)) {
       context.metrics().countEvent("script_stale_majority");
@@ -69,16 +69,32 @@ public final class ScriptedFaults {
   /** Every node loses power at once, under load. */
   public void runFullRestart() {
     context.metrics().countEvent("script_full_restart");
-    submitGroups();
+    workload.sendRandomRequests();
     cluster.listNodes().forEach(node -> cluster.getNetwork().crashProcess(node, false));
+  }
+
+  /**
+   * All coordinators stop. Each shard's group file is damaged on another node, and every index may
+   * be. Each shard still has intact replicas, so all must recover.
+   */
+  public void runScatteredDamage() {
+    context.metrics().countEvent("script_scattered_damage");
+    for (int count = random.nextInt(2, 10); count > 0; count--) {
+      workload.sendRandomRequests();
+    }
+    cluster.getCoordinators().forEach(faults::crashNode);
+    for (int shard : cluster.getShape().listShards()) {
+      faults.damageGroupFile(cluster.getCoordinators().get(shard), shard);
+      faults.damageIndexes(shard);
+    }
   }
 
   /** A node and its disk die. A spare node replaces it, or else it returns empty. */
   public void runNodeReplacement() {
-    submitGroups();
+    workload.sendRandomRequests();
     CoordinatorProcess deadNode = random.pickElement(cluster.listReplicas(SHARD));
     faults.replaceDisk(deadNode, true);
-    submitGroups();
+    workload.sendRandomRequests();
     if (cluster.getShape().nodeCount() == cluster.getShape().replicaCount()) {
       return;
     }
@@ -92,7 +108,7 @@ public final class ScriptedFaults {
           shard,
           replicas.stream().map(node -> (node == deadNode ? spare : node).getIndex()).toList());
     }
-    submitGroups();
+    workload.sendRandomRequests();
     liveness.awaitRecovery(cluster::findUnreadyShard);
   }
 
@@ -101,13 +117,6 @@ public final class ScriptedFaults {
     if (status.waitReason() == null) {
       throw new Violation(
           Invariant.DURABILITY, "a majority that lacks outcomes is serving: " + status);
-    }
-  }
-
-  private void submitGroups() {
-    for (int count = random.nextInt(5, 20); count > 0; count--) {
-      workload.sendRandomRequest();
-      context.scheduler().runFor(random.nextLong(20 * MILLISECOND_NS));
     }
   }
 }

@@ -31,7 +31,7 @@ public final class History {
   private final Consumer<Violation> violationHandler;
   private final Map<GroupId, GroupHistory> groupsById = new LinkedHashMap<>();
   private final Map<GroupKey, GroupHistory> groupsByKey = new HashMap<>();
-  private final Map<Integer, List<FinalGroup>> archivesByShard = new HashMap<>();
+  private final Map<Integer, ArchiveHistory> archivesByShard = new HashMap<>();
 
   public History(Consumer<Violation> violationHandler) {
     this.violationHandler = violationHandler;
@@ -39,15 +39,15 @@ public final class History {
 
   /** Checks that all replicas archive the same outcome at {@code position}, forever. */
   public void onArchived(int shard, long position, FinalGroup archived) {
-    List<FinalGroup> archive = archivesByShard.computeIfAbsent(shard, unused -> new ArrayList<>());
+    ArchiveHistory archive = getArchive(shard);
     GroupHistory group = getGroup(archived.group().id());
-    if (position == archive.size()) {
+    if (position == archive.getSize()) {
       checkGroup(
           group.outcome == null, Invariant.SINGLE_ATTEMPT, group, "archived at two positions");
-      archive.add(archived);
+      archive.addGroup(archived);
     }
     checkGroup(
-        archive.get((int) position).equals(archived),
+        archive.getGroup(position).equals(archived),
         Invariant.DURABILITY,
         group,
         "two replicas differ at an archive position");
@@ -60,9 +60,8 @@ public final class History {
     recordOutcome(group, archived.outcome());
   }
 
-  /** Returns the size of the longest archive that any replica of {@code shard} has had. */
-  public int getArchiveSize(int shard) {
-    return archivesByShard.getOrDefault(shard, List.of()).size();
+  public ArchiveHistory getArchive(int shard) {
+    return archivesByShard.computeIfAbsent(shard, unused -> new ArchiveHistory());
   }
 
   public long countBrokenGroups() {

@@ -28,6 +28,11 @@ public final class MessageInvariants implements MessageObserver {
     this.history = history;
   }
 
+  /** Permits new leaders in past terms, which replicas that all lost their votes cannot avoid. */
+  public void forgetLeaders() {
+    leadersByTerm.clear();
+  }
+
   @Override
   public void onSend(Address sender, Message body, long localNs) {
     if (++messageCount > MAX_MESSAGE_COUNT) {

@@ -102,7 +102,7 @@ public abstract class SimulatedProcess {
     }
   }
 
-  final void stopProcess(boolean isHostUp) {
+  protected final void stopProcess(boolean isHostUp) {
     this.isHostUp = isHostUp;
     loops.forEach(EventLoop::stopLoop);
     loops.clear();

@@ -1,0 +1,123 @@
+package io.leglock.simulation.fault;
+
+import static io.leglock.simulation.runtime.Scheduler.MILLISECOND_NS;
+
+import io.leglock.simulation.cluster.Cluster;
+import io.leglock.simulation.cluster.CoordinatorProcess;
+import io.leglock.simulation.cluster.Workload;
+import io.leglock.simulation.invariant.ArchiveHistory;
+import io.leglock.simulation.runtime.DiskFiles;
+import io.leglock.simulation.runtime.RunContext;
+import io.leglock.simulation.runtime.SeededRandom;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Ends a run with more damage than the protocol tolerates. Every safety invariant stays in force,
+ * so a shard that cannot recover all its outcomes must stop.
+ */
+public final class DataLoss {
+  /** Faults that delay the discovery of a loss, or could make a replica forget its stop. */
+  private static final List<FaultKind> LATER_FAULTS =
+      List.of(FaultKind.CRASH, FaultKind.CRASH_COORDINATORS, FaultKind.ISOLATION, FaultKind.PAUSE);
+
+  private final Cluster cluster;
+  private final Workload workload;
+  private final Faults faults;
+  private final LivenessChecks liveness;
+  private final DiskDamage damage;
+  private final RunContext context;
+  private final SeededRandom random;
+  private final int shard;
+
+  public DataLoss(Cluster cluster, Workload workload, Faults faults, LivenessChecks liveness) {
+    this.cluster = cluster;
+    this.workload = workload;
+    this.faults = faults;
+    this.liveness = liveness;
+    damage = new DiskDamage(cluster);
+    context = cluster.getContext();
+    random = context.random();
+    shard = random.nextInt(cluster.getShape().shardCount());
+  }
+
+  /** Requires a ready cluster, and may leave shards stopped. */
+  public void runPhase() {
+    List<Supplier<List<Integer>>> losses =
+        List.of(this::restoreAllCoordinators, this::restoreAllCoordinators, this::damageSameRecord, this::damageAllGroupFiles, this::damageAllLogs);
+    workload.sendRandomRequests();
+    List<Integer> damagedShards = random.pickElement(losses).get();
+    faults.healCluster();
+    for (int round = random.nextInt(2, 6); round > 0; round--) {
+      if (random.nextBoolean()) {
+        faults.injectFault(
+            random.pickElement(LATER_FAULTS),
+            random.pickElement(cluster.listNodes()),
+            random.nextLogUniform(10 * MILLISECOND_NS, 1_000 * MILLISECOND_NS));
+      }
+      workload.repeatRecentGroups();
+      workload.sendRandomRequests();
+      context.scheduler().runFor(random.nextLong(500 * MILLISECOND_NS));
+    }
+    liveness.checkStopOrRecovery(damagedShards);
+  }
+
+  /** Each method of this kind returns the shards that may stop. */
+  private List<Integer> restoreAllCoordinators() {
+    boolean isEmpty = random.nextBoolean(0.2);
+    cluster.getCoordinators().forEach(isEmpty ? CoordinatorProcess::discardBackup : CoordinatorProcess::takeBackup);
+    workload.sendRandomRequests();
+    liveness.awaitNewCommits(cluster.getShape().listShards());
+    recordLoss(isEmpty ? "loss_empty_coordinators" : "loss_old_coordinators");
+    cluster.getCoordinators().forEach(faults::crashNode);
+    cluster.getCoordinators().forEach(CoordinatorProcess::restoreBackup);
+    cluster.getMessageInvariants().forgetLeaders();
+    return cluster.getShape().listShards();
+  }
+
+  private List<Integer> damageSameRecord() {
+    recordLoss("loss_same_record");
+    List<CoordinatorProcess> replicas = crashSomeReplicas();
+    int commonBytes =
+        replicas.stream()
+            .mapToInt(node -> DiskFiles.readFile(node.findGroupFile(shard).orElseThrow()).length)
+            .min()
+            .orElseThrow();
+    if (commonBytes > ArchiveHistory.HEADER_BYTES) {
+      int offset = random.nextInt(ArchiveHistory.HEADER_BYTES, commonBytes);
+      for (CoordinatorProcess node : replicas) {
+        damage.damageFile(node, node.findGroupFile(shard).orElseThrow(), FileDamage.BIT_FLIP, offset);
+      }
+    }
+    return List.of(shard);
+  }
+
+  private List<Integer> damageAllGroupFiles() {
+    recordLoss("loss_all_group_files");
+    crashSomeReplicas().forEach(node -> damage.damageGroupFile(node, shard));
+    return List.of(shard);
+  }
+
+  private List<Integer> damageAllLogs() {
+    int lane = shard % cluster.getShape().laneCount();
+    List<Integer> shards = cluster.getShape().listShardsOfLane(lane);
+    liveness.awaitNewCommits(shards);
+    recordLoss("loss_all_logs");
+    cluster.getCoordinators().forEach(faults::crashNode);
+    cluster.getCoordinators().forEach(node -> damage.damageLog(node, lane));
+    cluster.getMessageInvariants().forgetLeaders();
+    return shards;
+  }
+
+  /** Returns all replicas of the shard, of which none, some or all have stopped. */
+  private List<CoordinatorProcess> crashSomeReplicas() {
+    List<CoordinatorProcess> replicas = cluster.listReplicas(shard);
+    random.pickElements(replicas, random.nextInt(replicas.size() + 1)).forEach(faults::crashNode);
+    return replicas;
+  }
+
+  private void recordLoss(String event) {
+    context.trace().recordEvent(event);
+    context.metrics().countEvent(event);
+  }
+}
