@@ -7,7 +7,7 @@ import io.leglock.protocol.codec.Encoder;
 /** The term and index of an entry, ordered as Raft orders logs in an election. */
 record LogPosition(int term, long index) implements Encodable {
   /** The end of an empty log. Index 1 stands for the initial membership. */
-  static final LogPosition ORIGIN = new LogPosition(0, 1);
+  static final LogPosition ORIGIN = new LogPosition(0, Replica.EMPTY_LOG_INDEX);
 
   boolean isBefore(LogPosition other) {
     return term != other.term ? term < other.term : index < other.index;

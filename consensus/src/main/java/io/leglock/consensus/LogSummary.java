@@ -1,5 +1,6 @@
 package io.leglock.consensus;
 
+import org.jspecify.annotations.Nullable;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
@@ -15,6 +16,13 @@ record LogSummary(int term, LogPosition position, Membership committed, Membersh
   /** The summary of a node with no record of the shard. Every replica's own is more advanced. */
   static final LogSummary EMPTY =
       new LogSummary(0, LogPosition.ORIGIN, Membership.NONE, Membership.NONE);
+
+  /** Advances this summary to {@code tombstone}, the one from an earlier removal, if that is later. */
+  LogSummary includeTombstone(@Nullable LogSummary tombstone) {
+    return tombstone == null || !position.isBefore(tombstone.position)
+        ? this
+        : new LogSummary(Math.max(term, tombstone.term), tombstone.position, tombstone.committed, tombstone.effective);
+  }
 
   @Override
   public void encode(Encoder out) {

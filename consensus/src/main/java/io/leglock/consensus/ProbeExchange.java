@@ -82,14 +82,7 @@ final class ProbeExchange {
 
   LogSummary summarizeLog() {
     LogPosition last = entries.getLastPosition();
-    if (tombstone != null && last.isBefore(tombstone.position())) {
-      return new LogSummary(
-          Math.max(core.getTerm(), tombstone.term()),
-          tombstone.position(),
-          tombstone.committed(),
-          tombstone.effective());
-    }
     return new LogSummary(
-        core.getTerm(), last, core.getCommittedMembership(), core.getEffectiveMembership());
+        core.getTerm(), last, core.getCommittedMembership(), core.getEffectiveMembership()).includeTombstone(tombstone);
   }
 }

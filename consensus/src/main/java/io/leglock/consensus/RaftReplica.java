@@ -57,8 +57,7 @@ final class RaftReplica implements Replica {
         new Applier(machine, entries, log, stored, validateNodes(shard, placement.initialNodes()));
     fence = new ReplyFence(context.random());
     sender = new PeerSender(context, shard, log, fence);
-    boolean isLogEmpty = !stored.hasReplica() && stored.getTombstone() == null;
-    boolean isLogLost = stored.isLogLost() || (isLogEmpty && machine.hasJoined());
+    boolean isLogLost = stored.isLogLost(machine.hasJoined());
     if (isLogLost) {
       context.metrics().countEvent("raft_log_lost");
       log.writeLogLost(true);

@@ -1,5 +1,6 @@
 package io.leglock.consensus;
 
+import java.util.HashMap;
 import io.leglock.consensus.PeerMessage.Probe;
 import io.leglock.consensus.PeerMessage.ProbeReply;
 import io.leglock.protocol.actor.Address;
@@ -26,6 +27,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   private final Checkpointer checkpointer;
   private final Map<Integer, StoredShard> closedShards;
   private final List<Integer> storedShards;
+  private final Map<Integer, LogSummary> summariesOfOpeningShards = new HashMap<>();
   private final List<RaftReplica> replicas = new ArrayList<>();
   private final Int2ObjectHashMap<RaftReplica> replicasByShard = new Int2ObjectHashMap<>();
 
@@ -82,6 +84,11 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   @Override
+  public void deferOpening(int shard, ShardPlacement placement) {
+    summariesOfOpeningShards.put(shard, closedShards.getOrDefault(shard, new StoredShard()).summarizeLog(placement.initialNodes()));
+  }
+
+  @Override
   public Replica openReplica(int shard, ShardPlacement placement, ReplicatedStateMachine machine) {
     if (replicasByShard.containsKey(shard)) {
       throw new IllegalStateException("shard " + shard + " is already open on " + context.self());
@@ -95,6 +102,7 @@ public final class RaftReplicaHost implements ReplicaHost {
             placement,
             machine);
     closedShards.remove(shard);
+    summariesOfOpeningShards.remove(shard);
     replicas.add(replica);
     replicasByShard.put(shard, replica);
     return replica;
@@ -175,11 +183,15 @@ public final class RaftReplicaHost implements ReplicaHost {
   }
 
   /**
-   * Answers for a shard with no replica here. A tombstone points the prober to a later membership.
+   * Answers for a shard with no open replica. A tombstone points the prober to a later membership.
    */
   private void answerProbe(int shard, int node, Probe probe) {
     StoredShard stored = closedShards.getOrDefault(shard, new StoredShard());
-    if (!stored.hasReplica()) {
+    LogSummary openingSummary = summariesOfOpeningShards.get(shard);
+    if (openingSummary != null) {
+      boolean isLogLost = stored.isLogLost(/* hasJoined= */ true);
+      new Envelope(0, 0, new ProbeReply(probe.nonce(), openingSummary, false, isLogLost, null)).send(context, shard, node);
+    } else if (!stored.hasReplica()) {
       LogSummary summary = Objects.requireNonNullElse(stored.getTombstone(), LogSummary.EMPTY);
       new Envelope(0, 0, new ProbeReply(probe.nonce(), summary, false, false, null))
           .send(context, shard, node);

@@ -5,6 +5,9 @@ import java.util.List;
 
 /** This node's member of one shard's Raft group. All calls come from the lane's thread. */
 public interface Replica {
+  /** The applied index of a replica that has applied no entry. */
+  long EMPTY_LOG_INDEX = 1;
+
   /**
    * Appends {@code entry} in the current leadership. Entries are applied in the order of their
    * proposal, with no gap, until {@link ReplicatedStateMachine#onLeadershipLost}. An entry is never

@@ -23,6 +23,12 @@ public interface ReplicaHost extends Actor {
   byte @Nullable [] findStoredSnapshot(int shard);
 
   /**
+   * Answers probes from the stored log of {@code shard} until {@link #openReplica}. Its state
+   * machine may be waiting for data that other replicas can apply only after their probes.
+   */
+  void deferOpening(int shard, ShardPlacement placement);
+
+  /**
    * Restores or creates the replica of {@code shard}. It first calls the machine on a later poll.
    */
   Replica openReplica(int shard, ShardPlacement placement, ReplicatedStateMachine machine);

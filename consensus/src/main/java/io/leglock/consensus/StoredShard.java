@@ -1,5 +1,6 @@
 package io.leglock.consensus;
 
+import java.util.Objects;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
@@ -48,8 +49,9 @@ final class StoredShard {
     return term > 0 || snapshot != null;
   }
 
-  boolean isLogLost() {
-    return isLogLost;
+  /** {@code hasJoined} says whether other data shows that this node had a replica. */
+  boolean isLogLost(boolean hasJoined) {
+    return isLogLost || (hasJoined && !hasReplica() && tombstone == null);
   }
 
   int getTerm() {
@@ -79,6 +81,19 @@ final class StoredShard {
 
   @Nullable LogSummary getTombstone() {
     return tombstone;
+  }
+
+  /** Returns what the replica will report to a probe once it is open. */
+  LogSummary summarizeLog(List<Integer> initialNodes) {
+    Membership committed = snapshot == null ? Membership.createInitial(initialNodes) : snapshot.membership();
+    Membership effective = committed;
+    LogPosition last = getBase();
+    for (Entry entry : entries) {
+      last = entry.getPosition();
+      effective = Objects.requireNonNullElse(entry.membership(), effective);
+      committed = entry.index() <= commitIndex ? effective : committed;
+    }
+    return new LogSummary(term, last, committed, effective).includeTombstone(tombstone);
   }
 
   /** Returns the state of a shard whose replica was removed. */

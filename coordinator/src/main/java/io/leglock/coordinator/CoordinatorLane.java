@@ -97,12 +97,8 @@ public final class CoordinatorLane implements Actor {
   public void onMessage(Address sender, Message message, long nowNs) {
     context.nowNs = nowNs;
     ShardMessage shardMessage = message.asShardMessage();
-    if (message instanceof ConsensusMessage consensusMessage) {
-      ShardReplica shard = shards.get(consensusMessage.shard());
-      // The host would answer for a replica that is opening as if this node had never had one.
-      if (shard == null || !shard.isOpening()) {
-        replicaHost.onMessage(sender, message, nowNs);
-      }
+    if (message instanceof ConsensusMessage) {
+      replicaHost.onMessage(sender, message, nowNs);
     } else if (sender.role() == Address.Role.CLIENT) {
       if (message instanceof ClientRequest request) {
         clients.onRequest(sender, request);

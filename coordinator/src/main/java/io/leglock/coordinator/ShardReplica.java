@@ -76,10 +76,9 @@ final class ShardReplica implements ReplicatedStateMachine {
     this.noticeBroadcaster = noticeBroadcaster;
     this.host = host;
     continueOpening();
-  }
-
-  boolean isOpening() {
-    return replica == null;
+    if (replica == null) {
+      host.deferOpening(index, lane.topology.shards().get(index));
+    }
   }
 
   private void continueOpening() {
@@ -256,7 +255,7 @@ final class ShardReplica implements ReplicatedStateMachine {
     ShardStatus status =
         replica == null ? ShardStatus.ofOpening(index, lane.getNode()) : replica.getStatus();
     caughtUp |= status.waitReason() == null;
-    if (status.appliedIndex() > 0) {
+    if (status.appliedIndex() > Replica.EMPTY_LOG_INDEX) {
       archive.markJoined();
     }
     archiveTransfer.setSourceNodes(lane.topology.shards().get(index).nodes(), status.votingNodes());

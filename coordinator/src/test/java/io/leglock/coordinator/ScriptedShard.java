@@ -272,6 +272,9 @@ final class ScriptedShard implements ReplicaHost, Replica {
   }
 
   @Override
+  public void deferOpening(int shard, ShardPlacement placement) {}
+
+  @Override
   public Replica openReplica(int index, ShardPlacement placement, ReplicatedStateMachine machine) {
     return this;
   }

@@ -60,6 +60,7 @@ final class Admission {
   private final VenueAdmission venueAdmission;
   private final LeaderMetrics metrics;
   private final RatePermits ratePermits;
+  private final RollbackDetector rollbackDetector;
   private final AbortThrottle abortThrottle = new AbortThrottle();
   private final StartQueue<Attempt> startQueue = new StartQueue<>();
   private final FairShare fairShare = new FairShare();
@@ -74,6 +75,7 @@ final class Admission {
       Attempts attempts,
       VenueLinks venueLinks,
       RatePermits ratePermits,
+      RollbackDetector rollbackDetector,
       LeaderMetrics metrics) {
     this.context = context;
     this.lane = context.lane();
@@ -84,6 +86,7 @@ final class Admission {
     this.venueAdmission = new VenueAdmission(venueLinks);
     this.metrics = metrics;
     this.ratePermits = ratePermits;
+    this.rollbackDetector = rollbackDetector;
   }
 
   void submitGroup(Requester requester, Submit submit) {
@@ -231,11 +234,12 @@ final class Admission {
 
   /**
    * Refuses an attempt that was never proposed. For a client that needs an outcome it logs an abort
-   * instead, which also stops any earlier request that is still on its way.
+   * instead, which also stops any earlier request that is still on its way. Without a verified venue the ID may have an outcome that a rollback lost.
    */
   private void refuseAttempt(Attempt attempt, Refusal refusal) {
     boolean canLog =
         attempts.size() <= ShardState.MAX_OPEN_GROUPS
+            && rollbackDetector.hasVerifiedVenue(attempt)
             && lane.hasDiskSpace()
             && !context.archive().isBacklogged();
     if (attempt.needsOutcome && canLog) {
