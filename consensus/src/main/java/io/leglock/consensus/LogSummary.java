@@ -1,9 +1,9 @@
 package io.leglock.consensus;
 
-import org.jspecify.annotations.Nullable;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica reports to a restarted one.
@@ -17,11 +17,17 @@ record LogSummary(int term, LogPosition position, Membership committed, Membersh
   static final LogSummary EMPTY =
       new LogSummary(0, LogPosition.ORIGIN, Membership.NONE, Membership.NONE);
 
-  /** Advances this summary to {@code tombstone}, the one from an earlier removal, if that is later. */
+  /**
+   * Advances this summary to {@code tombstone}, the one from an earlier removal, if that is later.
+   */
   LogSummary includeTombstone(@Nullable LogSummary tombstone) {
     return tombstone == null || !position.isBefore(tombstone.position)
         ? this
-        : new LogSummary(Math.max(term, tombstone.term), tombstone.position, tombstone.committed, tombstone.effective);
+        : new LogSummary(
+            Math.max(term, tombstone.term),
+            tombstone.position,
+            tombstone.committed,
+            tombstone.effective);
   }
 
   @Override

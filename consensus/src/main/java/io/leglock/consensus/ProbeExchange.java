@@ -83,6 +83,7 @@ final class ProbeExchange {
   LogSummary summarizeLog() {
     LogPosition last = entries.getLastPosition();
     return new LogSummary(
-        core.getTerm(), last, core.getCommittedMembership(), core.getEffectiveMembership()).includeTombstone(tombstone);
+            core.getTerm(), last, core.getCommittedMembership(), core.getEffectiveMembership())
+        .includeTombstone(tombstone);
   }
 }

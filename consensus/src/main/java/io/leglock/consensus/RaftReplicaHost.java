@@ -1,6 +1,5 @@
 package io.leglock.consensus;
 
-import java.util.HashMap;
 import io.leglock.consensus.PeerMessage.Probe;
 import io.leglock.consensus.PeerMessage.ProbeReply;
 import io.leglock.protocol.actor.Address;
@@ -12,6 +11,7 @@ import io.leglock.protocol.message.replica.ConsensusMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -85,7 +85,9 @@ public final class RaftReplicaHost implements ReplicaHost {
 
   @Override
   public void deferOpening(int shard, ShardPlacement placement) {
-    summariesOfOpeningShards.put(shard, closedShards.getOrDefault(shard, new StoredShard()).summarizeLog(placement.initialNodes()));
+    summariesOfOpeningShards.put(
+        shard,
+        closedShards.getOrDefault(shard, new StoredShard()).summarizeLog(placement.initialNodes()));
   }
 
   @Override
@@ -190,7 +192,8 @@ public final class RaftReplicaHost implements ReplicaHost {
     LogSummary openingSummary = summariesOfOpeningShards.get(shard);
     if (openingSummary != null) {
       boolean isLogLost = stored.isLogLost(/* hasJoined= */ true);
-      new Envelope(0, 0, new ProbeReply(probe.nonce(), openingSummary, false, isLogLost, null)).send(context, shard, node);
+      new Envelope(0, 0, new ProbeReply(probe.nonce(), openingSummary, false, isLogLost, null))
+          .send(context, shard, node);
     } else if (!stored.hasReplica()) {
       LogSummary summary = Objects.requireNonNullElse(stored.getTombstone(), LogSummary.EMPTY);
       new Envelope(0, 0, new ProbeReply(probe.nonce(), summary, false, false, null))

@@ -1,12 +1,12 @@
 package io.leglock.consensus;
 
-import java.util.Objects;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +85,8 @@ final class StoredShard {
 
   /** Returns what the replica will report to a probe once it is open. */
   LogSummary summarizeLog(List<Integer> initialNodes) {
-    Membership committed = snapshot == null ? Membership.createInitial(initialNodes) : snapshot.membership();
+    Membership committed =
+        snapshot == null ? Membership.createInitial(initialNodes) : snapshot.membership();
     Membership effective = committed;
     LogPosition last = getBase();
     for (Entry entry : entries) {

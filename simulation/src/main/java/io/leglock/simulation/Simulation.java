@@ -1,10 +1,10 @@
 package io.leglock.simulation;
 
-import io.leglock.simulation.fault.DataLoss;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.ClusterShape;
 import io.leglock.simulation.cluster.Workload;
+import io.leglock.simulation.fault.DataLoss;
 import io.leglock.simulation.fault.Faults;
 import io.leglock.simulation.fault.LivenessChecks;
 import io.leglock.simulation.fault.RandomFaults;
@@ -98,7 +98,11 @@ public final class Simulation {
     if (context.random().nextBoolean(0.25)) {
       ScriptedFaults scripts = new ScriptedFaults(cluster, workload, faults, liveness);
       List<Runnable> choices =
-          List.of(scripts::runStaleMajority, scripts::runFullRestart, scripts::runNodeReplacement, scripts::runScatteredDamage);
+          List.of(
+              scripts::runStaleMajority,
+              scripts::runFullRestart,
+              scripts::runNodeReplacement,
+              scripts::runScatteredDamage);
       context.random().pickElement(choices).run();
       liveness.awaitReadyCluster();
     }

@@ -234,7 +234,8 @@ final class Admission {
 
   /**
    * Refuses an attempt that was never proposed. For a client that needs an outcome it logs an abort
-   * instead, which also stops any earlier request that is still on its way. Without a verified venue the ID may have an outcome that a rollback lost.
+   * instead, which also stops any earlier request that is still on its way. Without a verified
+   * venue the ID may have an outcome that a rollback lost.
    */
   private void refuseAttempt(Attempt attempt, Refusal refusal) {
     boolean canLog =

@@ -78,7 +78,8 @@ public final class ShardLeader implements GroupListener {
     this.metrics = new LeaderMetrics(lane.getMetrics(), context.shard());
     this.rateCounter = new RateCounter(lane);
     this.ratePermits = new RatePermits(context, term);
-    this.admission = new Admission(context, log, attempts, venueLinks, ratePermits, rollbackDetector, metrics);
+    this.admission =
+        new Admission(context, log, attempts, venueLinks, ratePermits, rollbackDetector, metrics);
     this.voting = new Voting(context, log, attempts);
     this.settlement = new Settlement(context, log, attempts);
     this.recovery = new RecoveryResponder(context, log, attempts, voting, settlement);

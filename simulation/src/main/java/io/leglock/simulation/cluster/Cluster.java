@@ -1,6 +1,5 @@
 package io.leglock.simulation.cluster;
 
-import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
@@ -9,6 +8,7 @@ import io.leglock.simulation.invariant.ClientInvariants;
 import io.leglock.simulation.invariant.History;
 import io.leglock.simulation.invariant.LedgerInvariants;
 import io.leglock.simulation.invariant.MessageInvariants;
+import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.RunContext;
 import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.simulation.runtime.SimulatedNetwork;
@@ -124,39 +124,52 @@ public final class Cluster {
 
   /** Describes a shard that lacks a leader, its desired membership or a ready replica. */
   public Optional<String> findUnreadyShard() {
-    return shape.listShards().stream().flatMap(shard -> findUnreadyReplica(shard).stream()).findFirst();
+    return shape.listShards().stream()
+        .flatMap(shard -> findUnreadyReplica(shard).stream())
+        .findFirst();
   }
 
   /** Describes a replica of {@code shard} whose group file has other bytes than were archived. */
   public Optional<String> findDamagedGroupFile(int shard) {
     return listReplicas(shard).stream()
-        .filter(replica -> replica.findGroupFile(shard).map(DiskFiles::readFile).filter(history.getArchive(shard)::matchesFile).isEmpty())
+        .filter(
+            replica ->
+                replica
+                    .findGroupFile(shard)
+                    .map(DiskFiles::readFile)
+                    .filter(history.getArchive(shard)::matchesFile)
+                    .isEmpty())
         .findFirst()
-        .map(replica -> replica + " has a damaged group file and reports " + replica.findStatus(shard));
+        .map(
+            replica ->
+                replica + " has a damaged group file and reports " + replica.findStatus(shard));
   }
 
   /** Returns whether no replica of {@code shard} claims to be ready, and one names a stop. */
   public boolean isShardStopped(int shard) {
-    List<ShardStatus> statuses = listReplicas(shard).stream().flatMap(replica -> replica.findStatus(shard).stream()).toList();
+    List<ShardStatus> statuses =
+        listReplicas(shard).stream()
+            .flatMap(replica -> replica.findStatus(shard).stream())
+            .toList();
     return statuses.stream().allMatch(status -> status.waitReason() != null)
         && statuses.stream().anyMatch(status -> status.stop() != null);
   }
 
   /** Like {@link #findUnreadyShard}, for one {@code shard}. */
   public Optional<String> findUnreadyReplica(int shard) {
-      List<Integer> desiredNodes = topology.shards().get(shard).nodes();
-      for (CoordinatorProcess replica : listReplicas(shard)) {
-        Optional<ShardStatus> status = replica.findStatus(shard);
-        if (status.isEmpty() || status.get().waitReason() != null) {
-          return Optional.of(
-              replica + " of shard " + shard + " on " + desiredNodes + " reports " + status);
-        }
+    List<Integer> desiredNodes = topology.shards().get(shard).nodes();
+    for (CoordinatorProcess replica : listReplicas(shard)) {
+      Optional<ShardStatus> status = replica.findStatus(shard);
+      if (status.isEmpty() || status.get().waitReason() != null) {
+        return Optional.of(
+            replica + " of shard " + shard + " on " + desiredNodes + " reports " + status);
       }
-      Optional<ShardStatus> leader = findLeaderStatus(shard);
-      if (leader.isEmpty()
-          || !Set.copyOf(leader.get().votingNodes()).equals(Set.copyOf(desiredNodes))) {
-        return Optional.of("shard " + shard + " on " + desiredNodes + " has the leader " + leader);
-      }
+    }
+    Optional<ShardStatus> leader = findLeaderStatus(shard);
+    if (leader.isEmpty()
+        || !Set.copyOf(leader.get().votingNodes()).equals(Set.copyOf(desiredNodes))) {
+      return Optional.of("shard " + shard + " on " + desiredNodes + " has the leader " + leader);
+    }
     return Optional.empty();
   }
 

@@ -1,7 +1,5 @@
 package io.leglock.simulation.cluster;
 
-import io.leglock.simulation.runtime.DiskFiles;
-import java.nio.file.Path;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.protocol.access.AccessPolicy;
@@ -10,6 +8,7 @@ import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.storage.archive.ArchiveSettings;
 import io.leglock.storage.archive.ArchiveStore;
@@ -17,6 +16,7 @@ import io.leglock.storage.archive.OutcomeArchive;
 import io.leglock.storage.log.MemoryLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +57,8 @@ public final class CoordinatorProcess extends NodeProcess {
   }
 
   public Optional<Path> findGroupFile(int shard) {
-    return DiskFiles.listFiles(getPath("archive"), "shard-" + shard + ".groups").stream().findFirst();
+    return DiskFiles.listFiles(getPath("archive"), "shard-" + shard + ".groups").stream()
+        .findFirst();
   }
 
   public List<Path> listIndexRuns(int shard) {

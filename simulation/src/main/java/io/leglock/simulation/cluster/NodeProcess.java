@@ -1,10 +1,5 @@
 package io.leglock.simulation.cluster;
 
-import io.leglock.storage.log.CorruptLogException;
-import io.leglock.storage.log.LogQuarantine;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.nio.file.Path;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.SeededRandom;
@@ -12,8 +7,13 @@ import io.leglock.simulation.runtime.SimulatedExecutor;
 import io.leglock.simulation.runtime.SimulatedProcess;
 import io.leglock.storage.disk.BackgroundExecutor;
 import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.log.CorruptLogException;
+import io.leglock.storage.log.LogQuarantine;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.storage.memory.MemoryDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 

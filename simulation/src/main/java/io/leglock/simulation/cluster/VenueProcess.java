@@ -1,15 +1,15 @@
 package io.leglock.simulation.cluster;
 
-import io.leglock.simulation.runtime.DiskFiles;
-import io.leglock.storage.log.CorruptLogException;
 import io.leglock.participant.ParticipantSettings;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.simulation.runtime.SeededRandom;
+import io.leglock.storage.log.CorruptLogException;
 import io.leglock.storage.log.LogReader;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.venue.SimulatedVenue;

@@ -59,7 +59,8 @@ public final class Workload {
 
   /** Reads or resubmits each of the newest groups, which a shard with old data has forgotten. */
   public void repeatRecentGroups() {
-    for (Group group : groups.subList(Math.max(0, groups.size() - REPEATED_GROUP_COUNT), groups.size())) {
+    for (Group group :
+        groups.subList(Math.max(0, groups.size() - REPEATED_GROUP_COUNT), groups.size())) {
       if (random.nextBoolean()) {
         readStatusOnRandomNode(group.id());
       } else {

@@ -17,6 +17,8 @@ import java.util.function.Supplier;
  * so a shard that cannot recover all its outcomes must stop.
  */
 public final class DataLoss {
+  private static final long WATERMARK_DELAY_NS = 1_500 * MILLISECOND_NS;
+
   /** Faults that delay the discovery of a loss, or could make a replica forget its stop. */
   private static final List<FaultKind> LATER_FAULTS =
       List.of(FaultKind.CRASH, FaultKind.CRASH_COORDINATORS, FaultKind.ISOLATION, FaultKind.PAUSE);
@@ -44,7 +46,12 @@ public final class DataLoss {
   /** Requires a ready cluster, and may leave shards stopped. */
   public void runPhase() {
     List<Supplier<List<Integer>>> losses =
-        List.of(this::restoreAllCoordinators, this::restoreAllCoordinators, this::damageSameRecord, this::damageAllGroupFiles, this::damageAllLogs);
+        List.of(
+            this::restoreAllCoordinators,
+            this::restoreAllCoordinators,
+            this::damageSameRecord,
+            this::damageAllGroupFiles,
+            this::damageAllLogs);
     workload.sendRandomRequests();
     List<Integer> damagedShards = random.pickElement(losses).get();
     faults.healCluster();
@@ -65,7 +72,9 @@ public final class DataLoss {
   /** Each method of this kind returns the shards that may stop. */
   private List<Integer> restoreAllCoordinators() {
     boolean isEmpty = random.nextBoolean(0.2);
-    cluster.getCoordinators().forEach(isEmpty ? CoordinatorProcess::discardBackup : CoordinatorProcess::takeBackup);
+    cluster
+        .getCoordinators()
+        .forEach(isEmpty ? CoordinatorProcess::discardBackup : CoordinatorProcess::takeBackup);
     workload.sendRandomRequests();
     liveness.awaitNewCommits(cluster.getShape().listShards());
     recordLoss(isEmpty ? "loss_empty_coordinators" : "loss_old_coordinators");
@@ -86,7 +95,8 @@ public final class DataLoss {
     if (commonBytes > ArchiveHistory.HEADER_BYTES) {
       int offset = random.nextInt(ArchiveHistory.HEADER_BYTES, commonBytes);
       for (CoordinatorProcess node : replicas) {
-        damage.damageFile(node, node.findGroupFile(shard).orElseThrow(), FileDamage.BIT_FLIP, offset);
+        damage.damageFile(
+            node, node.findGroupFile(shard).orElseThrow(), FileDamage.BIT_FLIP, offset);
       }
     }
     return List.of(shard);
@@ -102,6 +112,8 @@ public final class DataLoss {
     int lane = shard % cluster.getShape().laneCount();
     List<Integer> shards = cluster.getShape().listShardsOfLane(lane);
     liveness.awaitNewCommits(shards);
+    // Only a watermark lets a venue show that the shard has lost the last group's decision.
+    context.scheduler().runFor(WATERMARK_DELAY_NS);
     recordLoss("loss_all_logs");
     cluster.getCoordinators().forEach(faults::crashNode);
     cluster.getCoordinators().forEach(node -> damage.damageLog(node, lane));

@@ -40,7 +40,9 @@ final class DiskDamage {
   void damageLedger(VenueProcess venue) {
     List<Path> segments = venue.listLedgerSegments();
     damageAnyFile(
-        venue, segments.subList(Math.max(0, segments.size() - 1), segments.size()), FileDamage.LOG_KINDS);
+        venue,
+        segments.subList(Math.max(0, segments.size() - 1), segments.size()),
+        FileDamage.LOG_KINDS);
     venue.onLedgerChanged();
   }
 

@@ -1,18 +1,16 @@
 package io.leglock.simulation.fault;
 
-import java.util.List;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.ClusterShape;
 import io.leglock.simulation.cluster.NodeProcess;
 import io.leglock.simulation.cluster.VenueProcess;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /**
- * Keeps old, empty and damaged disks within what the protocol tolerates: a minority of a shard's replicas at
- * a time, and one venue of a group.
+ * Keeps old, empty and damaged disks within what the protocol tolerates: a minority of a shard's
+ * replicas at a time, and one venue of a group.
  */
 final class DiskLossBudget {
   private static final long NOT_CAUGHT_UP = Long.MAX_VALUE;
@@ -31,7 +29,9 @@ final class DiskLossBudget {
     return unreliableVenue;
   }
 
-  /** Returns whether {@code node} may lose data of {@code shards} now, and if so counts the loss. */
+  /**
+   * Returns whether {@code node} may lose data of {@code shards} now, and if so counts the loss.
+   */
   boolean tryAcquire(NodeProcess node, List<Integer> shards) {
     if (node instanceof VenueProcess) {
       return node == unreliableVenue;
@@ -70,20 +70,24 @@ final class DiskLossBudget {
       caughtUpNs = NOT_CAUGHT_UP;
     }
 
-    /** Frees the budget once the damaged nodes have caught up and have synced what they received. */
+    /**
+     * Frees the budget once the damaged nodes have caught up and have synced what they received.
+     */
     void releaseRepairedNodes() {
       if (damagedNodes.isEmpty() || !hasCaughtUp()) {
         caughtUpNs = NOT_CAUGHT_UP;
       } else if (caughtUpNs == NOT_CAUGHT_UP) {
         caughtUpNs = cluster.getContext().scheduler().getNowNs();
       } else {
-        damagedNodes.removeIf(node -> cluster.getCoordinators().get(node).hasSyncedThrough(caughtUpNs));
+        damagedNodes.removeIf(
+            node -> cluster.getCoordinators().get(node).hasSyncedThrough(caughtUpNs));
       }
     }
 
     private boolean hasCaughtUp() {
       return cluster.findUnreadyReplica(shard).isEmpty()
-          && cluster.listReplicas(shard).stream().allMatch(replica -> replica.getArchiveSize(shard) >= archiveSizeAtLoss)
+          && cluster.listReplicas(shard).stream()
+              .allMatch(replica -> replica.getArchiveSize(shard) >= archiveSizeAtLoss)
           && cluster.findDamagedGroupFile(shard).isEmpty();
     }
   }

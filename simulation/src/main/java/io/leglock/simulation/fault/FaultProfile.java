@@ -87,9 +87,11 @@ record FaultProfile(
               FaultKind.CRASH_COORDINATORS,
               FaultKind.SLOW_DISK,
               FaultKind.ISOLATION),
-          List.of(MessageType.CONSENSUS_MESSAGE, MessageType.ARCHIVE_REQUEST, MessageType.ARCHIVE_PAGE),
+          List.of(
+              MessageType.CONSENSUS_MESSAGE, MessageType.ARCHIVE_REQUEST, MessageType.ARCHIVE_PAGE),
           0.15,
           500);
 
-  static final List<FaultProfile> PROFILES = List.of(EVEN_MIX, VENUE_RESTARTS, REPLICA_CHANGES, FAILING_DISKS);
+  static final List<FaultProfile> PROFILES =
+      List.of(EVEN_MIX, VENUE_RESTARTS, REPLICA_CHANGES, FAILING_DISKS);
 }

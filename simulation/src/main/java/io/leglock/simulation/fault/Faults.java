@@ -100,7 +100,9 @@ public final class Faults {
   /** Damages the index of {@code shard} on any number of nodes. An index is derived data. */
   void damageIndexes(int shard) {
     List<CoordinatorProcess> nodes = cluster.getCoordinators();
-    random.pickElements(nodes, random.nextInt(nodes.size() + 1)).forEach(node -> damage.damageIndex(node, shard));
+    random
+        .pickElements(nodes, random.nextInt(nodes.size() + 1))
+        .forEach(node -> damage.damageIndex(node, shard));
   }
 
   /** Returns the only venue whose disk may be replaced. */

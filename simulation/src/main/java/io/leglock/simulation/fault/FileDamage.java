@@ -1,13 +1,12 @@
 package io.leglock.simulation.fault;
 
 import io.leglock.simulation.cluster.NodeProcess;
+import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.SeededRandom;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-
-import io.leglock.simulation.runtime.DiskFiles;
 
 /** The ways in which a disk loses synced data of one file. */
 enum FileDamage {

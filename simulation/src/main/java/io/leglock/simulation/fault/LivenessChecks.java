@@ -22,7 +22,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Heals part or all of a cluster and requires progress, which no safety check does. */
 public final class LivenessChecks {
@@ -111,7 +110,8 @@ public final class LivenessChecks {
   void checkStopOrRecovery(List<Integer> damagedShards) {
     faults.healCluster();
     context.scheduler().runFor(RETRY_INTERVAL_NS);
-    Predicate<Integer> isStopped = shard -> damagedShards.contains(shard) && cluster.isShardStopped(shard);
+    Predicate<Integer> isStopped =
+        shard -> damagedShards.contains(shard) && cluster.isShardStopped(shard);
     List<Integer> servingShards = new ArrayList<>();
     for (int shard : cluster.getShape().listShards()) {
       awaitScrub(() -> isStopped.test(shard) ? Optional.empty() : findUnrepairedReplica(shard));
@@ -147,19 +147,25 @@ public final class LivenessChecks {
     int shardCount = cluster.getShape().shardCount();
     awaitResults(
         "no outcome is readable for ",
-        workload.listBegunIds().stream().filter(id -> shards.contains(id.computeShard(shardCount))).toList(),
+        workload.listBegunIds().stream()
+            .filter(id -> shards.contains(id.computeShard(shardCount)))
+            .toList(),
         workload::readStatus,
         result -> result.outcome() != null);
   }
 
   private Optional<String> findUnrepairedReplica(int shard) {
-    return cluster.findUnreadyReplica(shard).or(() -> findShortArchive(shard)).or(() -> cluster.findDamagedGroupFile(shard));
+    return cluster
+        .findUnreadyReplica(shard)
+        .or(() -> findShortArchive(shard))
+        .or(() -> cluster.findDamagedGroupFile(shard));
   }
 
   private Optional<String> findShortArchive(int shard) {
     return cluster.listReplicas(shard).stream()
         .filter(
-            replica -> replica.getArchiveSize(shard) < cluster.getHistory().getArchive(shard).getSize())
+            replica ->
+                replica.getArchiveSize(shard) < cluster.getHistory().getArchive(shard).getSize())
         .findFirst()
         .map(replica -> replica + " lacks outcomes of shard " + shard);
   }

@@ -1,6 +1,5 @@
 package io.leglock.simulation.fault;
 
-import static io.leglock.simulation.runtime.Scheduler.MILLISECOND_NS;
 import static io.leglock.simulation.runtime.Scheduler.SECOND_NS;
 
 import io.leglock.protocol.cluster.ShardStatus;

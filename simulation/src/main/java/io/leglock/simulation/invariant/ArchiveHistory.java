@@ -24,7 +24,8 @@ public final class ArchiveHistory {
     int recordBytes = groupFile.length - HEADER_BYTES;
     return recordBytes >= 0
         && recordBytes <= records.getLength()
-        && Arrays.equals(groupFile, HEADER_BYTES, groupFile.length, records.getBuffer(), 0, recordBytes);
+        && Arrays.equals(
+            groupFile, HEADER_BYTES, groupFile.length, records.getBuffer(), 0, recordBytes);
   }
 
   FinalGroup getGroup(long position) {
@@ -36,6 +37,9 @@ public final class ArchiveHistory {
     byte[] payload = new Encoder().write(group).toByteArray();
     CRC32C checksum = new CRC32C();
     checksum.update(payload);
-    records.writeInt(payload.length).writeRaw(payload, 0, payload.length).writeLong(checksum.getValue());
+    records
+        .writeInt(payload.length)
+        .writeRaw(payload, 0, payload.length)
+        .writeLong(checksum.getValue());
   }
 }

@@ -9,7 +9,6 @@ import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.simulation.runtime.Violation;
 import io.leglock.simulation.runtime.Violation.Invariant;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -19,7 +19,9 @@ public final class DiskFiles {
     }
     try (Stream<Path> files =
         Files.find(
-            directory, 1, (file, attributes) -> attributes.size() > 0 && file.toString().endsWith(suffix))) {
+            directory,
+            1,
+            (file, attributes) -> attributes.size() > 0 && file.toString().endsWith(suffix))) {
       return files.sorted().toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
