@@ -7,7 +7,7 @@
  * commands and its acknowledgements.
  *
  * A sent message is a flag that stays set, so delivery may be delayed, reordered, repeated or
- * omitted. Ballots and the decision are one step each; commit.pml and decision.pml check them.
+ * omitted. Ballots, the witness and the decision are one step each; the other models check them.
  * Each MUTANT value removes one rule and must produce a violation.
  */
 #ifndef N
@@ -35,8 +35,7 @@
 #define ACKNOWLEDGE_NO_FILLS 11     /* a venue that lost its lock adopts a peer's COMMIT */
 #define TOMBSTONE_BELOW_BOUNDARY 12 /* a venue that may have lost its vote writes a tombstone */
 #define VOTE_BELOW_BOUNDARY 13      /* a venue that may have lost its vote locks again */
-#define SOLE_VENUE_BALLOT 14        /* the only venue of a group runs a ballot after a restart */
-#define PASS_UNACKNOWLEDGED 15      /* a watermark passes a group that its venue has not executed */
+#define PASS_UNACKNOWLEDGED 14      /* a watermark passes a group that its venue has not executed */
 
 #define BIT(i) (1 << (i))
 #define ALL_VENUES (BIT(N) - 1)
@@ -73,7 +72,7 @@ mtype forgottenState = UNKNOWN;
 /* Messages. commitEpochs[v] is the set of epochs in which venue v acknowledged. */
 byte yesVoteCount[N], yesVotes, commitEpochs[N], pages[RESTARTS + 1];
 bool listedAsUnsettled;
-bool confirmSent, venueAbortSent, restartedReplySent;
+bool confirmSent, venueAbortSent, noIntentReported;
 
 bool abortChosen, commitSeen, abortSeen;
 byte venue, index;
@@ -130,8 +129,6 @@ inline restartVenue() {
   :: belowWatermark[0] = false; state[0] = UNKNOWN; executionCount[0] = 0; ledgerHasLock = false
   fi;
   if :: !belowWatermark[0] -> forgottenState = UNKNOWN :: else fi;
-  /* A release that only a sole venue's lost disk recorded binds nobody. */
-  if :: N == 1 -> abortSeen = state[0] == RELEASED || forgottenState == RELEASED :: else fi;
   incarnation++; seenEpoch[0] = 0; replaying = true; belowBoundary = false
 }
 
@@ -155,11 +152,13 @@ inline runVenueStep() {
     releaseGroup()
   /* CONFIRM. */
   :: confirmSent && IS_LOCKED && !PRECEDES_RESTART && !abortChosen -> executeGroup()
-  :: confirmSent && (IS_LOCKED || IS_UNKNOWN) && PRECEDES_RESTART -> restartedReplySent = N == 1
-  /* A ballot among several venues, which outlives one disk, or of a sole venue, which does not. */
+  /* A ballot among several venues. */
   :: N > 1 && IS_LOCKED && !commitSeen -> abortChosen = true; releaseGroup()
   :: N > 1 && IS_LOCKED && confirmSent && !abortChosen -> executeGroup()
-  :: N == 1 && IS_LOCKED && !PRECEDES_RESTART -> releaseGroup()
+  /* A sole venue's witness stores its abort intent, and reports it after a restart. */
+  :: N == 1 && IS_LOCKED && !PRECEDES_RESTART -> abortChosen = true; releaseGroup()
+  :: N == 1 && confirmSent && (IS_LOCKED || IS_UNKNOWN) && PRECEDES_RESTART ->
+    if :: abortChosen -> venueAbortSent = true :: else -> noIntentReported = true fi
   /* Outcomes, sent and adopted. */
   :: state[venue] == EXECUTED -> commitEpochs[venue] = commitEpochs[venue] | BIT(seenEpoch[venue])
   :: state[venue] == RELEASED -> venueAbortSent = true
@@ -179,7 +178,6 @@ inline runVenueStep() {
   :: MUTANT == STALE_PAGE && IS_REPLAYING -> receivePage(pages[incarnation - 1])
   :: MUTANT == ACKNOWLEDGE_NO_FILLS && IS_UNKNOWN && commitEpochs[N - 1] != 0 ->
     state[venue] = EXECUTED
-  :: MUTANT == SOLE_VENUE_BALLOT && IS_LOCKED && proposedPhase == COMMIT_DECIDED -> executeGroup()
   :: else
   fi
 }
@@ -225,7 +223,7 @@ inline runShardStep() {
   :: phase == BEGUN && yesVotes == ALL_VENUES ->
     phase = COMMIT_DECIDED; proposedPhase = phase; confirmSent = true
   /* The first outcome from a venue. A sole venue that restarted leaves the choice to the shard. */
-  :: proposedPhase == COMMIT_DECIDED && (commitEpochs[venue] != 0 || restartedReplySent) ->
+  :: proposedPhase == COMMIT_DECIDED && (commitEpochs[venue] != 0 || noIntentReported) ->
     proposedPhase = COMMITTED; uncommitted ! RECORD_COMMIT, 0
   :: proposedPhase == COMMIT_DECIDED && venueAbortSent ->
     proposedPhase = ABORTED; uncommitted ! RECORD_ABORT, 0
