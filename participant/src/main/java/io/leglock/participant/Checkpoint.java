@@ -66,6 +66,9 @@ final class Checkpoint implements LedgerVisitor {
           shard.finishedGroups.listUnsettledSequences());
       shard.finishedGroups.forEachWord(
           (firstSequence, word) -> ledger.appendVerdictWord(shard.index, firstSequence, word));
+      for (long sequence : shard.finishedGroups.listAbortIntents()) {
+        ledger.appendKey(EntryType.ABORT_INTENT, shard.index, sequence);
+      }
       for (Lock lock : shard.openLocks.values()) {
         ledger.appendEncodedTerms(
             EntryType.OPEN_LOCK, shard.index, lock.sequence, lock.encodedTerms);
@@ -115,6 +118,7 @@ final class Checkpoint implements LedgerVisitor {
       case IN_DOUBT, OPEN_LOCK_IN_DOUBT -> getLock(shard, sequence).state = LockEvent.IN_DOUBT;
       case EXECUTED, RESTORED_EXECUTION -> finishGroup(shard, sequence, Verdict.COMMIT);
       case REJECTED, RELEASED, EXPIRED, TOMBSTONE -> finishGroup(shard, sequence, Verdict.ABORT);
+      case ABORT_INTENT -> getShard(shard).finishedGroups().addAbortIntent(sequence);
       default -> throw new IllegalStateException("unexpected ledger entry type " + type);
     }
   }

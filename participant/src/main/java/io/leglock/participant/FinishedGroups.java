@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Below the watermark, only the unsettled groups are kept: those that executed here but that
  * another venue has not acknowledged. So a dead peer does not make this state grow.
+ *
+ * <p>The abort intents that this venue stores as a witness are forgotten by the same rule. Their
+ * groups have no leg here, so no node asks for their verdicts.
  */
 final class FinishedGroups {
   private static final int GROUPS_PER_WORD = 32;
@@ -23,6 +26,7 @@ final class FinishedGroups {
 
   private final Long2ObjectHashMap<long[]> pages = new Long2ObjectHashMap<>();
   private final LongHashSet unsettledSequences = new LongHashSet();
+  private final LongHashSet abortIntents = new LongHashSet();
   private long watermark;
   private long nextVerdictSequence;
 
@@ -41,6 +45,18 @@ final class FinishedGroups {
 
   List<Long> listUnsettledSequences() {
     return List.copyOf(unsettledSequences);
+  }
+
+  List<Long> listAbortIntents() {
+    return List.copyOf(abortIntents);
+  }
+
+  boolean hasAbortIntent(long sequence) {
+    return abortIntents.contains(sequence);
+  }
+
+  void addAbortIntent(long sequence) {
+    abortIntents.add(sequence);
   }
 
   boolean isForgotten(long sequence) {
@@ -86,6 +102,7 @@ final class FinishedGroups {
     watermark = newWatermark;
     unsettledSequences.clear();
     unsettledSequences.addAll(newUnsettledSequences);
+    abortIntents.removeIf(this::isForgotten);
   }
 
   /** Passes the first sequence number and the bits of each word that holds a live verdict. */

@@ -30,6 +30,9 @@ final class Lock {
   LockEvent state = LockEvent.RESERVED;
   Acceptor acceptor = Acceptor.INITIAL;
 
+  /** Set by {@link WitnessLink}. It need not be durable, because a restart fences CONFIRM too. */
+  boolean hasAbortIntent;
+
   /** Non-null while the lock is IN_DOUBT. */
   @Nullable Proposer proposer;
 

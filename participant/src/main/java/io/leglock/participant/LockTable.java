@@ -117,6 +117,11 @@ final class LockTable {
     metrics.countEvent("tombstone_written");
   }
 
+  void addAbortIntent(Shard shard, long sequence) {
+    ledger.appendKey(EntryType.ABORT_INTENT, shard.index, sequence);
+    shard.finishedGroups.addAbortIntent(sequence);
+  }
+
   /** Records a trade whose lock the ledger has lost. */
   void restoreExecution(Shard shard, Execution execution, long nowNs) {
     LockTerms terms = new LockTerms(execution.order(), execution.fills(), List.of());

@@ -13,6 +13,8 @@ import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.commit.IntentReport;
+import io.leglock.protocol.message.commit.IntentRequest;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Reserve;
@@ -23,6 +25,7 @@ import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.protocol.paxos.Witnesses;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +53,7 @@ public final class Participant implements Actor {
   private final LockTimers timers;
   private final ReserveQueue reserves;
   private final VenueAcceptor acceptor;
+  private final WitnessLink witnessLink;
   private final Learner learner;
   private final InputBacklog backlog = new InputBacklog();
   private boolean replaying = true;
@@ -80,14 +84,24 @@ public final class Participant implements Actor {
     outbox = new Outbox(ledger, network, peerPacer, metrics);
     syncDelay = new SyncDelaySampler(ledger);
     lockTable = new LockTable(liquidity, ledger, settings.maxOpenLocks(), metrics);
+    int witness = Witnesses.findWitness(venue, topology.catalog().venueCount());
+    witnessLink = new WitnessLink(witness, lockTable, outbox, peerPacer, metrics);
     // The time keeps incarnations distinct even if the host reuses the seed of random.
     long incarnation = (random.nextLong() ^ hostMicros.getAsLong()) & Long.MAX_VALUE;
     VenueContext context =
         new VenueContext(
-            venue, incarnation, lockTable, outbox, syncDelay, peerPacer, random, metrics);
+            venue,
+            incarnation,
+            lockTable,
+            outbox,
+            syncDelay,
+            peerPacer,
+            witnessLink,
+            random,
+            metrics);
     timers = new LockTimers(context);
     reserves = new ReserveQueue(context, new Voter(context, timers, backlog), liquidity);
-    acceptor = new VenueAcceptor(lockTable, metrics);
+    acceptor = new VenueAcceptor(lockTable, witnessLink, metrics);
     learner = new Learner(lockTable, metrics);
     restoreShards(
         Checkpoint.readState(log, venue, topology.shards().size()), topology, incarnation, nowNs);
@@ -201,6 +215,10 @@ public final class Participant implements Actor {
       if (lock != null && lock.proposer != null) {
         lock.proposer.onBallotReply(sender, reply, nowNs);
       }
+    } else if (message instanceof IntentRequest request) {
+      return acceptor.answerIntentRequest(shard, request);
+    } else if (message instanceof IntentReport report) {
+      witnessLink.onReport(shard, report, nowNs);
     } else if (message instanceof Resolved resolved) {
       learner.adoptVerdict(shard, resolved.sequence(), resolved.verdict(), nowNs);
     } else if (message instanceof Forgotten forgotten) {

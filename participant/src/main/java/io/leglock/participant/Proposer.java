@@ -77,10 +77,8 @@ final class Proposer {
     }
     schedule.onAttempt(nowNs);
     attemptCount++;
-    if (venues.size() == 1 && lock.precedesRestart()) {
-      // An earlier process was a quorum by itself, and no other acceptor would remember its ABORT,
-      // which may still be on its way to the shard. So only the shard may choose the outcome now.
-      sendToShard(lock.createInquiry());
+    if (venues.size() == 1) {
+      context.witnessLink().requestOutcome(lock, /* isRetry= */ attemptCount > 1);
     } else if (highestBallot.equals(Ballot.ZERO)) {
       startBallot(nowNs);
     } else if (activeProposal == null) {

@@ -3,6 +3,8 @@ package io.leglock.participant;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.commit.IntentReport;
+import io.leglock.protocol.message.commit.IntentRequest;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
@@ -14,10 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class VenueAcceptor {
   private final LockTable lockTable;
+  private final WitnessLink witnessLink;
   private final Metrics metrics;
 
-  VenueAcceptor(LockTable lockTable, Metrics metrics) {
+  VenueAcceptor(LockTable lockTable, WitnessLink witnessLink, Metrics metrics) {
     this.lockTable = lockTable;
+    this.witnessLink = witnessLink;
     this.metrics = metrics;
   }
 
@@ -30,7 +34,7 @@ final class VenueAcceptor {
       metrics.countEvent("confirm_after_restart");
       return createBallotReply(lock);
     }
-    if (lock.acceptor.promised().round() > 0) {
+    if (lock.acceptor.promised().round() > 0 || lock.hasAbortIntent) {
       metrics.countEvent("confirm_fenced");
       return createBallotReply(lock);
     }
@@ -67,6 +71,17 @@ final class VenueAcceptor {
     return shard.createResolved(sequence, Verdict.ABORT);
   }
 
+  /**
+   * Answers as a witness. An intent matters only if its sender lost a disk, so this one is intact.
+   */
+  IntentReport answerIntentRequest(Shard shard, IntentRequest request) {
+    long sequence = request.sequence();
+    if (request.hasAbortIntent() && !shard.finishedGroups.hasAbortIntent(sequence)) {
+      lockTable.addAbortIntent(shard, sequence);
+    }
+    return new IntentReport(shard.index, sequence, shard.finishedGroups.hasAbortIntent(sequence));
+  }
+
   private GroupMessage answerConfirmWithoutLock(Shard shard, long sequence) {
     GroupMessage outcome = shard.findOutcomeMessage(sequence);
     if (outcome != null) {
@@ -74,6 +89,8 @@ final class VenueAcceptor {
     }
     Learner.requireLostVote(shard, sequence);
     metrics.countEvent("confirm_without_lock");
+    // The lost lock may have been the only one of its group.
+    witnessLink.queryIntent(shard, sequence);
     return new BallotReply(shard.index, sequence, Acceptor.INITIAL, true);
   }
 

@@ -15,5 +15,6 @@ record VenueContext(
     Outbox outbox,
     SyncDelaySampler syncDelay,
     PeerPacer peerPacer,
+    WitnessLink witnessLink,
     Random random,
     Metrics metrics) {}

@@ -225,13 +225,6 @@ class BallotTest extends GroupScript {
     assertThat(advanceMs(10)).singleElement().isInstanceOf(Prepare.class);
   }
 
-  @Test
-  void expiresASingleVenueGroupWithoutAnyAnswer() {
-    venue.requestVote(GROUP, 0);
-    assertThat(advanceMs(200)).containsExactly(INQUIRY, ABORTED);
-    assertThat(venue.liquidity.heldCount).isZero();
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {10, 55})
   void letsConfirmArriveAfterItsOwnPause(int pauseStartMs) {

@@ -69,13 +69,6 @@ class RestartTest extends GroupScript {
   }
 
   @Test
-  void leavesASingleVenueGroupToTheShard() {
-    restartWithOpenLock(0);
-    assertThat(advanceMs(3000)).containsOnly(INQUIRY);
-    assertThat(venue.deliver(LEADER, venue.createExecution(GROUP))).containsExactly(COMMITTED);
-  }
-
-  @Test
   void neitherVotesYesNorWritesATombstoneBelowTheBoundary() {
     venue.requestVote(GROUP, 0, 1);
     venue.restart(new MemoryLog());

@@ -27,9 +27,10 @@ class SimulationTest {
       replica_old_disk reserve_after_abort reserve_before_restart_boundary reserve_below_watermark
       reserve_over_capacity result_aborted result_committed result_not_found result_pending
       result_refused result_rejected result_unknown script_full_restart script_node_replacement
-      script_stale_majority session_stale_term shard_accept shard_prepare sole_venue_restarted
+      script_stale_majority session_stale_term shard_accept shard_prepare
       termination_healed termination_peers_only termination_shard_only tombstone_written
-      venue_empty_disk venue_message_relayed venue_old_disk""";
+      venue_empty_disk venue_message_relayed venue_old_disk
+      intent_absent intent_recovered lock_released_by_witness""";
 
   @Test
   void fixedSeedsKeepEveryInvariantAndReachEveryRareBranch() {

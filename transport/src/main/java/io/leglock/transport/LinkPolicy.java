@@ -20,6 +20,8 @@ final class LinkPolicy {
           MessageType.PREPARE,
           MessageType.ACCEPT,
           MessageType.BALLOT_REPLY,
+          MessageType.INTENT_REQUEST,
+          MessageType.INTENT_REPORT,
           MessageType.RESOLVED,
           MessageType.FORGOTTEN,
           MessageType.THROTTLED,

@@ -9,10 +9,12 @@ import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.Forgotten;
+import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.paxos.Ballot;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a venue's inquiries and ballots, always from the applied state. */
+/** Answers a venue's inquiries, ballots and intent reports, always from the applied state. */
 final class RecoveryResponder {
   private final ShardContext context;
   private final CommandLog log;
@@ -57,6 +59,22 @@ final class RecoveryResponder {
       voting.abortIfUndecided(
           attempt, attempt.createAbortReason(AbortCode.LOCK_EXPIRED, participant));
       log.append(new Command.JoinBallot(sequence, ballot, value));
+      log.runAfterApply(replySender);
+    }
+  }
+
+  /** Logs the outcome of a one-venue group from its first report, and answers with the outcome. */
+  void onIntentReport(VenueLink link, Address route, IntentReport report) {
+    Runnable replySender =
+        () -> sendAppliedState(link, route, report.sequence(), /* isBallot= */ false);
+    Attempt attempt = attempts.findBySequence(report.sequence());
+    if (attempt == null || attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED) {
+      replySender.run();
+    } else if (attempt.venues.equals(List.of(link.getVenue())) && log.hasCallbackCapacity()) {
+      if (report.hasAbortIntent()) {
+        voting.abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.LOCK_EXPIRED, 0));
+      }
+      settlement.proposeOutcome(attempt, 0, !report.hasAbortIntent());
       log.runAfterApply(replySender);
     }
   }

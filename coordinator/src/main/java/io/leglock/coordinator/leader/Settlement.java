@@ -72,12 +72,7 @@ final class Settlement {
   /** Logs the first outcome that a venue reports, and closes the group after the last. */
   void onResolved(Attempt attempt, int participant, Resolved resolved) {
     boolean isExecuted = resolved.verdict() == Verdict.COMMIT;
-    if (attempt.proposal == Proposal.COMMIT) {
-      attempt.proposal = isExecuted ? Proposal.OUTCOME : Proposal.CLOSE;
-      AbortReason reason =
-          isExecuted ? null : attempt.createAbortReason(AbortCode.LOCK_EXPIRED, participant);
-      log.append(new Command.RecordOutcome(attempt.getSequence(), reason));
-    }
+    proposeOutcome(attempt, participant, isExecuted);
     boolean isCurrentEpoch = resolved.epoch() == attempt.links[participant].getEpoch();
     if (attempt.proposal == Proposal.OUTCOME && isExecuted && isCurrentEpoch) {
       attempt.acknowledgedMask |= 1 << participant;
@@ -88,15 +83,13 @@ final class Settlement {
     }
   }
 
-  /**
-   * Commits a group on a single venue that has restarted without an outcome. That venue runs no
-   * ballot and only adopts the shard's outcome, so the first outcome in the log is the only one.
-   */
-  void onRestartedVenue(Attempt attempt) {
-    if (attempt.proposal == Proposal.COMMIT && attempt.links.length == 1) {
-      lane.getMetrics().countEvent("sole_venue_restarted");
-      attempt.proposal = Proposal.OUTCOME;
-      log.append(new Command.RecordOutcome(attempt.getSequence(), null));
+  /** Proposes the outcome of a COMMIT decision, unless one is already proposed. */
+  void proposeOutcome(Attempt attempt, int participant, boolean isCommitted) {
+    if (attempt.proposal == Proposal.COMMIT) {
+      attempt.proposal = isCommitted ? Proposal.OUTCOME : Proposal.CLOSE;
+      AbortReason reason =
+          isCommitted ? null : attempt.createAbortReason(AbortCode.LOCK_EXPIRED, participant);
+      log.append(new Command.RecordOutcome(attempt.getSequence(), reason));
     }
   }
 
@@ -120,9 +113,11 @@ final class Settlement {
       if (!attempt.hasBegun()) {
         continue;
       }
-      boolean isUnsettled =
-          attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED
-              && lane.getNowNs() - attempt.admittedNs >= MIN_UNSETTLED_AGE_NS;
+      boolean isOld = lane.getNowNs() - attempt.admittedNs >= MIN_UNSETTLED_AGE_NS;
+      boolean isUnsettled = isOld && attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED;
+      if (attempt.links.length == 1) {
+        watermarks.addWitnessedGroup(attempt.links[0].getVenue(), attempt.getSequence(), isOld);
+      }
       for (int participant = 0; participant < attempt.links.length; participant++) {
         int venue = attempt.links[participant].getVenue();
         if (isUnsettled && Attempt.hasParticipant(attempt.acknowledgedMask, participant)) {

@@ -20,9 +20,9 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.commit.Accept;
-import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Inquiry;
+import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Throttled;
@@ -172,6 +172,8 @@ public final class ShardLeader implements GroupListener {
       recovery.onBallot(link, route, prepare.sequence(), prepare.ballot(), null);
     } else if (message instanceof Accept accept) {
       recovery.onBallot(link, route, accept.sequence(), accept.ballot(), accept.value());
+    } else if (message instanceof IntentReport report) {
+      recovery.onIntentReport(link, route, report);
     } else if (message instanceof ReplayRequest request) {
       replay.onRequest(link, route, request);
     } else if (answer != null) {
@@ -193,8 +195,6 @@ public final class ShardLeader implements GroupListener {
             attempt, attempt.createAbortReason(AbortCode.LOCK_EXPIRED, participant));
       }
       settlement.onResolved(attempt, participant, resolved);
-    } else if (answer instanceof BallotReply reply && reply.restarted()) {
-      settlement.onRestartedVenue(attempt);
     } else if (answer instanceof Throttled) {
       voting.abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.THROTTLED, participant));
     }

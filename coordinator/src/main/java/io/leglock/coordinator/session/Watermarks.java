@@ -1,5 +1,6 @@
 package io.leglock.coordinator.session;
 
+import io.leglock.protocol.paxos.Witnesses;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,13 +28,29 @@ public final class Watermarks {
     watermarkByVenue[venue] = Math.min(watermarkByVenue[venue], sequence);
   }
 
-  /** Adds a group whose COMMITTED outcome is applied, and which {@code venue} has acknowledged. */
+  /** Adds an open group that {@code venue} has acknowledged as COMMITTED, or only witnesses. */
   public void addUnsettledGroup(int venue, long sequence) {
     List<Long> sequences = unsettledByVenue.computeIfAbsent(venue, unused -> new ArrayList<>());
     if (sequences.size() < MAX_UNSETTLED_PER_VENUE) {
       sequences.add(sequence);
     } else {
       addOpenGroup(venue, sequence);
+    }
+  }
+
+  /**
+   * Makes the witness of {@code venue} keep any abort intent for a one-venue group. An old group is
+   * listed as unsettled, so that a dead venue does not hold back the watermark of its witness.
+   */
+  public void addWitnessedGroup(int venue, long sequence, boolean isOld) {
+    int witness = Witnesses.findWitness(venue, watermarkByVenue.length);
+    if (witness == Witnesses.NONE) {
+      return;
+    }
+    if (isOld) {
+      addUnsettledGroup(witness, sequence);
+    } else {
+      addOpenGroup(witness, sequence);
     }
   }
 

@@ -30,7 +30,9 @@ public enum EntryType {
   /** In a checkpoint: the open lock already has its IN_DOUBT entry. */
   OPEN_LOCK_IN_DOUBT,
   /** In a checkpoint: the verdicts of 32 consecutive groups, two bits each. */
-  VERDICT_WORD;
+  VERDICT_WORD,
+  /** The abort intent of a venue whose witness this one is. Format version 1 has none. */
+  ABORT_INTENT;
 
   static final int TAG_BITS = 4;
 }

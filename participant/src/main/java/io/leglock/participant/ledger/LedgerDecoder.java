@@ -47,9 +47,6 @@ public final class LedgerDecoder {
   }
 
   private EntryType parseType(int code) {
-    if (code >= TYPES.length) {
-      throw new MalformedDataException("unknown ledger entry type " + code);
-    }
     if (venue < 0 && TYPES[code] != EntryType.CHECKPOINT) {
       throw new MalformedDataException(
           "ledger starts with " + TYPES[code] + ": expected CHECKPOINT");
@@ -59,9 +56,9 @@ public final class LedgerDecoder {
 
   private void readCheckpoint(Decoder in) {
     int version = in.readInt();
-    if (version != LedgerWriter.FORMAT_VERSION) {
+    if (version < 1 || version > LedgerWriter.FORMAT_VERSION) {
       throw new MalformedDataException(
-          "ledger format version is " + version + ": expected " + LedgerWriter.FORMAT_VERSION);
+          "ledger format version is " + version + ": expected 1 to " + LedgerWriter.FORMAT_VERSION);
     }
     venue = in.readInt();
     deltas = new DeltaCodec();

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * durable together. {@link LedgerDecoder} reads them.
  */
 public final class LedgerWriter {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   /** Entries this close together share one CLOCK entry. */
   private static final long CLOCK_RESOLUTION_NS = 50_000;

@@ -22,6 +22,8 @@ import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.Inquiry;
+import io.leglock.protocol.message.commit.IntentReport;
+import io.leglock.protocol.message.commit.IntentRequest;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Reserve;
@@ -80,7 +82,9 @@ public enum MessageType {
   PEER_HEARTBEAT(PeerHeartbeat::decode),
   RATE_PERMIT_REQUEST(RatePermitRequest::decode),
   RATE_PERMIT_REPLY(RatePermitReply::decode),
-  CONFIG_MESSAGE(ConfigMessage::decode);
+  CONFIG_MESSAGE(ConfigMessage::decode),
+  INTENT_REQUEST(IntentRequest::decode),
+  INTENT_REPORT(IntentReport::decode);
 
   private static final MessageType[] VALUES = values();
 

@@ -38,7 +38,7 @@ public record ClusterShape(
         replicaCount,
         random.nextInt(1, Math.min(shardCount, 2) + 1),
         shardCount,
-        random.nextInt(2, 6),
+        random.pickElement(List.of(1, 2, 2, 2, 3, 3, 4, 4, 5, 5)),
         random.pickElement(List.of(25, 50, 50, 200)),
         new ConsensusSettings(
             random.nextLogUniform(500, 50_000),

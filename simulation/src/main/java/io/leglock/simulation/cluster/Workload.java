@@ -75,14 +75,14 @@ public final class Workload {
     submitGroup(group);
   }
 
-  /** Submits to {@code shard} a new group with one small leg on every venue. */
+  /** Submits to {@code shard} a new group with a small leg on every venue, and two on the first. */
   public void submitToAllVenues(int shard, Consumer<GroupResult> resultConsumer) {
     GroupId id = createId();
     while (id.computeShard(cluster.getShape().shardCount()) != shard) {
       id = createId();
     }
     List<Leg> legs =
-        cluster.getVenues().stream()
+        Stream.concat(Stream.of(cluster.getVenues().get(0)), cluster.getVenues().stream())
             .map(
                 venue ->
                     new Leg(venue.getIndex(), 0, Side.BUY, 1, MID_TICKS + LIMIT_DISTANCE_TICKS))

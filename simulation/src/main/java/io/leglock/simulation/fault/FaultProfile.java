@@ -48,6 +48,8 @@ record FaultProfile(
               MessageType.RESOLVED,
               MessageType.PREPARE,
               MessageType.ACCEPT,
+              MessageType.INTENT_REQUEST,
+              MessageType.INTENT_REPORT,
               MessageType.REPLAY_PAGE),
           0.9,
           500);

@@ -45,6 +45,10 @@ public final class LivenessChecks {
 
   /** The venues reach each other, and no coordinator. */
   public void checkPeersOnly() {
+    if (cluster.getVenues().size() == 1) {
+      // A venue with no witness needs its shard.
+      return;
+    }
     faults.healCluster();
     if (context.random().nextBoolean()) {
       cluster.getCoordinators().forEach(faults::crashNode);

@@ -112,6 +112,7 @@ public final class RandomFaults implements MessageObserver {
         count > 0;
         count--) {
       Set<MessageType> types = EnumSet.range(MessageType.CONFIRM, MessageType.FORGOTTEN);
+      types.addAll(EnumSet.of(MessageType.INTENT_REQUEST, MessageType.INTENT_REPORT));
       types.removeIf(type -> type != MessageType.CONFIRM && random.nextBoolean());
       faults.addMessageFault(types, random.nextDouble(0.5, 1), cluster.getVenues(), durationNs);
     }

@@ -51,7 +51,7 @@ final class GroupHistory {
 
   /** Returns whether the shard has decided COMMIT and cannot reach the outcome by itself. */
   boolean needsVenueQuorum() {
-    return isConfirmSent && outcome == null && venues.size() > 1;
+    return isConfirmSent && outcome == null;
   }
 
   boolean isBroken() {

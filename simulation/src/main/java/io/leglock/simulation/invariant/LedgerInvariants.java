@@ -72,19 +72,14 @@ public final class LedgerInvariants {
     lowestVotedSequences.keySet().removeIf(key -> key.venue() == venue);
   }
 
-  /** Rewinds the ledger of {@code venue} to {@code remainingEvents}. */
+  /**
+   * Rewinds the ledger of {@code venue} to {@code remainingEvents}. Lost events still bind the
+   * outcome.
+   */
   public void onDiskReplaced(int venue, List<LedgerEvent> remainingEvents) {
     history.getGroups().forEach(group -> group.ledgerStates.remove(venue));
     remainingEvents.forEach(
         event -> history.getGroup(event.order().id()).ledgerStates.put(venue, event.event()));
-    for (GroupHistory group : history.getGroups()) {
-      // A group's only venue can abort it alone. If that is lost before the shard has logged it,
-      // the group may still commit, in full.
-      if (group.venues.size() == 1
-          && (group.hasOpenLock(venue) || !group.ledgerStates.containsKey(venue))) {
-        group.abortingVenues.remove(venue);
-      }
-    }
   }
 
   /** Describes a group with an open lock at one of {@code venues}. */

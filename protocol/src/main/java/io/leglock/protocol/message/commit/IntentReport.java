@@ -1,0 +1,27 @@
+package io.leglock.protocol.message.commit;
+
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.message.MessageType;
+
+/**
+ * Witness to venue, and venue to shard: whether the only venue of a group has declared that it will
+ * not execute on CONFIRM. It is not an outcome.
+ */
+public record IntentReport(int shard, long sequence, boolean hasAbortIntent)
+    implements GroupMessage {
+
+  @Override
+  public MessageType getType() {
+    return MessageType.INTENT_REPORT;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.writeInt(shard).writeLong(sequence).writeBoolean(hasAbortIntent);
+  }
+
+  public static IntentReport decode(Decoder in) {
+    return new IntentReport(in.readInt(), in.readLong(), in.readBoolean());
+  }
+}
