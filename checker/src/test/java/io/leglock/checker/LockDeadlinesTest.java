@@ -20,6 +20,7 @@ import io.leglock.checker.model.Rule;
 import io.leglock.checker.result.AuditResult;
 import io.leglock.checker.result.Count;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -32,11 +33,21 @@ class LockDeadlinesTest {
   }
 
   private static void assertDeadline(int expectedMs, UnaryOperator<RunBuilder> setUp) {
-    AuditResult onTime = setUp.apply(createLock()).addEvent(0, EXPIRED, expectedMs).runAudit();
+    assertRunDeadline(expectedMs, () -> setUp.apply(createLock()));
+  }
+
+  private static RunBuilder createOneVenueLock(boolean hasWitnesses) {
+    RunBuilder run = new RunBuilder();
+    run.hasWitnesses = hasWitnesses;
+    return run.addRequest(0, RunBuilder.LEGS.subList(0, 1), -5, UNKNOWN).addEvent(0, RESERVED, 0);
+  }
+
+  private static void assertRunDeadline(int expectedMs, Supplier<RunBuilder> runFactory) {
+    AuditResult onTime = runFactory.get().addEvent(0, EXPIRED, expectedMs).runAudit();
     assertThat(onTime.violations().examples()).isEmpty();
     assertThat(onTime.getCount(Count.EXCUSED_LOCKS))
         .isEqualTo(expectedMs > NORMAL_DEADLINE_MS ? 1 : 0);
-    assertThat(setUp.apply(createLock()).addEvent(0, EXPIRED, expectedMs + 1).findBrokenRules())
+    assertThat(runFactory.get().addEvent(0, EXPIRED, expectedMs + 1).findBrokenRules())
         .containsExactly(Rule.LATE_LOCK);
   }
 
@@ -81,6 +92,32 @@ class LockDeadlinesTest {
         11_000, run -> run.addFault(KILL, "V00", 10, 1_000).addFault(KILL, "C0 C1", 10, 9_000));
     assertDeadline(
         11_000, run -> run.addFault(KILL, "V01", 10, 1_000).addFault(KILL, "C0 C1", 10, 9_000));
+  }
+
+  @Test
+  void needsTheShardOrTheWitnessForAOneVenueGroup() {
+    assertRunDeadline(
+        NORMAL_DEADLINE_MS, () -> createOneVenueLock(true).addFault(KILL, "C0 C1 C2", 10, 9_000));
+    assertRunDeadline(
+        NORMAL_DEADLINE_MS, () -> createOneVenueLock(true).addFault(KILL, "V01", 10, 9_000));
+    assertRunDeadline(
+        3_000,
+        () ->
+            createOneVenueLock(true)
+                .addFault(KILL, "C0 C1", 10, 9_000)
+                .addFault(KILL, "V01", 10, 1_000));
+    assertRunDeadline(11_000, () -> createOneVenueLock(false).addFault(KILL, "C0 C1", 10, 9_000));
+  }
+
+  @Test
+  void needsTheShardAndTheWitnessAfterTheOnlyVenueRestarts() {
+    assertRunDeadline(
+        11_000,
+        () ->
+            createOneVenueLock(true)
+                .addFault(KILL, "V00", 10, 1_000)
+                .addFault(KILL, "V01", 10, 9_000));
+    assertRunDeadline(3_000, () -> createOneVenueLock(false).addFault(KILL, "V00", 10, 1_000));
   }
 
   @Test

@@ -37,6 +37,7 @@ public final class RunBuilder {
   final List<VenueEvent> events = new ArrayList<>();
   final List<Fault> faults = new ArrayList<>();
   private List<String> replicas = List.of("C0", "C1", "C2");
+  boolean hasWitnesses = true;
   private int toleranceMs;
 
   static long toMicros(int atMs) {
@@ -147,7 +148,8 @@ public final class RunBuilder {
             toMicros(60_000),
             List.of(replicas),
             List.of(),
-            faults);
+            faults,
+            hasWitnesses);
     AuditInput input =
         partitioner -> {
           requests.forEach(partitioner::addRequest);

@@ -109,10 +109,18 @@ public final class LockDeadlines {
       return Fault.NEVER;
     }
     int[] venues = legs.stream().mapToInt(OrderLeg::venue).toArray();
-    boolean hasQuorum =
-        reachesShard
-            ? IntStream.of(venues).anyMatch(canVote) || IntStream.of(venues).allMatch(isReachable)
-            : IntStream.of(venues).allMatch(canVote);
+    boolean hasQuorum;
+    if (IntStream.of(venues).distinct().count() == 1) {
+      boolean reachesWitness =
+          settings.hasWitnesses() && isReachable.test(venue == 0 ? 1 : venue - 1);
+      boolean needsWitness = settings.hasWitnesses() && hasRestarted.test(venue);
+      hasQuorum = reachesWitness || (reachesShard && !needsWitness);
+    } else if (reachesShard) {
+      hasQuorum =
+          IntStream.of(venues).anyMatch(canVote) || IntStream.of(venues).allMatch(isReachable);
+    } else {
+      hasQuorum = IntStream.of(venues).allMatch(canVote);
+    }
     if (hasQuorum) {
       return 0;
     }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param measuredStartMicros statistics cover the groups first scheduled from this time until
  *     {@code measuredEndMicros}. The promises are checked for every group.
  * @param shardReplicas for each shard, the names of the nodes that host it
+ * @param hasWitnesses false if the cluster has only one venue
  */
 public record AuditSettings(
     int lockTtlMs,
@@ -19,7 +20,8 @@ public record AuditSettings(
     long measuredEndMicros,
     List<List<String>> shardReplicas,
     List<Split> splits,
-    List<Fault> faults) {
+    List<Fault> faults,
+    boolean hasWitnesses) {
 
   public static final int DEFAULT_MAX_RESTART_MS = 10_000;
 
@@ -47,7 +49,15 @@ public record AuditSettings(
   /** Returns the settings of a run on one host, with no fault, that is measured in full. */
   public static AuditSettings ofFaultlessRun(int lockTtlMs) {
     return new AuditSettings(
-        lockTtlMs, 0, DEFAULT_MAX_RESTART_MS, 0, Fault.NEVER, List.of(), List.of(), List.of());
+        lockTtlMs,
+        0,
+        DEFAULT_MAX_RESTART_MS,
+        0,
+        Fault.NEVER,
+        List.of(),
+        List.of(),
+        List.of(),
+        true);
   }
 
   /** Returns until when {@code fault} excuses a delay. A slow recovery does not excuse itself. */

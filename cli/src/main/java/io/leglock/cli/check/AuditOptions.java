@@ -98,7 +98,8 @@ final class AuditOptions {
         measuredEndMicros,
         config == null ? List.of() : ClusterAudit.listShardReplicas(config.toTopology()),
         listSplits(),
-        faults);
+        faults,
+        config == null || config.venues().size() > 1);
   }
 
   Resources getResources() {

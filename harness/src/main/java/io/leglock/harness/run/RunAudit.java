@@ -87,7 +87,8 @@ final class RunAudit {
         clock.originMicros() + RunClock.toNanos(scenario.durationSeconds()) / 1_000,
         ClusterAudit.listShardReplicas(config.toTopology()),
         ReportSplits.listSplits(scenario),
-        faults);
+        faults,
+        config.venues().size() > 1);
   }
 
   /** Returns the result of all groups on the first host, and an empty one on the others. */

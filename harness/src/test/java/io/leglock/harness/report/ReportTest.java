@@ -120,7 +120,8 @@ class ReportTest {
                 Split.ofAccounts("first account", 0, 0),
                 Split.ofVenue("uses", 1, true),
                 Split.ofVenue("avoids", 1, false)),
-            List.of(kill));
+            List.of(kill),
+            true);
     AuditResult result =
         Checker.audit(
             List.of(
