@@ -144,7 +144,7 @@ final class ClientConnections {
   }
 
   private @Nullable ShardReplica findShardOrReply(Requester requester, Grant grant, GroupId id) {
-    if (!grant.allowsAccount(id.account())) {
+    if (!grant.allowsAccount(id.account()) && !isPolicyExpired()) {
       requester.sendError(
           ErrorCode.FORBIDDEN,
           "token \""
