@@ -14,7 +14,7 @@ cluster:
   tls: true
 
 venues:
-  latency: {minMs: 1, maxMs: 40, hotMedianMs: 4, minMedianMs: 2, maxMedianMs: 8}
+  latency: {minMs: 1, maxMs: 40, hotMedianMs: 4, minMedianMs: 2, maxMedianMs: 8, episodeMs: 0}
   throttle:
     hotSessionCount: 96
     coldSessionCount: 16

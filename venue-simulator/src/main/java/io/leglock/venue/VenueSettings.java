@@ -41,14 +41,21 @@ public record VenueSettings(Latency latency, Throttle throttle, Books books, Clo
    * The one-way delay of each message: {@code minMs} plus a log-normal variate.
    *
    * @param maxMs the 99.9th percentile, to which longer delays are clamped
+   * @param episodeMs the mean time for which all messages of one direction share a delay, and
+   *     arrive in order. With 0 each message has its own delay, so messages reorder.
    */
-  public record Latency(double minMs, double medianMs, double maxMs) {
+  public record Latency(double minMs, double medianMs, double maxMs, double episodeMs) {
     public static final Latency NONE = new Latency(0, 0, 0);
 
     public Latency {
       requireRange("latency.maxMs", maxMs, 0, 60_000);
       requireRange("latency.minMs", minMs, 0, maxMs);
       requireRange("latency.medianMs", medianMs, minMs, maxMs);
+      requireRange("latency.episodeMs", episodeMs, 0, 60_000);
+    }
+
+    public Latency(double minMs, double medianMs, double maxMs) {
+      this(minMs, medianMs, maxMs, 0);
     }
   }
 

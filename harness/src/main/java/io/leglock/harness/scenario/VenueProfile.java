@@ -35,7 +35,12 @@ public record VenueProfile(
 
   /** The medians of the venues other than the hot one are spaced evenly over their range. */
   public record Latency(
-      double minMs, double maxMs, double hotMedianMs, double minMedianMs, double maxMedianMs) {}
+      double minMs,
+      double maxMs,
+      double hotMedianMs,
+      double minMedianMs,
+      double maxMedianMs,
+      double episodeMs) {}
 
   /** The session counts hold up to {@code referenceRate}, and grow in proportion above it. */
   public record Throttle(
@@ -93,7 +98,7 @@ public record VenueProfile(
     int scaledSessionCount =
         (int) Math.floor(sessionCount * Math.max(1, rate / throttle.referenceRate()));
     return new VenueSettings(
-        new VenueSettings.Latency(latency.minMs(), medianMs, latency.maxMs()),
+        new VenueSettings.Latency(latency.minMs(), medianMs, latency.maxMs(), latency.episodeMs()),
         new VenueSettings.Throttle(scaledSessionCount, throttle.windowLimit(), throttle.overflow()),
         new VenueSettings.Books(
             books.baseLots(),

@@ -17,8 +17,7 @@ import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Delays each message independently, so messages reorder. A message is delivered on one of the two
- * ticks around its sampled time, in a way that leaves the mean delay unchanged.
+ * Holds each message until the tick that its {@link DeliverySchedule} chooses.
  *
  * <p>Messages wait as bytes. They leave the cache meanwhile, and reading a buffer in order costs
  * far fewer misses than following the references of each message.
@@ -40,12 +39,9 @@ final class DelayLine<T> {
       new PriorityQueue<>(Comparator.comparingLong(Bucket::dueNs));
   private final ArrayDeque<Encoder> spareBuffers = new ArrayDeque<>();
   private final Codec<T> codec;
-  private final TickGrid ticks;
-  private final SplittableRandom random;
-  private final SplittableRandom roundingRandom;
+  private final DeliverySchedule schedule;
   private final Metrics metrics;
   private final BiConsumer<Address, T> receiver;
-  private LatencyDistribution distribution;
   private int messageCount;
 
   DelayLine(
@@ -55,28 +51,24 @@ final class DelayLine<T> {
       Metrics metrics,
       Codec<T> codec,
       BiConsumer<Address, T> receiver) {
-    this.distribution = new LatencyDistribution(settings);
-    this.ticks = ticks;
+    this.schedule = new DeliverySchedule(settings, ticks, random);
     this.codec = codec;
-    this.random = random;
-    this.roundingRandom = random.split();
     this.metrics = metrics;
     this.receiver = receiver;
   }
 
   /** Applies to later messages. Those in flight keep their delay. */
   void updateSettings(VenueSettings.Latency settings) {
-    distribution = new LatencyDistribution(settings);
+    schedule.updateSettings(settings);
   }
 
   void addMessage(Address peer, T message, long nowNs) {
-    long delayNs = distribution.sampleNs(random);
-    if (delayNs == 0) {
+    if (!schedule.hasDelay()) {
       receiver.accept(peer, message);
     } else if (messageCount == CAPACITY) {
       metrics.countEvent("delay_line_overflow");
     } else {
-      Bucket bucket = getBucket(ticks.roundRandomly(nowNs + delayNs, roundingRandom));
+      Bucket bucket = getBucket(schedule.computeDueNs(nowNs));
       bucket.peers().add(peer);
       codec.encoder().accept(message, bucket.messages());
       messageCount++;

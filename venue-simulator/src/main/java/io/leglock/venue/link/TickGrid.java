@@ -1,7 +1,6 @@
 package io.leglock.venue.link;
 
 import io.leglock.protocol.actor.Actor;
-import java.util.SplittableRandom;
 
 /**
  * The instants, {@code tickNs} apart, at which a venue delivers messages.
@@ -13,13 +12,5 @@ record TickGrid(int tickNs, long phaseNs) {
   /** Returns the first tick at or after {@code timeNs}. Preserves {@link Actor#NO_DEADLINE}. */
   long roundUp(long timeNs) {
     return timeNs == Actor.NO_DEADLINE ? timeNs : timeNs + Math.floorMod(phaseNs - timeNs, tickNs);
-  }
-
-  /**
-   * Returns the tick before or after {@code timeNs}, such that the expected value is {@code
-   * timeNs}.
-   */
-  long roundRandomly(long timeNs, SplittableRandom random) {
-    return roundUp(timeNs - random.nextInt(tickNs));
   }
 }

@@ -52,19 +52,29 @@ class DelayLineTest {
     for (long index = 0; index < SAMPLE_COUNT; index++) {
       line.addMessage(PEER, index, index * sendIntervalNs);
     }
+    double[] delaysMs = deliverAllMessages(line, sendIntervalNs);
     double[] errorsMs = new double[SAMPLE_COUNT];
-    while (line.getDeadlineNs() != Actor.NO_DEADLINE) {
-      long nowNs = line.getDeadlineNs();
-      int previousCount = delivered.size();
-      line.deliverDueMessages(nowNs);
-      for (long index : delivered.subList(previousCount, delivered.size())) {
-        errorsMs[(int) index] = (nowNs - index * sendIntervalNs) / 1e6 - sampledMs[(int) index];
-      }
-    }
+    Arrays.setAll(errorsMs, index -> delaysMs[index] - sampledMs[index]);
     assertThat(delivered.stream().distinct().count()).isEqualTo(SAMPLE_COUNT);
     assertThat(delivered).isNotEqualTo(delivered.stream().sorted().toList());
     assertThat(Arrays.stream(errorsMs).average().orElseThrow()).isCloseTo(0, within(0.006));
     assertThat(Arrays.stream(errorsMs).map(Math::abs).max().orElseThrow()).isLessThan(2);
+  }
+
+  @Test
+  void episodesKeepTheOrderAndTheDistribution() {
+    DelayLine<Long> line = createLine(new Latency(1, 4, 40, 100));
+    long sendIntervalNs = 3_000_017;
+    for (long index = 0; index < SAMPLE_COUNT; index++) {
+      line.addMessage(PEER, index, index * sendIntervalNs);
+    }
+    double[] delaysMs = deliverAllMessages(line, sendIntervalNs);
+    assertThat(delivered).hasSize(SAMPLE_COUNT).isSorted();
+    double[] independentDelaysMs = sampleDelaysMs(new Latency(1, 4, 40));
+    assertThat(Arrays.stream(delaysMs).average().orElseThrow())
+        .isCloseTo(Arrays.stream(independentDelaysMs).average().orElseThrow(), within(0.25));
+    assertThat(getShareBelow(delaysMs, 20))
+        .isCloseTo(getShareBelow(independentDelaysMs, 20), within(0.005));
   }
 
   @Test
@@ -89,6 +99,20 @@ class DelayLineTest {
     line.deliverDueMessages(2_000_000);
     assertThat(delivered.size()).isEqualTo(DelayLine.CAPACITY);
     assertThat(metrics.getCounter("events", "event", "delay_line_overflow")).hasValue(1);
+  }
+
+  /** Returns the delay in ms of each message, whose value is its index. */
+  private double[] deliverAllMessages(DelayLine<Long> line, long sendIntervalNs) {
+    double[] delaysMs = new double[SAMPLE_COUNT];
+    while (line.getDeadlineNs() != Actor.NO_DEADLINE) {
+      long nowNs = line.getDeadlineNs();
+      int previousCount = delivered.size();
+      line.deliverDueMessages(nowNs);
+      for (long index : delivered.subList(previousCount, delivered.size())) {
+        delaysMs[(int) index] = (nowNs - index * sendIntervalNs) / 1e6;
+      }
+    }
+    return delaysMs;
   }
 
   private DelayLine<Long> createLine(Latency latency) {
