@@ -15,9 +15,5 @@
       <artifactId>leglock-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>io.microraft</groupId>
-      <artifactId>microraft</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -45,14 +45,8 @@ final class Applier {
     return announcedTerm;
   }
 
-  /** Returns the membership at {@code index}, which is at least the applied index. */
-  Membership findMembership(long index) {
-    for (long next = index; next > position.index(); next--) {
-      Membership change = entries.getEntry(next).membership();
-      if (change != null) {
-        return change;
-      }
-    }
+  /** Returns the membership at the applied index. */
+  Membership getMembership() {
     return membership;
   }
 

@@ -7,6 +7,7 @@ import io.leglock.consensus.PeerMessage.VoteRequest;
 import io.leglock.protocol.actor.Actor;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,8 @@ final class Election {
   private final EntryBuffer entries;
   private final PeerSender sender;
   private final ReplicatedStateMachine machine;
+  private final ShardLog log;
+  private final IntHashSet preVotes = new IntHashSet();
   private long leaderContactTick;
   private long campaignDeadlineNs;
   private int preVoteCount;
@@ -49,6 +52,7 @@ final class Election {
       RestartProbe probe,
       EntryBuffer entries,
       PeerSender sender,
+      ShardLog log,
       ReplicatedStateMachine machine) {
     this.context = context;
     this.clock = context.clock();
@@ -57,6 +61,7 @@ final class Election {
     this.entries = entries;
     this.sender = sender;
     this.machine = machine;
+    this.log = log;
   }
 
   void onLeaderContact() {
@@ -120,14 +125,17 @@ final class Election {
               << Math.min(preVoteCount++ / PRE_VOTES_PER_DOUBLING, MAX_PRE_VOTE_DOUBLINGS));
       isPreVoting = true;
       hasRepeatedElection = false;
-      core.startPreVote();
+      core.becomeFollower(core.getTerm());
+      preVotes.clear();
+      requestVotes(core.getTerm() + 1, /* isPreVote= */ true);
+      countPreVote(context.getNode());
     }
     return campaignDeadlineNs;
   }
 
   void onVoteRequest(int candidate, VoteRequest request) {
     if (request.isPreVote() && request.term() <= core.getTerm()) {
-      // MicroRaft takes no term from a pre-vote reply, so the best log could keep a stale term.
+      // Otherwise the best log could keep a stale term, and never get a pre-vote.
       sender.send(candidate, new HeartbeatReply(core.getTerm(), 0, true));
       return;
     }
@@ -136,7 +144,7 @@ final class Election {
       return;
     }
     LogPosition last = entries.getLastPosition();
-    if (!probe.permitsVote(request) || request.last().isBefore(last)) {
+    if (!probe.permitsVote(request) || !core.isUpToDate(request.last())) {
       context.metrics().countEvent(probe.isRecovered() ? "raft_vote_refused" : "raft_vote_fenced");
       if (request.isPreVote() && preVoteCount == 0 && leaderlessTermCount == 0) {
         // A replica of a better rank cannot get this vote, so there is nothing to wait for.
@@ -148,12 +156,16 @@ final class Election {
       // Of two concurrent pre-votes only one continues, which avoids a split vote.
       isPreVoting &= last.equals(request.last()) && context.getNode() < candidate;
     }
-    core.handleMessage(candidate, request);
+    if (request.isPreVote() || core.grantVote(candidate, request)) {
+      sender.send(candidate, new VoteReply(request.term(), request.isPreVote()));
+    }
   }
 
   void onVoteReply(int voter, VoteReply reply, boolean isCurrentEpoch) {
-    if (reply.isPreVote() ? isPreVoting : isCurrentEpoch) {
-      core.handleMessage(voter, reply);
+    if (reply.isPreVote() && isPreVoting && reply.term() == core.getTerm() + 1) {
+      countPreVote(voter);
+    } else if (!reply.isPreVote() && isCurrentEpoch) {
+      core.countVote(voter, reply.term());
     }
   }
 
@@ -161,7 +173,7 @@ final class Election {
     if (request.term() == core.getTerm()
         && request.last().equals(entries.getLastPosition())
         && canCampaign()) {
-      core.startElection();
+      startElection();
     }
   }
 
@@ -179,12 +191,34 @@ final class Election {
       core.becomeFollower(core.getTerm());
     } else {
       hasRepeatedElection = true;
-      core.startElection();
+      startElection();
+    }
+  }
+
+  private void countPreVote(int voter) {
+    preVotes.add(voter);
+    if (core.hasQuorum(preVotes::contains)) {
+      startElection();
+    }
+  }
+
+  private void startElection() {
+    core.becomeCandidate();
+    int term = core.getTerm();
+    requestVotes(term, /* isPreVote= */ false);
+    log.runWhenDurable(() -> core.countVote(context.getNode(), term));
+  }
+
+  private void requestVotes(int term, boolean isPreVote) {
+    for (int voter : core.getEffectiveMembership().voters()) {
+      if (voter != context.getNode()) {
+        sender.send(voter, new VoteRequest(term, entries.getLastPosition(), isPreVote));
+      }
     }
   }
 
   private boolean canCampaign() {
-    return probe.isRecovered() && core.isVoter(context.getNode()) && machine.canLead();
+    return probe.isRecovered() && core.mayLead() && machine.canLead();
   }
 
   private void postponeCampaign(long minDelayNs) {

@@ -44,11 +44,11 @@ final class EntryBuffer {
   }
 
   /** Returns the entries after {@code index}, up to the first that reaches {@code maxBytes}. */
-  List<Entry> listEntriesAfter(long index, int maxCount, long maxBytes) {
+  List<Entry> listEntriesAfter(long index, long maxBytes) {
     List<Entry> result = new ArrayList<>();
     long resultBytes = 0;
-    long lastIndex = Math.min(getLastIndex(), index + maxCount);
-    for (long next = index + 1; next <= lastIndex && resultBytes < maxBytes; next++) {
+
+    for (long next = index + 1; next <= getLastIndex() && resultBytes < maxBytes; next++) {
       Entry entry = getEntry(next);
       result.add(entry);
       resultBytes += entry.getSizeBytes();
@@ -57,7 +57,7 @@ final class EntryBuffer {
   }
 
   List<Entry> listEntriesAfter(long index) {
-    return listEntriesAfter(index, Integer.MAX_VALUE, Long.MAX_VALUE);
+    return listEntriesAfter(index, Long.MAX_VALUE);
   }
 
   /**

@@ -5,65 +5,60 @@ import io.leglock.consensus.PeerMessage.AppendReply;
 import io.leglock.consensus.PeerMessage.Heartbeat;
 import io.leglock.consensus.PeerMessage.HeartbeatReply;
 import io.leglock.consensus.PeerMessage.SnapshotTransfer;
-import io.leglock.protocol.actor.Actor;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
+import java.util.ArrayDeque;
 
 /**
- * The leader's traffic with one follower. One request is outstanding at a time, so entries batch
- * while the follower syncs. Heartbeats fill every silence, and their replies detect a lost request,
- * so nothing is retransmitted to a follower that is dead or still syncing.
+ * The leader's traffic with one follower.
  *
- * <p>A follower that acknowledges only committed entries was not needed for their quorum, so its
- * next request waits for {@link #SPARE_DELAY_NS}. It then syncs several entries at once. If a
- * member of the quorum stalls, this follower's acknowledgement is the first, and it waits no more.
- * See journal/fewer-syncs.md.
+ * <pre>
+ * matching  -> streaming  when the follower accepts the one outstanding append
+ * streaming -> matching   after a rejection, a lost message, a disconnection or a restart
+ * </pre>
  *
- * <p>A follower that syncs on its own thread answers no heartbeat while its disk stalls. An append
- * permits that only if commits wait for this follower, and the others provide quorum contact.
+ * <p>While streaming, each entry leaves at once, whatever is in flight. Every message has a
+ * sequence number, which its reply echoes. Heartbeats fill every silence, and their replies detect
+ * a lost append, so nothing is retransmitted to a follower that is dead or still syncing.
  */
 final class FollowerLink {
-  private static final int MAX_APPEND_BYTES = 512 << 10;
+  private static final int MAX_APPEND_BYTES = 256 << 10;
+  private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
   private static final int RESPONSIVE_TICKS = 4;
   private static final int DEFERRAL_TICKS = 40;
-  static final long SPARE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private record SentAppend(long lastIndex, int byteCount) {}
 
   private final int node;
   private final ConsensusContext context;
   private final RaftCore core;
   private final EntryBuffer entries;
   private final PeerSender sender;
-  private final IntPredicate hasQuorumContactWithout;
-  private long sequence;
+  private final ArrayDeque<SentAppend> inFlightAppends = new ArrayDeque<>();
+  private int inFlightBytes;
+  private long sentIndex;
+  private long lastAppendSequence;
+  private long answeredSequence;
 
-  /** The sequence of the request that waits for {@code nextAppendNs}, or 0. */
-  private long unsentSequence;
+  /** A rejection of this or an earlier message precedes the last rewind. */
+  private long rewindSequence;
 
-  private long nextAppendNs = Long.MIN_VALUE;
-  private long readRound;
   private long contactTick;
   private long deferralEndTick;
   private boolean isConnected;
+  private boolean isStreaming;
   private boolean hasSentSinceTick;
-  private boolean needsSnapshot;
-  private boolean isSpare;
-  private boolean mayBeBlocked;
+  private boolean hasAcceptedSinceTick;
 
+  /** Creates a link whose first append carries the last of {@code entries}. */
   FollowerLink(
-      int node,
-      ConsensusContext context,
-      RaftCore core,
-      EntryBuffer entries,
-      PeerSender sender,
-      IntPredicate hasQuorumContactWithout) {
+      int node, ConsensusContext context, RaftCore core, EntryBuffer entries, PeerSender sender) {
     this.node = node;
     this.context = context;
     this.core = core;
     this.entries = entries;
     this.sender = sender;
-    this.hasQuorumContactWithout = hasQuorumContactWithout;
+    sentIndex = entries.getLastIndex() - 1;
     contactTick = context.clock().getTick();
+    core.forgetMatch(node);
   }
 
   int getNode() {
@@ -78,8 +73,14 @@ final class FollowerLink {
     return isConnected && getSilentTicks() <= RESPONSIVE_TICKS;
   }
 
-  boolean answersDuringDiskStall() {
-    return isResponsive() && !mayBeBlocked;
+  /** Returns the index after which this follower may still need entries. */
+  long getReceivedIndex() {
+    return isStreaming ? core.getMatchIndex(node) : sentIndex;
+  }
+
+  /** Returns the highest sequence number that the follower has answered in this term. */
+  long getAnsweredSequence() {
+    return answeredSequence;
   }
 
   void deferLeadership() {
@@ -92,102 +93,126 @@ final class FollowerLink {
 
   void onDisconnect() {
     isConnected = false;
+    sentIndex = getReceivedIndex();
+    isStreaming = false;
   }
 
-  /** Sends the next request, or leaves it to {@link #poll} if this follower is spare. */
-  void requestAppend(long newReadRound, long newSequence) {
-    readRound = newReadRound;
-    unsentSequence = newSequence;
-    long unused = poll();
-  }
-
-  /** Sends the waiting request if it is due, and otherwise returns its deadline. */
-  long poll() {
-    if (unsentSequence != 0) {
-      if (isMatched() && context.clock().getNowNs() < nextAppendNs) {
-        return nextAppendNs;
+  /** Sends the entries that are new, as far as the follower can take them. */
+  void sendEntries() {
+    if (lastAppendSequence == 0) {
+      rewindTo(sentIndex);
+    }
+    while (isStreaming
+        && !needsSnapshot()
+        && sentIndex < entries.getLastIndex()
+        && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
+      Append append = sendAppend();
+      int byteCount = 0;
+      for (Entry entry : append.entries()) {
+        byteCount += entry.getSizeBytes();
       }
-      sequence = unsentSequence;
-      unsentSequence = 0;
-      sendAppend();
+      sentIndex = append.getLastIndex();
+      inFlightAppends.add(new SentAppend(sentIndex, byteCount));
+      inFlightBytes += byteCount;
     }
-    return Actor.NO_DEADLINE;
-  }
-
-  private boolean isMatched() {
-    return core.getMatchIndex(node) > 0;
-  }
-
-  private void sendAppend() {
-    long previousIndex = core.getNextIndex(node) - 1;
-    needsSnapshot = previousIndex < entries.getBaseIndex();
-    if (needsSnapshot) {
-      return;
-    }
-    List<Entry> batch =
-        isMatched()
-            ? entries.listEntriesAfter(previousIndex, RaftCore.MAX_APPEND_COUNT, MAX_APPEND_BYTES)
-            : List.of();
-    mayBeBlocked = !isSpare && hasQuorumContactWithout.test(node);
-    sender.send(
-        node,
-        new Append(
-            core.getTerm(),
-            entries.getPosition(previousIndex),
-            batch,
-            core.getCommitIndex(),
-            readRound,
-            sequence,
-            mayBeBlocked));
-    hasSentSinceTick = true;
   }
 
   /** Sends a fresh snapshot if the follower needs entries that are no longer in memory. */
   void sendSnapshotIfNeeded(Applier applier) {
-    if (needsSnapshot && isResponsive()) {
-      needsSnapshot = false;
+    if (needsSnapshot() && isResponsive() && inFlightAppends.isEmpty()) {
       SnapshotImage image = applier.takeSnapshot();
-      core.setNextIndex(node, image.position().index() + 1);
-      // Heartbeats that were sent before the snapshot must not report it as lost.
-      sequence = -sequence;
+      sentIndex = image.position().index();
+      isStreaming = false;
+      // No other snapshot follows until a later heartbeat finds the follower idle.
+      inFlightAppends.add(new SentAppend(sentIndex, 0));
+      lastAppendSequence = sender.takeSequence();
+      rewindSequence = lastAppendSequence;
       sender.send(node, new SnapshotTransfer(core.getTerm(), image));
       context.metrics().countEvent("raft_snapshot_sent");
     }
   }
 
   void onTick() {
-    if (!hasSentSinceTick) {
-      sender.send(
-          node,
-          new Heartbeat(core.getTerm(), entries.getPosition(core.getCommitIndex()), sequence));
+    // Acknowledgements wait for the follower's disk, so appends alone do not prove contact.
+    if (!hasSentSinceTick || !hasAcceptedSinceTick) {
+      sendHeartbeat();
     }
     hasSentSinceTick = false;
+    hasAcceptedSinceTick = false;
   }
 
-  void recordContact() {
-    contactTick = context.clock().getTick();
-    isConnected = true;
+  void sendHeartbeat() {
+    sender.send(
+        node,
+        new Heartbeat(
+            core.getTerm(), entries.getPosition(core.getCommitIndex()), sender.takeSequence()));
   }
 
   void onHeartbeatReply(HeartbeatReply reply) {
-    recordContact();
-    if (reply.sequence() == sequence && !reply.isBusy()) {
-      core.retransmit(node);
+    recordContact(reply.sequence());
+    boolean awaitsReply = !isStreaming || !inFlightAppends.isEmpty();
+    if (awaitsReply && reply.sequence() > lastAppendSequence && !reply.isBusy()) {
+      rewindTo(getReceivedIndex());
     }
   }
 
-  void onAppendReply(AppendReply reply) {
-    if (reply.sequence() == sequence) {
-      mayBeBlocked = false;
+  /** An acceptance counts only if it {@code isCurrentEpoch}; see {@link ReplyFence}. */
+  void onAppendReply(AppendReply reply, boolean isCurrentEpoch) {
+    recordContact(reply.sequence());
+    if (!isCurrentEpoch || reply.sequence() <= rewindSequence) {
+      return;
     }
-    if (reply.isSuccess() && reply.index() > core.getMatchIndex(node)) {
-      isSpare = reply.index() <= core.getCommitIndex();
-      if (isSpare) {
-        nextAppendNs = context.clock().getNowNs() + SPARE_DELAY_NS;
-      }
+    if (!reply.isSuccess()) {
+      rewindTo(reply.index());
+      return;
     }
-    if (reply.isSuccess() || reply.sequence() == sequence) {
-      core.handleAppendReply(node, reply);
+    core.recordMatch(node, reply.index());
+    sentIndex = Math.max(sentIndex, reply.index());
+    isStreaming = true;
+    hasAcceptedSinceTick = true;
+    while (!inFlightAppends.isEmpty() && inFlightAppends.element().lastIndex() <= reply.index()) {
+      inFlightBytes -= inFlightAppends.remove().byteCount();
     }
+  }
+
+  /** Discards the follower's acknowledgements, and asks for a new one. */
+  void verifyMatch() {
+    rewindTo(sentIndex);
+  }
+
+  private void rewindTo(long index) {
+    core.forgetMatch(node);
+    sentIndex = index;
+    isStreaming = false;
+    inFlightAppends.clear();
+    inFlightBytes = 0;
+    rewindSequence = sender.takeSequence();
+    if (!needsSnapshot()) {
+      sendAppend();
+    }
+  }
+
+  private Append sendAppend() {
+    lastAppendSequence = sender.takeSequence();
+    hasSentSinceTick = true;
+    Append append =
+        new Append(
+            core.getTerm(),
+            entries.getPosition(sentIndex),
+            entries.listEntriesAfter(sentIndex, MAX_APPEND_BYTES),
+            core.getCommitIndex(),
+            lastAppendSequence);
+    sender.send(node, append);
+    return append;
+  }
+
+  private boolean needsSnapshot() {
+    return sentIndex < entries.getBaseIndex();
+  }
+
+  private void recordContact(long replySequence) {
+    answeredSequence = Math.max(answeredSequence, replySequence);
+    contactTick = context.clock().getTick();
+    isConnected = true;
   }
 }

@@ -1,16 +1,16 @@
 package io.leglock.consensus;
 
-import io.leglock.consensus.PeerMessage.AppendReply;
 import io.leglock.consensus.PeerMessage.TimeoutNow;
-import io.leglock.protocol.actor.Actor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** What a replica does in one term as leader, beyond MicroRaft's rules. */
+/** One term as leader: its links, reads, membership steps and transfer. */
 final class Leadership {
+  private static final int MAX_UNCOMMITTED_COUNT = 1024;
   private static final int STEP_DOWN_MARGIN_TICKS = 2;
   private static final long TRANSFER_TIMEOUT_NS = 200_000_000;
 
@@ -48,7 +48,7 @@ final class Leadership {
     termStartIndex = entries.getLastIndex();
     recentCommitIndex = termStartIndex;
     readyIndex = termStartIndex;
-    reads = new ReadQueue(core);
+    reads = new ReadQueue(core, this::startReadRound);
     updateLinks(core.getEffectiveMembership());
     context.metrics().countEvent("raft_leader_elected");
   }
@@ -88,25 +88,14 @@ final class Leadership {
     log.runWhenDurable(
         () -> {
           if (isCurrent()) {
-            core.countOwnCopy(entry.index(), termStartIndex);
+            core.recordMatch(context.getNode(), entry.index());
           }
         });
   }
 
-  void onAppendReply(FollowerLink link, AppendReply reply, BooleanSupplier isCurrentEpoch) {
-    link.recordContact();
-    Runnable delivery =
-        () -> {
-          if (isCurrent() && isCurrentEpoch.getAsBoolean() && links.contains(link)) {
-            link.onAppendReply(reply);
-          }
-        };
-    if (core.hasMajorityQuorum()) {
-      delivery.run();
-    } else if (!log.isBacklogged()) {
-      // The leader's durable copy completes the majority: see RaftCore.countOwnCopy.
-      log.runWhenDurable(delivery);
-    }
+  /** Discards every acknowledgement, and asks the followers again. */
+  void verifyMatches() {
+    links.forEach(FollowerLink::verifyMatch);
   }
 
   boolean canTransfer(int node) {
@@ -126,11 +115,13 @@ final class Leadership {
     }
   }
 
-  /** Returns the next deadline. */
-  long poll() {
-    long deadlineNs = Actor.NO_DEADLINE;
+  void sendEntries() {
+    links.forEach(FollowerLink::sendEntries);
+  }
+
+  void poll() {
+    sendEntries();
     for (FollowerLink link : links) {
-      deadlineNs = Math.min(deadlineNs, link.poll());
       link.sendSnapshotIfNeeded(applier);
     }
     reads.poll(applier.getAppliedIndex());
@@ -142,7 +133,6 @@ final class Leadership {
       isTimeoutNowSent = true;
       sender.send(transferNode, new TimeoutNow(term, entries.getLastPosition()));
     }
-    return deadlineNs;
   }
 
   void onTick(List<Integer> desiredNodes) {
@@ -150,7 +140,7 @@ final class Leadership {
     if (log.isBacklogged()) {
       // This leader refuses proposals until its disk recovers, so a follower takes over.
       desiredNodes.forEach(this::startTransfer);
-    } else if (canAppend() && !core.isChangingMembership()) {
+    } else if (canAppend() && core.canChangeMembership()) {
       changeMembership(desiredNodes);
     }
     if (transferNode >= 0 && context.clock().getNowNs() >= transferDeadlineNs) {
@@ -167,27 +157,24 @@ final class Leadership {
     return hasMajorityWith(link -> link.getSilentTicks() < timeoutTicks);
   }
 
-  /** Returns whether a majority without {@code node} would answer even if every disk stalled. */
-  private boolean hasQuorumContactWithout(int node) {
-    return hasMajorityWith(link -> link.getNode() != node && link.answersDuringDiskStall());
+  private BooleanSupplier startReadRound() {
+    long startSequence = sender.takeSequence();
+    links.forEach(FollowerLink::sendHeartbeat);
+    return () -> hasMajorityWith(link -> link.getAnsweredSequence() > startSequence);
   }
 
   /** Returns whether this node and the voters that {@code isCounted} accepts are a majority. */
   private boolean hasMajorityWith(Predicate<FollowerLink> isCounted) {
-    int voterCount = 1;
-    for (FollowerLink link : links) {
-      if (isCounted.test(link) && core.isVoter(link.getNode())) {
-        voterCount++;
-      }
-    }
-    return voterCount >= core.getMajority();
+    return core.hasQuorum(
+        node ->
+            node == context.getNode() || isCounted.test(Objects.requireNonNull(findLink(node))));
   }
 
   /** Returns the highest index that no follower needs, among those that memory can still serve. */
   long findUnneededIndex() {
     long unneededIndex = applier.getAppliedIndex();
     for (FollowerLink link : links) {
-      long previousIndex = core.getNextIndex(link.getNode()) - 1;
+      long previousIndex = link.getReceivedIndex();
       if (previousIndex >= entries.getBaseIndex()) {
         unneededIndex = Math.min(unneededIndex, previousIndex);
       }
@@ -196,7 +183,7 @@ final class Leadership {
   }
 
   private void changeMembership(List<Integer> desiredNodes) {
-    Membership current = applier.findMembership(entries.getLastIndex());
+    Membership current = core.getEffectiveMembership();
     if (current.learners().isEmpty()
         && current.voters().size() == desiredNodes.size()
         && current.voters().containsAll(desiredNodes)) {
@@ -229,16 +216,14 @@ final class Leadership {
     return isAnnounced()
         && transferNode < 0
         && !log.isBacklogged()
-        && entries.getLastIndex() - core.getCommitIndex() < RaftCore.MAX_UNCOMMITTED_COUNT;
+        && entries.getLastIndex() - core.getCommitIndex() < MAX_UNCOMMITTED_COUNT;
   }
 
   private void updateLinks(Membership membership) {
     links.removeIf(link -> !membership.contains(link.getNode()));
     for (int member : membership.listMembers()) {
       if (member != context.getNode() && findLink(member) == null) {
-        links.add(
-            new FollowerLink(
-                member, context, core, entries, sender, this::hasQuorumContactWithout));
+        links.add(new FollowerLink(member, context, core, entries, sender));
       }
     }
   }

@@ -4,6 +4,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** The members of a group from the log entry at {@code index} onward. */
@@ -24,6 +25,15 @@ record Membership(long index, List<Integer> voters, List<Integer> learners) impl
 
   int getMajority() {
     return voters.size() / 2 + 1;
+  }
+
+  /** Returns whether {@code isCounted} accepts a majority of the voters. */
+  boolean hasMajority(IntPredicate isCounted) {
+    int voterCount = 0;
+    for (int voter : voters) {
+      voterCount += isCounted.test(voter) ? 1 : 0;
+    }
+    return voterCount >= getMajority();
   }
 
   @Override

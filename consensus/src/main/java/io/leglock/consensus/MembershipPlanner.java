@@ -36,9 +36,7 @@ final class MembershipPlanner {
       Membership smaller =
           new Membership(
               index, voters.stream().filter(voter -> !voter.equals(undesired)).toList(), learners);
-      return smaller.voters().stream().filter(isReady::test).count() >= smaller.getMajority()
-          ? smaller
-          : null;
+      return smaller.hasMajority(isReady) ? smaller : null;
     }
     if (!learners.isEmpty()) {
       return isReady.test(learners.get(0))

@@ -23,39 +23,32 @@ sealed interface PeerMessage extends Encodable {
     DEFER_LEADERSHIP
   }
 
-  /**
-   * Raft's AppendEntries. The reply echoes {@code readRound} and {@code sequence}.
-   *
-   * @param permitsBlockingSync whether the follower may stop answering heartbeats while it syncs
-   */
+  /** Raft's AppendEntries. The reply echoes {@code sequence}. */
   record Append(
-      int term,
-      LogPosition previous,
-      List<Entry> entries,
-      long commitIndex,
-      long readRound,
-      long sequence,
-      boolean permitsBlockingSync)
+      int term, LogPosition previous, List<Entry> entries, long commitIndex, long sequence)
       implements PeerMessage {
+    long getLastIndex() {
+      return previous.index() + entries.size();
+    }
+
     @Override
     public void encode(Encoder out) {
       out.writeEnum(Type.APPEND).writeInt(term).write(previous).writeList(entries);
-      out.writeLong(commitIndex).writeLong(readRound).writeLong(sequence);
-      out.writeBoolean(permitsBlockingSync);
+      out.writeLong(commitIndex).writeLong(sequence);
     }
   }
 
   /** Carries the last matching {@code index}, or on failure the one to continue after. */
-  record AppendReply(int term, boolean isSuccess, long index, long readRound, long sequence)
+  record AppendReply(int term, boolean isSuccess, long index, long sequence)
       implements PeerMessage {
     @Override
     public void encode(Encoder out) {
       out.writeEnum(Type.APPEND_REPLY).writeInt(term).writeBoolean(isSuccess);
-      out.writeLong(index).writeLong(readRound).writeLong(sequence);
+      out.writeLong(index).writeLong(sequence);
     }
   }
 
-  /** Proves that the leader is alive. {@code sequence} is that of its last request. */
+  /** Proves that the leader is alive. The reply echoes {@code sequence}. */
   record Heartbeat(int term, LogPosition committed, long sequence) implements PeerMessage {
     @Override
     public void encode(Encoder out) {
@@ -82,10 +75,11 @@ sealed interface PeerMessage extends Encodable {
     }
   }
 
-  record VoteReply(int term, boolean isGranted, boolean isPreVote) implements PeerMessage {
+  /** Grants the request for {@code term}. A refusal has no reply. */
+  record VoteReply(int term, boolean isPreVote) implements PeerMessage {
     @Override
     public void encode(Encoder out) {
-      out.writeEnum(Type.VOTE_REPLY).writeInt(term).writeBoolean(isGranted).writeBoolean(isPreVote);
+      out.writeEnum(Type.VOTE_REPLY).writeInt(term).writeBoolean(isPreVote);
     }
   }
 
@@ -148,16 +142,13 @@ sealed interface PeerMessage extends Encodable {
               LogPosition.decode(in),
               in.readList(Entry::decode),
               in.readLong(),
-              in.readLong(),
-              in.readLong(),
-              in.readBoolean());
+              in.readLong());
       case APPEND_REPLY ->
-          new AppendReply(
-              in.readInt(), in.readBoolean(), in.readLong(), in.readLong(), in.readLong());
+          new AppendReply(in.readInt(), in.readBoolean(), in.readLong(), in.readLong());
       case HEARTBEAT -> new Heartbeat(in.readInt(), LogPosition.decode(in), in.readLong());
       case HEARTBEAT_REPLY -> new HeartbeatReply(in.readInt(), in.readLong(), in.readBoolean());
       case VOTE_REQUEST -> new VoteRequest(in.readInt(), LogPosition.decode(in), in.readBoolean());
-      case VOTE_REPLY -> new VoteReply(in.readInt(), in.readBoolean(), in.readBoolean());
+      case VOTE_REPLY -> new VoteReply(in.readInt(), in.readBoolean());
       case TIMEOUT_NOW -> new TimeoutNow(in.readInt(), LogPosition.decode(in));
       case SNAPSHOT_TRANSFER -> new SnapshotTransfer(in.readInt(), SnapshotImage.decode(in));
       case DEFER_LEADERSHIP -> new DeferLeadership();

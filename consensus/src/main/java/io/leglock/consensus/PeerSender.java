@@ -14,6 +14,7 @@ final class PeerSender {
   private final ShardLog log;
   private final ReplyFence fence;
   private long requestEpoch;
+  private long lastSequence;
 
   PeerSender(ConsensusContext context, int shard, ShardLog log, ReplyFence fence) {
     this.context = context;
@@ -25,6 +26,11 @@ final class PeerSender {
   /** Sets the epoch that replies echo, from the request that is being handled. */
   void setRequestEpoch(long epoch) {
     requestEpoch = epoch;
+  }
+
+  /** Returns a positive number that is higher than that of every request so far. */
+  long takeSequence() {
+    return ++lastSequence;
   }
 
   void send(int node, PeerMessage message) {

@@ -1,404 +1,307 @@
 package io.leglock.consensus;
 
 import io.leglock.consensus.PeerMessage.Append;
-import io.leglock.consensus.PeerMessage.AppendReply;
-import io.microraft.QueryPolicy;
-import io.microraft.RaftConfig;
-import io.microraft.RaftEndpoint;
-import io.microraft.RaftNode;
-import io.microraft.RaftNodeStatus;
-import io.microraft.RaftRole;
-import io.microraft.impl.RaftNodeImpl;
-import io.microraft.impl.state.FollowerState;
-import io.microraft.impl.state.RaftState;
-import io.microraft.impl.task.RaftNodeStatusAwareTask;
-import io.microraft.model.log.LogEntry;
-import io.microraft.model.message.AppendEntriesFailureResponse;
-import io.microraft.model.message.AppendEntriesRequest;
-import io.microraft.model.message.AppendEntriesSuccessResponse;
-import io.microraft.model.message.InstallSnapshotRequest;
-import io.microraft.model.message.RaftMessage;
-import io.microraft.model.persistence.RaftTermPersistentState;
-import java.lang.reflect.Method;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import io.leglock.consensus.PeerMessage.VoteRequest;
+import java.util.function.IntPredicate;
+import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * MicroRaft as a synchronous state machine: its rules for votes, log matching, commitment,
- * membership entries and ReadIndex. This is the only class that uses {@code io.microraft.impl}.
+ * The rules on which Raft's safety rests: terms, votes, log matching, commitment and membership. It
+ * has no clock, network or disk. Section numbers refer to Ongaro's thesis.
  *
- * <p>MicroRaft logs and swallows exceptions from its tasks and callbacks. So tasks run without
- * their catch block, and callbacks only queue effects, which reach the listener after the task.
+ * <p>The caller stores what the {@link Listener} reports. It reveals a vote or a match, to a peer
+ * or to this class, only once that is durable.
+ *
+ * <pre>
+ * FOLLOWER | CANDIDATE -> CANDIDATE  on starting an election
+ * CANDIDATE            -> LEADER     with a majority of the votes
+ * any                  -> FOLLOWER
+ * </pre>
  */
 final class RaftCore {
-  static final int MAX_UNCOMMITTED_COUNT = 1024;
-  static final int MAX_APPEND_COUNT = 512;
+  static final int NO_NODE = -1;
 
-  /**
-   * How often MicroRaft trims its own log. Below 20 it keeps one entry. Keeping more would move the
-   * head of a restored log back over entries that it does not hold.
-   */
-  private static final int TRIM_INTERVAL_ENTRIES = 19;
-
-  private static final RaftConfig CONFIG =
-      RaftConfig.newBuilder()
-          .setCommitCountToTakeSnapshot(TRIM_INTERVAL_ENTRIES)
-          .setMaxPendingLogEntryCount(4 * MAX_UNCOMMITTED_COUNT)
-          .setAppendEntriesRequestBatchSize(1)
-          .setLeaderHeartbeatPeriodSecs(1)
-          .setLeaderHeartbeatTimeoutSecs(1)
-          .setTransferSnapshotsFromFollowersEnabled(false)
-          .build();
-
-  private static final Method TASK_BODY = findTaskBody();
-
-  /** Receives MicroRaft's effects in order. */
+  /** Receives each change of the state that must survive a restart. */
   interface Listener {
     void onTermChanged(int term, int votedNode);
 
+    /** {@code entry} has replaced the entries at and after its index. */
     void onEntryAppended(Entry entry);
-
-    void sendMessage(int node, PeerMessage message);
-
-    /** Requests an append that starts at the next index of {@code node}. */
-    void requestAppend(int node, long readRound, long sequence);
   }
 
-  /** A replica's state, with the {@code membership} at the {@code committed} position. */
-  record InitialState(
-      int term,
-      int votedNode,
-      LogPosition committed,
-      Membership membership,
-      List<Entry> uncommittedEntries) {}
+  private enum Role {
+    FOLLOWER,
+    CANDIDATE,
+    LEADER
+  }
 
-  private final int shard;
   private final int localNode;
+  private final EntryBuffer entries;
   private final Listener listener;
-  private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
-  private RaftNodeImpl raft;
-  private RaftState state;
-  private boolean isRunning;
+  private final IntHashSet votes = new IntHashSet();
 
-  RaftCore(int shard, int localNode, InitialState initial, Listener listener) {
-    this.shard = shard;
+  /** For a leader, the last index that each node holds durably, or 0. */
+  private final Long2LongHashMap matchIndexByNode = new Long2LongHashMap(0);
+
+  private Role role = Role.FOLLOWER;
+  private int term;
+  private int votedNode;
+  private int leaderNode = NO_NODE;
+  private long commitIndex;
+  private Membership committedMembership;
+
+  /** The last membership in the log, which decides every quorum (4.1). */
+  private Membership effectiveMembership;
+
+  /** Restores {@code stored} into the empty {@code entries}, whose base has {@code membership}. */
+  RaftCore(
+      int localNode,
+      StoredShard stored,
+      Membership membership,
+      EntryBuffer entries,
+      Listener listener) {
     this.localNode = localNode;
+    this.entries = entries;
     this.listener = listener;
-    restore(initial);
-  }
-
-  /** Replaces the whole state, and becomes a follower with no known leader. */
-  void restore(InitialState initial) {
-    Ports ports = new Ports();
-    raft =
-        (RaftNodeImpl)
-            RaftNode.newBuilder()
-                .setGroupId(shard)
-                .setRestoredState(MicroRaftModels.toRestoredState(localNode, initial))
-                .setConfig(CONFIG)
-                .setExecutor(ports)
-                .setStore(ports)
-                .setTransport(ports)
-                .setStateMachine(ports)
-                .setClock(
-                    MicroRaftPorts.createExpiringClock(CONFIG.getLeaderHeartbeatTimeoutSecs()))
-                .build();
-    state = raft.state();
-    CompletableFuture<?> started = raft.start();
-    steps.removeFirst().run();
-    started.join();
-    // The start's only effects are pre-vote requests, and Election decides when to send those.
-    steps.clear();
+    term = stored.getTerm();
+    votedNode = stored.getVotedNode();
+    committedMembership = membership;
+    effectiveMembership = membership;
+    stored.getEntries().forEach(this::addEntry);
+    commitUpTo(stored.getCommitIndex());
   }
 
   int getTerm() {
-    return state.term();
+    return term;
   }
 
   int getVotedNode() {
-    return MicroRaftModels.toNode(state.votedEndpoint());
+    return votedNode;
   }
 
   int getLeaderNode() {
-    return MicroRaftModels.toNode(state.leader());
+    return leaderNode;
   }
 
   long getCommitIndex() {
-    return state.commitIndex();
-  }
-
-  boolean isLeader() {
-    return state.role() == RaftRole.LEADER;
-  }
-
-  boolean isCandidate() {
-    return state.role() == RaftRole.CANDIDATE;
-  }
-
-  boolean isVoter(int node) {
-    return state.isVotingMember(MicroRaftModels.toEndpoint(node));
-  }
-
-  int getMajority() {
-    return state.leaderElectionQuorumSize();
-  }
-
-  Membership getCommittedMembership() {
-    return MicroRaftModels.toMembership(state.committedGroupMembers());
-  }
-
-  Membership getEffectiveMembership() {
-    return MicroRaftModels.toMembership(state.effectiveGroupMembers());
-  }
-
-  boolean isChangingMembership() {
-    return state.committedGroupMembers().getLogIndex()
-        != state.effectiveGroupMembers().getLogIndex();
-  }
-
-  /** Returns false with 4, 6 or more voters, where MicroRaft commits on exactly half. */
-  boolean hasMajorityQuorum() {
-    return state.logReplicationQuorumSize() == getMajority();
+    return commitIndex;
   }
 
   long getMatchIndex(int node) {
-    return getFollower(node).matchIndex();
+    return matchIndexByNode.get(node);
   }
 
-  long getNextIndex(int node) {
-    return getFollower(node).nextIndex();
+  boolean isLeader() {
+    return role == Role.LEADER;
   }
 
-  /** Continues at {@code nextIndex}, and assumes nothing about the log of {@code node}. */
-  void setNextIndex(int node, long nextIndex) {
-    getFollower(node).matchIndex(0);
-    getFollower(node).nextIndex(nextIndex);
+  boolean isCandidate() {
+    return role == Role.CANDIDATE;
   }
 
-  void becomeFollower(int term) {
-    runStep(() -> state.toFollower(term));
+  boolean isVoter(int node) {
+    return effectiveMembership.voters().contains(node);
   }
 
-  void startPreVote() {
-    becomeFollower(getTerm());
-    if (getMajority() > 1) {
-      runStep(raft::preCandidate);
-    } else {
-      // MicroRaft's own toSingletonLeader would commit the first entry before it is durable.
-      runStep(state::toCandidate);
-      runStep(raft::toLeader);
+  /** A voter whose removal is not yet committed may have the only log that can win (4.2.2). */
+  boolean mayLead() {
+    return isVoter(localNode) || committedMembership.voters().contains(localNode);
+  }
+
+  boolean hasQuorum(IntPredicate isCounted) {
+    return effectiveMembership.hasMajority(isCounted);
+  }
+
+  Membership getCommittedMembership() {
+    return committedMembership;
+  }
+
+  Membership getEffectiveMembership() {
+    return effectiveMembership;
+  }
+
+  boolean isChangingMembership() {
+    return committedMembership.index() != effectiveMembership.index();
+  }
+
+  /** Forgets the leader and any candidacy, and adopts {@code seenTerm} if it is higher. */
+  void becomeFollower(int seenTerm) {
+    role = Role.FOLLOWER;
+    leaderNode = NO_NODE;
+    if (seenTerm > term) {
+      setTerm(seenTerm, NO_NODE);
     }
   }
 
-  void startElection() {
-    runStep(() -> raft.toCandidate(false));
-  }
-
-  void handleMessage(int sender, PeerMessage message) {
-    runStep(() -> raft.handle(MicroRaftModels.toRaftMessage(sender, message)));
-  }
-
-  /** Follows {@code leader}, and commits up to {@code committed} if the log has that entry. */
-  void handleHeartbeat(int leader, int term, LogPosition committed) {
-    if (term != getTerm() || leader != getLeaderNode() || committed.index() > getCommitIndex()) {
-      handleMessage(leader, new Append(term, committed, List.of(), committed.index(), 0, 0, false));
-    }
-  }
-
-  void handleAppendReply(int node, AppendReply reply) {
-    if (!reply.isSuccess()) {
-      setNextIndex(node, reply.index() + 1);
-    }
-    handleMessage(node, reply);
-    // MicroRaft sends nothing after a reply that moves no index, even if entries are waiting.
-    if (getMatchIndex(node) < state.log().lastLogOrSnapshotIndex()) {
-      runStep(() -> raft.sendAppendEntriesRequest(MicroRaftModels.toEndpoint(node)));
-    }
-  }
-
-  /** Gives up on the outstanding request to {@code node}, and sends one if there is a need. */
-  void retransmit(int node) {
-    getFollower(node).resetRequestBackoff();
-    runStep(() -> raft.sendAppendEntriesRequest(MicroRaftModels.toEndpoint(node)));
-  }
-
-  /** Discards every acknowledgement, and asks the followers again. */
-  void resetMatchIndexes() {
-    for (RaftEndpoint member : state.remoteMembers()) {
-      int node = MicroRaftModels.toNode(member);
-      getFollower(node).matchIndex(0);
-      retransmit(node);
-    }
+  /** Votes for this replica in a new term. That vote too must be passed to {@link #countVote}. */
+  void becomeCandidate() {
+    role = Role.CANDIDATE;
+    leaderNode = NO_NODE;
+    votes.clear();
+    setTerm(Math.incrementExact(term), localNode);
   }
 
   /**
-   * Counts the leader's log, which is durable up to {@code index}, toward commitment.
-   *
-   * <p>Half of an even membership need not intersect a majority of the next smaller one. So there
-   * the leader's copy is not counted, and acknowledgements wait for it instead, which makes a
-   * majority. It does count up to the entry that commits the change into such a membership, for
-   * which MicroRaft requires a majority.
+   * Returns whether a log that ends at {@code last} is at least as up to date as this one (3.6.1).
    */
-  void countOwnCopy(long index, long termStartIndex) {
-    int voterCount = state.votingMemberCount();
-    boolean isCounted =
-        voterCount % 2 == 1
-            || voterCount == 2
-            || (isChangingMembership()
-                && index <= Math.max(termStartIndex, state.effectiveGroupMembers().getLogIndex()));
-    if (isCounted) {
-      state.leaderState().flushedLogIndex(index);
-      runStep(raft::tryAdvanceCommitIndex);
+  boolean isUpToDate(LogPosition last) {
+    return !last.isBefore(entries.getLastPosition());
+  }
+
+  /** Returns whether {@code candidate} has this replica's only vote in the term of its request. */
+  boolean grantVote(int candidate, VoteRequest request) {
+    if (request.term() > term) {
+      becomeFollower(request.term());
     }
+    if (request.term() == term && votedNode == NO_NODE && isUpToDate(request.last())) {
+      setTerm(term, candidate);
+    }
+    return request.term() == term && votedNode == candidate;
+  }
+
+  void countVote(int voter, int voteTerm) {
+    if (role != Role.CANDIDATE || voteTerm != term) {
+      return;
+    }
+    votes.add(voter);
+    if (hasQuorum(votes::contains)) {
+      role = Role.LEADER;
+      leaderNode = localNode;
+      matchIndexByNode.clear();
+      // Earlier entries commit only together with one of this term.
+      appendAsLeader(null, null);
+    }
+  }
+
+  /** Follows {@code leader}, or returns false if {@code leaderTerm} has ended. */
+  boolean followLeader(int leader, int leaderTerm) {
+    if (leaderTerm < term) {
+      return false;
+    }
+    if (leaderTerm == term && leaderNode != NO_NODE && leaderNode != leader) {
+      throw new IllegalStateException(
+          "nodes " + leaderNode + " and " + leader + " both lead term " + term);
+    }
+    becomeFollower(leaderTerm);
+    leaderNode = leader;
+    return true;
+  }
+
+  /**
+   * Adds the current leader's entries, or returns false if the log lacks their predecessor (3.5).
+   */
+  boolean acceptEntries(Append append) {
+    if (!containsEntry(append.previous())) {
+      return false;
+    }
+    for (Entry entry : append.entries()) {
+      // A delayed append must not remove the entries after its own.
+      if (!containsEntry(entry.getPosition())) {
+        addEntry(entry);
+        listener.onEntryAppended(entry);
+      }
+    }
+    commitUpTo(Math.min(append.commitIndex(), append.getLastIndex()));
+    return true;
+  }
+
+  /** Commits up to the leader's {@code committed} entry, if the log has it. */
+  void acceptCommit(LogPosition committed) {
+    if (containsEntry(committed)) {
+      commitUpTo(committed.index());
+    }
+  }
+
+  /** Adopts the state of {@code image}, which has replaced the whole log. */
+  void onSnapshotInstalled(SnapshotImage image) {
+    effectiveMembership = image.membership();
+    commitUpTo(image.position().index());
   }
 
   void replicate(byte[] data) {
-    appendOperation(data);
+    appendAsLeader(data, null);
   }
 
+  /**
+   * Returns whether a leader may log a membership. Without a commit in its own term, an earlier
+   * leader's uncommitted change could later form a majority that is disjoint from the new one.
+   */
+  boolean canChangeMembership() {
+    return !isChangingMembership() && entries.getPosition(commitIndex).term() == term;
+  }
+
+  /** Logs {@code membership}, whose voters differ from the present ones by at most one. */
   void changeMembership(Membership membership) {
-    appendOperation(MicroRaftModels.toOperation(membership));
-  }
-
-  /** Starts a ReadIndex round, and returns a test of whether a quorum has confirmed it. */
-  BooleanSupplier startReadRound() {
-    CompletableFuture<?> result =
-        raft.query(
-            MicroRaftModels.NO_OPERATION,
-            QueryPolicy.LINEARIZABLE,
-            Optional.empty(),
-            Optional.empty());
-    runRequest(result);
-    return () -> result.isDone() && !result.isCompletedExceptionally();
-  }
-
-  private void appendOperation(Object operation) {
-    runRequest(raft.replicate(operation));
-  }
-
-  /** Runs a queued request whose preconditions the caller checked, so a refusal throws. */
-  private void runRequest(CompletableFuture<?> result) {
-    runStep(
-        () -> {
-          if (result.isCompletedExceptionally()) {
-            result.join();
-          }
-        });
-  }
-
-  private FollowerState getFollower(int node) {
-    return state.leaderState().getFollowerState(MicroRaftModels.toEndpoint(node));
-  }
-
-  private void runStep(Runnable step) {
-    steps.add(step);
-    if (isRunning) {
-      return;
-    }
-    isRunning = true;
-    while (!steps.isEmpty()) {
-      steps.removeFirst().run();
-    }
-    isRunning = false;
-    if (raft.getStatus() == RaftNodeStatus.TERMINATED) {
-      throw new IllegalStateException("MicroRaft terminated the replica of shard " + shard);
-    }
-  }
-
-  private void runTask(Runnable task) {
-    if (!(task instanceof RaftNodeStatusAwareTask)) {
-      task.run();
-      return;
-    }
-    try {
-      TASK_BODY.invoke(task);
-    } catch (ReflectiveOperationException e) {
+    if (!canChangeMembership()) {
       throw new IllegalStateException(
-          task.getClass().getSimpleName() + " failed in shard " + shard, e);
+          "membership " + membership + " precedes a commit in term " + term);
     }
+    appendAsLeader(null, membership);
   }
 
-  private static Method findTaskBody() {
-    try {
-      Method method = RaftNodeStatusAwareTask.class.getDeclaredMethod("doRun");
-      method.setAccessible(true);
-      return method;
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError("expected RaftNodeStatusAwareTask.doRun, as in MicroRaft 0.9", e);
-    }
-  }
-
-  private void forwardMessage(int node, RaftMessage message) {
-    if (message instanceof AppendEntriesRequest request) {
-      forwardRequest(
-          node, request.getQuerySequenceNumber(), request.getFlowControlSequenceNumber());
-    } else if (message instanceof InstallSnapshotRequest request) {
-      // MicroRaft has trimmed these entries, but the EntryBuffer usually still has them.
-      forwardRequest(
-          node, request.getQuerySequenceNumber(), request.getFlowControlSequenceNumber());
-    } else if (message instanceof AppendEntriesSuccessResponse reply) {
-      forwardReply(
-          node,
-          new AppendReply(
-              reply.getTerm(),
-              true,
-              reply.getLastLogIndex(),
-              reply.getQuerySequenceNumber(),
-              reply.getFlowControlSequenceNumber()));
-    } else if (message instanceof AppendEntriesFailureResponse reply) {
-      long lastIndex = state.log().lastLogOrSnapshotIndex();
-      long index = reply.getExpectedNextIndex() - 1 > lastIndex ? lastIndex : getCommitIndex();
-      forwardReply(
-          node,
-          new AppendReply(
-              reply.getTerm(),
-              false,
-              index,
-              reply.getQuerySequenceNumber(),
-              reply.getFlowControlSequenceNumber()));
-    } else {
-      listener.sendMessage(node, MicroRaftModels.toElectionMessage(message));
-    }
-  }
-
-  /** Drops a request with {@code sequence} 0, which carries only the commit index. */
-  private void forwardRequest(int node, long readRound, long sequence) {
-    if (sequence != 0) {
-      listener.requestAppend(node, readRound, sequence);
-    }
-  }
-
-  private void forwardReply(int node, AppendReply reply) {
-    if (reply.sequence() != 0) {
-      listener.sendMessage(node, reply);
-    }
-  }
-
-  private final class Ports extends MicroRaftPorts {
-    @Override
-    public void execute(Runnable task) {
-      steps.add(() -> runTask(task));
-    }
-
-    @Override
-    public void send(RaftEndpoint target, RaftMessage message) {
-      steps.add(() -> forwardMessage(MicroRaftModels.toNode(target), message));
-    }
-
-    @Override
-    public void persistAndFlushTerm(RaftTermPersistentState term) {
-      steps.add(
-          () -> listener.onTermChanged(term.getTerm(), MicroRaftModels.toNode(term.getVotedFor())));
-    }
-
-    @Override
-    public void persistLogEntries(List<LogEntry> logEntries) {
-      for (LogEntry entry : logEntries) {
-        steps.add(() -> listener.onEntryAppended(MicroRaftModels.toEntry(entry)));
+  /**
+   * Records that {@code node}, which may be this leader, durably holds its log up to {@code index}.
+   */
+  void recordMatch(int node, long index) {
+    matchIndexByNode.put(node, Math.max(index, getMatchIndex(node)));
+    for (int voter : effectiveMembership.voters()) {
+      long matchIndex = getMatchIndex(voter);
+      // A majority does not protect an entry of an earlier term (3.6.2).
+      if (matchIndex > commitIndex
+          && entries.getEntry(matchIndex).term() == term
+          && hasQuorum(other -> getMatchIndex(other) >= matchIndex)) {
+        commitUpTo(matchIndex);
       }
+    }
+  }
+
+  /** Discards the acknowledgements of {@code node}, which may have lost those entries. */
+  void forgetMatch(int node) {
+    matchIndexByNode.remove(node);
+  }
+
+  private void setTerm(int newTerm, int newVotedNode) {
+    term = newTerm;
+    votedNode = newVotedNode;
+    listener.onTermChanged(term, votedNode);
+  }
+
+  /** The entries that have left the buffer are committed, so every later leader has them too. */
+  private boolean containsEntry(LogPosition position) {
+    return position.index() < entries.getBaseIndex()
+        || (position.index() <= entries.getLastIndex()
+            && entries.getPosition(position.index()).equals(position));
+  }
+
+  private void appendAsLeader(byte @Nullable [] data, @Nullable Membership membership) {
+    Entry entry = new Entry(term, entries.getLastIndex() + 1, data, membership);
+    addEntry(entry);
+    listener.onEntryAppended(entry);
+  }
+
+  private void addEntry(Entry entry) {
+    if (entry.index() <= commitIndex || entry.index() > entries.getLastIndex() + 1) {
+      throw new IllegalStateException(
+          "entry index %d is outside %d to %d"
+              .formatted(entry.index(), commitIndex + 1, entries.getLastIndex() + 1));
+    }
+    if (entry.index() <= effectiveMembership.index()) {
+      effectiveMembership = committedMembership;
+    }
+    entries.append(entry);
+    if (entry.membership() != null) {
+      // Its leader logged it only after the previous one had committed.
+      commitUpTo(effectiveMembership.index());
+      effectiveMembership = entry.membership();
+    }
+  }
+
+  private void commitUpTo(long index) {
+    commitIndex = Math.max(commitIndex, index);
+    if (effectiveMembership.index() <= commitIndex) {
+      committedMembership = effectiveMembership;
     }
   }
 }

@@ -38,7 +38,6 @@ final class RaftReplica implements Replica {
   private @Nullable SnapshotTransfer incomingSnapshot;
   private boolean isStopped;
   private boolean isRemoved;
-  private boolean isBlockingSyncPermitted;
 
   RaftReplica(
       ConsensusContext context,
@@ -52,7 +51,7 @@ final class RaftReplica implements Replica {
     this.log = log;
     desiredNodes = validateNodes(shard, placement.nodes());
     entries = new EntryBuffer(stored.getBase());
-    stored.getEntries().forEach(entries::append);
+
     applier =
         new Applier(machine, entries, log, stored, validateNodes(shard, placement.initialNodes()));
     fence = new ReplyFence(context.random());
@@ -66,11 +65,8 @@ final class RaftReplica implements Replica {
         new RestartProbe(context.getNode(), ReplyFence.createNonce(context.random()), isLogLost);
     core =
         new RaftCore(
-            shard,
-            context.getNode(),
-            createCoreState(stored.getTerm(), stored.getVotedNode(), stored.getCommitIndex()),
-            new CoreListener());
-    election = new Election(context, core, probe, entries, sender, machine);
+            context.getNode(), stored, applier.getMembership(), entries, new CoreListener());
+    election = new Election(context, core, probe, entries, sender, log, machine);
     exchange = new ProbeExchange(context, core, probe, entries, sender, stored.getTombstone());
   }
 
@@ -165,16 +161,13 @@ final class RaftReplica implements Replica {
             new ShardStop(ShardStop.Cause.DATA_LOST, WaitReasons.describeLostLogs(lostNodes)));
   }
 
-  /** Returns whether an append since the last call permitted a blocking sync. */
-  boolean takeBlockingSyncPermit() {
-    boolean isPermitted = isBlockingSyncPermitted;
-    isBlockingSyncPermitted = false;
-    return isPermitted;
-  }
-
-  /** Sends the replies whose records are now durable. */
-  void runDurableActions() {
+  /** Sends the new entries, and the replies whose records are now durable. */
+  void sendOutput() {
     log.runDurableActions();
+    Leadership current = getLeadership();
+    if (current != null) {
+      current.sendEntries();
+    }
   }
 
   int getShard() {
@@ -192,8 +185,9 @@ final class RaftReplica implements Replica {
     }
     if (fence.detectRestart(node, envelope)) {
       election.onPeerRestart();
-      if (core.isLeader()) {
-        core.resetMatchIndexes();
+      Leadership current = getLeadership();
+      if (current != null) {
+        current.verifyMatches();
       }
     }
     sender.setRequestEpoch(envelope.epoch());
@@ -262,8 +256,10 @@ final class RaftReplica implements Replica {
       }
     }
     Leadership current = getLeadership();
-    long deadlineNs = current == null ? Actor.NO_DEADLINE : current.poll();
-    return Math.min(deadlineNs, election.poll());
+    if (current != null) {
+      current.poll();
+    }
+    return election.poll();
   }
 
   void beginCheckpoint() {
@@ -284,26 +280,18 @@ final class RaftReplica implements Replica {
 
   private void onRaftMessage(int node, PeerMessage message, long epoch) {
     if (message instanceof Append append) {
-      if (append.term() >= core.getTerm()
-          && !log.isBacklogged()
-          && (incomingSnapshot == null || append.term() > core.getTerm())) {
-        core.handleMessage(node, append);
-        isBlockingSyncPermitted = append.permitsBlockingSync();
-        election.onLeaderContact();
-      }
+      onAppend(node, append);
     } else if (message instanceof AppendReply reply) {
       FollowerLink link = acceptReply(node, reply.term());
-      if (link != null && leadership != null) {
-        leadership.onAppendReply(link, reply, () -> epoch == fence.getEpoch());
+      if (link != null) {
+        link.onAppendReply(reply, epoch == fence.getEpoch());
       }
     } else if (message instanceof Heartbeat heartbeat) {
-      followLeader(node, heartbeat.term(), heartbeat.committed());
-      sender.send(
-          node,
-          new HeartbeatReply(
-              core.getTerm(),
-              heartbeat.sequence(),
-              incomingSnapshot != null || log.hasDeferredActions()));
+      if (followLeader(node, heartbeat.term())) {
+        core.acceptCommit(heartbeat.committed());
+        boolean isBusy = incomingSnapshot != null || log.hasDeferredActions();
+        sender.send(node, new HeartbeatReply(core.getTerm(), heartbeat.sequence(), isBusy));
+      }
     } else if (message instanceof HeartbeatReply reply) {
       FollowerLink link = acceptReply(node, reply.term());
       if (link != null) {
@@ -324,20 +312,42 @@ final class RaftReplica implements Replica {
       if (link != null) {
         link.deferLeadership();
       }
-    } else if (message instanceof SnapshotTransfer transfer) {
+    } else if (message instanceof SnapshotTransfer transfer
+        && followLeader(node, transfer.term())) {
       // If the log has the snapshot's last entry, this commits it and no install is needed.
-      followLeader(node, transfer.term(), transfer.image().position());
-      if (transfer.term() == core.getTerm()) {
-        incomingSnapshot = transfer;
-      }
+      core.acceptCommit(transfer.image().position());
+      incomingSnapshot = transfer;
     }
   }
 
-  private void followLeader(int node, int term, LogPosition committed) {
-    if (term >= core.getTerm()) {
-      core.handleHeartbeat(node, term, committed);
-      election.onLeaderContact();
+  private void onAppend(int node, Append append) {
+    if (!followLeader(node, append.term())
+        || log.isBacklogged()
+        || (incomingSnapshot != null && incomingSnapshot.term() == append.term())) {
+      return;
     }
+    boolean isAccepted = core.acceptEntries(append);
+    long index = isAccepted ? append.getLastIndex() : findRetryIndex(append.previous());
+    sender.send(node, new AppendReply(core.getTerm(), isAccepted, index, append.sequence()));
+  }
+
+  /**
+   * Returns the index after which the leader should continue, as the log lacks {@code previous}.
+   */
+  private long findRetryIndex(LogPosition previous) {
+    return previous.index() > entries.getLastIndex()
+        ? entries.getLastIndex()
+        : core.getCommitIndex();
+  }
+
+  /** Follows {@code node}, or tells it that {@code term} has ended and returns false. */
+  private boolean followLeader(int node, int term) {
+    if (!core.followLeader(node, term)) {
+      sender.send(node, new HeartbeatReply(core.getTerm(), 0, true));
+      return false;
+    }
+    election.onLeaderContact();
+    return true;
   }
 
   /**
@@ -359,8 +369,7 @@ final class RaftReplica implements Replica {
       incomingSnapshot = null;
     } else if (applier.tryInstallSnapshot(transfer.image(), leaderNode)) {
       incomingSnapshot = null;
-      core.restore(createCoreState(core.getTerm(), core.getVotedNode(), position.index()));
-      core.handleHeartbeat(leaderNode, core.getTerm(), position);
+      core.onSnapshotInstalled(transfer.image());
       context.metrics().countEvent("raft_snapshot_installed");
     }
   }
@@ -405,15 +414,6 @@ final class RaftReplica implements Replica {
     return probe.isRecovered() && incomingSnapshot == null ? null : WaitReasons.CATCHING_UP;
   }
 
-  private RaftCore.InitialState createCoreState(int term, int votedNode, long commitIndex) {
-    return new RaftCore.InitialState(
-        term,
-        votedNode,
-        entries.getPosition(commitIndex),
-        applier.findMembership(commitIndex),
-        entries.listEntriesAfter(commitIndex));
-  }
-
   private @Nullable Leadership getLeadership() {
     if (leadership != null && !leadership.isCurrent()) {
       leadership = null;
@@ -443,7 +443,6 @@ final class RaftReplica implements Replica {
 
     @Override
     public void onEntryAppended(Entry entry) {
-      entries.append(entry);
       log.writeEntry(entry, core.getCommitIndex());
       if (core.isLeader()) {
         Leadership current = getLeadership();
@@ -453,16 +452,6 @@ final class RaftReplica implements Replica {
         }
         current.onEntryWritten(entry);
       }
-    }
-
-    @Override
-    public void sendMessage(int node, PeerMessage message) {
-      sender.send(node, message);
-    }
-
-    @Override
-    public void requestAppend(int node, long readRound, long sequence) {
-      Objects.requireNonNull(findLink(node)).requestAppend(readRound, sequence);
     }
   }
 }

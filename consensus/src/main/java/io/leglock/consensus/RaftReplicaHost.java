@@ -142,27 +142,17 @@ public final class RaftReplicaHost implements ReplicaHost {
     }
   }
 
-  /**
-   * If every replica is a follower whose leader permits it, syncs and acknowledges the received
-   * entries before the poll applies earlier ones. See {@link FollowerLink}.
-   */
+  /** Starts the sync and the replication of new entries before the poll applies earlier ones. */
   @Override
   public void onInputEnd(long nowNs) {
-    boolean mayBlock = true;
-    for (RaftReplica replica : replicas) {
-      mayBlock &= replica.takeBlockingSyncPermit();
-    }
-    if (mayBlock) {
-      log.flushBlocking();
-      replicas.forEach(RaftReplica::runDurableActions);
-    }
+    log.flush();
+    replicas.forEach(RaftReplica::sendOutput);
   }
 
   @Override
   public long poll(long nowNs) {
     clock.setNowNs(nowNs);
-    // The entries just received sync while the committed ones are applied.
-    log.flush();
+
     boolean isTick = clock.advanceTick();
     long deadlineNs = clock.getNextTickNs();
     for (int index = replicas.size() - 1; index >= 0; index--) {

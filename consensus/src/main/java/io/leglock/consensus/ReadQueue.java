@@ -3,20 +3,27 @@ package io.leglock.consensus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The linearizable reads of one leadership. All that wait share the next ReadIndex round. */
+/**
+ * The linearizable reads of one leadership (ReadIndex). All that wait share the next round of
+ * heartbeats, whose replies prove that no later leader existed when the reads arrived.
+ */
 final class ReadQueue {
   private static final int MAX_WAITING_COUNT = 1 << 20;
 
   private final RaftCore core;
+  private final Supplier<BooleanSupplier> roundStarter;
   private List<Runnable> waitingReads = new ArrayList<>();
   private List<Runnable> roundReads = List.of();
   private @Nullable BooleanSupplier isRoundConfirmed;
   private long roundIndex;
 
-  ReadQueue(RaftCore core) {
+  /** {@code roundStarter} sends a round, and returns a test of whether a quorum has answered it. */
+  ReadQueue(RaftCore core, Supplier<BooleanSupplier> roundStarter) {
     this.core = core;
+    this.roundStarter = roundStarter;
   }
 
   /** Queues {@code read}, or returns false if the queue is full. */
@@ -30,7 +37,7 @@ final class ReadQueue {
         roundReads = waitingReads;
         waitingReads = new ArrayList<>();
         roundIndex = core.getCommitIndex();
-        isRoundConfirmed = core.startReadRound();
+        isRoundConfirmed = roundStarter.get();
       }
       if (appliedIndex < roundIndex || !isRoundConfirmed.getAsBoolean()) {
         return;

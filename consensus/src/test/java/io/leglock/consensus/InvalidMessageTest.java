@@ -22,18 +22,17 @@ class InvalidMessageTest {
   }
 
   @Test
-  void brokenInvariantInsideMicroRaftStopsTheNode() {
+  void entryAfterAGapStopsTheNode() {
     cluster.setLoadedShardCount(0);
     cluster.runFor(200);
     ShardStatus status = cluster.getStatus(nodes.get(1));
     LogPosition last = new LogPosition(status.term(), status.appliedIndex());
     Entry entryAfterGap = new Entry(last.term(), last.index() + 2, null, null);
-    Append append =
-        new Append(last.term(), last, List.of(entryAfterGap), last.index(), 0, 1, false);
+    Append append = new Append(last.term(), last, List.of(entryAfterGap), last.index(), 1);
     byte[] payload = new Encoder().writeFixedLong(0).writeFixedLong(0).write(append).toByteArray();
 
     assertThatThrownBy(() -> deliverPayload(payload))
-        .hasMessage("AppendEntriesRequestHandler failed in shard 0");
+        .hasMessageStartingWith("entry index " + entryAfterGap.index() + " is outside");
   }
 
   private void deliverPayload(byte[] payload) {

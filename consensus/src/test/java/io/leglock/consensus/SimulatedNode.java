@@ -177,7 +177,7 @@ final class SimulatedNode {
 
   private void poll() {
     pollNs = Actor.NO_DEADLINE;
-    long blockingFlushCount = disk.log().getBlockingFlushCount();
+
     host.onInputEnd(cluster.getNowNs());
     schedulePoll(host.poll(cluster.getNowNs()));
     if (members.values().removeIf(member -> member.replica().isRemoved())) {
@@ -187,9 +187,7 @@ final class SimulatedNode {
     if (!isSyncing && writeCount > 0) {
       isSyncing = true;
       long syncEndNs = Math.max(diskStalledUntilNs, cluster.getNowNs() + cluster.drawSyncDelayNs());
-      if (disk.log().getBlockingFlushCount() > blockingFlushCount) {
-        pausedUntilNs = syncEndNs;
-      }
+
       scheduleInProcess(
           syncEndNs,
           () -> {
