@@ -74,6 +74,8 @@ class RollbackTest {
     script.electLeader().submitGroup(createGroup(0, "undecided"));
     script.commitLog();
     script = restartFromSnapshot(script);
+    script.advanceTime(1);
+    assertThat(script.lastLogonByVenue.get(0).undecidedSequences()).containsExactly(0L);
     script.answerLogon(2, script.term, new ShardProgress(1, 1));
     assertThat(readErrorCodes("undecided")).containsExactly(ErrorCode.UNKNOWN);
 

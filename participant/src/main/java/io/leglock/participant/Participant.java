@@ -114,9 +114,9 @@ public final class Participant implements Actor {
     return shards.get(shard).replay.isComplete() && lockTable.hasCapacity();
   }
 
-  /** Returns what this venue has seen of {@code shard}, for the reply to each of its logons. */
-  public ShardProgress getProgress(int shard) {
-    return shards.get(shard).getProgress();
+  /** Returns what this venue has seen of a shard, for the reply to its {@code logon}. */
+  public ShardProgress getProgress(Logon logon) {
+    return shards.get(logon.shard()).getProgress(logon.undecidedSequences());
   }
 
   public void updateTopology(Topology topology) {

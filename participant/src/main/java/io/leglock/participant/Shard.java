@@ -1,5 +1,6 @@
 package io.leglock.participant;
 
+import java.util.List;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
@@ -29,10 +30,14 @@ final class Shard {
     this.replay = new Replay(index, incarnation, finishedGroups.getWatermark(), link);
   }
 
-  ShardProgress getProgress() {
-    return new ShardProgress(
-        Math.max(nextLockSequence, finishedGroups.getNextSequence()),
-        finishedGroups.getWatermark());
+  ShardProgress getProgress(List<Long> undecidedSequences) {
+    long watermark = finishedGroups.getWatermark();
+    for (long sequence : undecidedSequences) {
+      if (finishedGroups.findVerdict(sequence) == Verdict.COMMIT) {
+        watermark = Math.max(watermark, sequence + 1);
+      }
+    }
+    return new ShardProgress(Math.max(nextLockSequence, finishedGroups.getNextSequence()), watermark);
   }
 
   /** Returns the message that states the group's outcome, or null if this venue knows none. */

@@ -40,7 +40,7 @@ class BallotTest extends GroupScript {
 
   @Test
   void relaysThroughThePlacedReplicasAfterALogonWithOtherMembers() {
-    venue.deliver(LEADER, new Logon(0, 1, 0, 0, List.of(), List.of(0, 3, 4), 0));
+    venue.deliver(LEADER, new Logon(0, 1, 0, 0, List.of(), List.of(), List.of(0, 3, 4), 0));
     venue.requestVote(GROUP, 0, 1);
     assertThat(venue.advanceMs(1_000))
         .extracting(ScriptedVenue.SentMessage::receiver)
@@ -207,7 +207,7 @@ class BallotTest extends GroupScript {
     venue.requestVote(GROUP, 0, 1);
     assertThat(advanceMs(180)).containsExactly(INQUIRY);
 
-    venue.deliver(LEADER, new Logon(0, 2, 0, 0, List.of(), ScriptedVenue.NODES, 0));
+    venue.deliver(LEADER, new Logon(0, 2, 0, 0, List.of(), List.of(), ScriptedVenue.NODES, 0));
 
     assertThat(advanceMs(150)).containsExactly(INQUIRY);
     assertThat(venue.deliver(LEADER, CONFIRM)).containsExactly(COMMITTED);
@@ -217,10 +217,10 @@ class BallotTest extends GroupScript {
   void postponesABallotForOnlyOneNewLeader() {
     venue.requestVote(GROUP, 0, 1);
     advanceMs(180);
-    venue.deliver(LEADER, new Logon(0, 2, 0, 0, List.of(), ScriptedVenue.NODES, 0));
+    venue.deliver(LEADER, new Logon(0, 2, 0, 0, List.of(), List.of(), ScriptedVenue.NODES, 0));
     advanceMs(150);
 
-    venue.deliver(LEADER, new Logon(0, 3, 0, 0, List.of(), ScriptedVenue.NODES, 0));
+    venue.deliver(LEADER, new Logon(0, 3, 0, 0, List.of(), List.of(), ScriptedVenue.NODES, 0));
 
     assertThat(advanceMs(10)).singleElement().isInstanceOf(Prepare.class);
   }

@@ -64,7 +64,7 @@ class InputBacklogTest extends GroupScript {
   void comparesNoClocksOfDifferentLeaders() {
     assertThat(isReserveRefused(0, 0)).isFalse();
     leaderClockOffsetMs -= 5_000;
-    venue.deliver(LEADER, new Logon(0, 2, 0, 0, List.of(), ScriptedVenue.NODES, 0));
+    venue.deliver(LEADER, new Logon(0, 2, 0, 0, List.of(), List.of(), ScriptedVenue.NODES, 0));
     assertThat(isReserveRefused(0, 10)).isFalse();
   }
 

@@ -6,6 +6,7 @@ import static io.leglock.participant.ledger.LockEvent.IN_DOUBT;
 import static io.leglock.participant.ledger.LockEvent.RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Accept;
@@ -38,6 +39,16 @@ class RestartTest extends GroupScript {
         .containsExactly(createRestartedReply(Acceptor.INITIAL.promise(PEER_BALLOT)));
     assertThat(venue.liquidity.heldCount).isEqualTo(1);
     assertThat(venue.readEvents(GROUP)).containsExactly(RESERVED, IN_DOUBT);
+  }
+
+  @Test
+  void reportsTheExecutionOfAGroupThatARestoredShardListsAsUndecided() {
+    Logon logon = new Logon(0, 2, 0, 0, List.of(), List.of(GROUP), ScriptedVenue.NODES, 0);
+    venue.requestVote(GROUP, 0, 1);
+    assertThat(venue.participant.getProgress(logon).watermark()).isZero();
+    venue.deliver(LEADER, CONFIRM);
+    venue.restart(venue.log.crash());
+    assertThat(venue.participant.getProgress(logon).watermark()).isEqualTo(GROUP + 1);
   }
 
   @Test

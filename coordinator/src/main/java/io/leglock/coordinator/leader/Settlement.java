@@ -120,6 +120,9 @@ final class Settlement {
       }
       for (int participant = 0; participant < attempt.links.length; participant++) {
         int venue = attempt.links[participant].getVenue();
+        if (attempt.isInherited && attempt.proposal == Attempt.Proposal.BEGIN) {
+          watermarks.addUndecidedGroup(venue, attempt.getSequence());
+        }
         if (isUnsettled && Attempt.hasParticipant(attempt.acknowledgedMask, participant)) {
           watermarks.addUnsettledGroup(venue, attempt.getSequence());
         } else {

@@ -18,6 +18,7 @@ public final class Watermarks {
 
   private final long[] watermarkByVenue;
   private final Int2ObjectHashMap<List<Long>> unsettledByVenue = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<List<Long>> undecidedByVenue = new Int2ObjectHashMap<>();
 
   Watermarks(int venueCount, long nextSequence) {
     watermarkByVenue = new long[venueCount];
@@ -52,6 +53,15 @@ public final class Watermarks {
     } else {
       addOpenGroup(witness, sequence);
     }
+  }
+
+  /** Asks {@code venue} whether it has executed an inherited group that has no decision here. */
+  public void addUndecidedGroup(int venue, long sequence) {
+    undecidedByVenue.computeIfAbsent(venue, unused -> new ArrayList<>()).add(sequence);
+  }
+
+  List<Long> getUndecidedSequences(int venue) {
+    return undecidedByVenue.getOrDefault(venue, List.of());
   }
 
   void withholdWatermark(int venue) {

@@ -1,5 +1,6 @@
 package io.leglock.venue.session;
 
+import java.util.function.Function;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
@@ -35,7 +36,7 @@ public final class SessionLayer {
   private final SessionThrottle throttle;
   private final BiConsumer<Address, Message> receiver;
   private final IntPredicate isAccepting;
-  private final IntFunction<ShardProgress> progressSource;
+  private final Function<Logon, ShardProgress> progressSource;
   private final Network network;
   private final Metrics metrics;
   private final AtomicLong messageCounter;
@@ -53,7 +54,7 @@ public final class SessionLayer {
       VenueSettings.Throttle settings,
       BiConsumer<Address, Message> receiver,
       IntPredicate isAccepting,
-      IntFunction<ShardProgress> progressSource,
+      Function<Logon, ShardProgress> progressSource,
       Network network,
       Metrics metrics) {
     this.termsByShard = new int[shardCount];
@@ -163,6 +164,6 @@ public final class SessionLayer {
             sessions.size(),
             throttle.getSettings().windowLimit(),
             windowUsage,
-            progressSource.apply(shard)));
+            progressSource.apply(logon)));
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
  * @param watermark the venue's groups below this sequence number can be forgotten
  * @param unsettledSequences the exceptions to {@code watermark}: groups that this venue has
  *     executed, and about which a peer may still ask
+ * @param undecidedSequences groups of an earlier leader that this one is waiting to abort
  * @param replicaNodes the nodes that relay to the leader
  * @param sentNs the leader's clock, echoed in the reply
  */
@@ -23,6 +24,7 @@ public record Logon(
     long epoch,
     long watermark,
     List<Long> unsettledSequences,
+    List<Long> undecidedSequences,
     List<Integer> replicaNodes,
     long sentNs)
     implements ShardMessage {
@@ -39,6 +41,7 @@ public record Logon(
         .writeLong(epoch)
         .writeLong(watermark)
         .writeLongList(unsettledSequences)
+        .writeLongList(undecidedSequences)
         .writeIntList(replicaNodes)
         .writeLong(sentNs);
   }
@@ -49,6 +52,7 @@ public record Logon(
         in.readInt(),
         in.readLong(),
         in.readLong(),
+        in.readList(Decoder::readLong),
         in.readList(Decoder::readLong),
         in.readIntList(),
         in.readLong());
