@@ -1,11 +1,11 @@
 package io.leglock.participant;
 
-import java.util.List;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.ShardProgress;
+import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,8 @@ final class Shard {
         watermark = Math.max(watermark, sequence + 1);
       }
     }
-    return new ShardProgress(Math.max(nextLockSequence, finishedGroups.getNextSequence()), watermark);
+    return new ShardProgress(
+        Math.max(nextLockSequence, finishedGroups.getNextSequence()), watermark);
   }
 
   /** Returns the message that states the group's outcome, or null if this venue knows none. */

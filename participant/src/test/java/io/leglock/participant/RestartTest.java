@@ -6,13 +6,13 @@ import static io.leglock.participant.ledger.LockEvent.IN_DOUBT;
 import static io.leglock.participant.ledger.LockEvent.RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;

@@ -88,7 +88,9 @@ final class ScriptedVenue {
   }
 
   void sendLogon(long epoch, long watermark, Long... unsettledSequences) {
-    deliver(LEADER, new Logon(0, 1, epoch, watermark, List.of(unsettledSequences), List.of(), NODES, 0));
+    deliver(
+        LEADER,
+        new Logon(0, 1, epoch, watermark, List.of(unsettledSequences), List.of(), NODES, 0));
   }
 
   void restart(MemoryLog newLog) {

@@ -246,7 +246,7 @@ public final class VenueLink {
             epoch,
             watermarks.getWatermark(getVenue()),
             watermarks.getUnsettledSequences(getVenue()),
- watermarks.getUndecidedSequences(getVenue()),
+            watermarks.getUndecidedSequences(getVenue()),
             replicaNodes,
             lane.getNowNs());
     sendThrough(venue, logon);

@@ -100,7 +100,8 @@ final class WarmUpShard implements Actor {
       nextLogonNs = nowNs + LOGON_INTERVAL_NS;
       for (int venue = 0; venue < VenueWarmUp.VENUE_COUNT; venue++) {
         network.send(
-            Address.ofVenue(venue), new Logon(SHARD, term, EPOCH, 0, List.of(), List.of(), List.of(0), nowNs));
+            Address.ofVenue(venue),
+            new Logon(SHARD, term, EPOCH, 0, List.of(), List.of(), List.of(0), nowNs));
       }
     }
     return nextLogonNs;

@@ -150,7 +150,8 @@ final class SimulatorBenchmark {
         int shard = request.shard();
         MessageType.encodeMessage(
             new ReplayPage(shard, request.incarnation(), -1, 0, 0, 0, 1, List.of()), requests);
-        MessageType.encodeMessage(new Logon(shard, 1, 1, 0, List.of(), List.of(), List.of(0), 0), requests);
+        MessageType.encodeMessage(
+            new Logon(shard, 1, 1, 0, List.of(), List.of(), List.of(0), 0), requests);
       }
     }
     replies.clear();

@@ -143,7 +143,8 @@ class SessionLayerTest {
   }
 
   private void sendLogon(int shard, int term, long nowNs) {
-    sessions.onArrival(LEADER, new Logon(shard, term, 1, 0, List.of(), List.of(), List.of(0), 77), nowNs);
+    sessions.onArrival(
+        LEADER, new Logon(shard, term, 1, 0, List.of(), List.of(), List.of(0), 77), nowNs);
   }
 
   private void sendConfirms(int term, int session, long nowNs, long... sequences) {
