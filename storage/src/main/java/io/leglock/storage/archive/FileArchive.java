@@ -93,6 +93,11 @@ final class FileArchive implements OutcomeArchive {
       if (group.group().id().equals(id)) {
         return group;
       }
+      // After a misdirected write the checksum is valid, but the record is of another key.
+      if (index.toIdKey(store.computeHash(group.group().id()))
+          != index.toIdKey(store.computeHash(id))) {
+        throw file.recordMisplacedRecord(offsets.getLong(candidate));
+      }
     }
     return null;
   }

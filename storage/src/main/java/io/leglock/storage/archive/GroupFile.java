@@ -149,6 +149,12 @@ final class GroupFile implements Closeable {
     }
   }
 
+  CorruptLogException recordMisplacedRecord(long offset) {
+    damagedOffsets.add(offset);
+    return new CorruptLogException(
+        path.toString(), offset, "a record does not match its index key");
+  }
+
   long getDamagedOffset() {
     return Objects.requireNonNullElse(damagedOffsets.ceiling(0L), OutcomeArchive.NO_DAMAGE);
   }

@@ -86,7 +86,7 @@ final class ShardIndex {
     return offsets;
   }
 
-  private long toIdKey(long idHash) {
+  long toIdKey(long idHash) {
     return 2 * idHash * keyMultiplier;
   }
 

@@ -5,6 +5,7 @@ import static io.leglock.storage.archive.SampleGroups.appendGroups;
 import static io.leglock.storage.archive.SampleGroups.createGroups;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.storage.disk.DiskFaults;
@@ -73,6 +74,20 @@ class ArchiveRepairTest {
     repairEachOther(100);
     assertThat(index.resolve("0-298.run")).hasBinaryContent(intactRun);
     assertThat(index.resolve("298-597.run")).doesNotExist();
+  }
+
+  @Test
+  void lookupTreatsAValidRecordOfAnotherIdAsDamage() throws IOException {
+    Encoder record = new Encoder();
+    GroupFile.encodeRecord(new Encoder().write(GROUPS.get(500)), record);
+    byte[] bytes = Files.readAllBytes(getGroupFile(first));
+    System.arraycopy(record.getBuffer(), 0, bytes, GroupFile.DATA_OFFSET, record.getLength());
+    Files.write(getGroupFile(first), bytes);
+    try (ArchiveStore store = openStore(first, 300)) {
+      OutcomeArchive archive = store.openArchive(0);
+      assertThat(canFindAll(archive)).isFalse();
+      assertThat(archive.getDamagedOffset()).isEqualTo(GroupFile.DATA_OFFSET);
+    }
   }
 
   /** Waits until the first replica finds damage, then exchanges records until both are intact. */
