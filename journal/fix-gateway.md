@@ -25,3 +25,34 @@ a gateway restart, and synthetic ClOrdIDs in status replies for old lists.
 NOT_FOUND is not final: a resend can overtake the original that waits in another gateway's socket buffer. An immediate
 reject would make the trader hedge again while the original executes. The gateway instead reads again once every earlier
 copy is too old to start. `FixEndToEndTest.doesNotRejectResendThatOvertakesOriginal` has that order of events.
+
+## Heartbeats
+
+Release 0.1.0 sent none and never dropped a silent peer. The wrong guess was that the session reads HeartBtInt from the
+Logon. It only echoes it, and without `setHeartBeatInterval` its timers return at once.
+
+## TLS with a stock initiator
+
+Eight QuickFIX/J 2.3.1 initiators with default protocols, logged on after 5 s:
+
+| Gateway | MINA 2.1.4, which QuickFIX/J brings | MINA 2.1.13 |
+|---|---|---|
+| TLS 1.3 | 0 | 8 |
+| TLS 1.3, with a session timeout too long for a ticket | 0 | 8 |
+| TLS 1.2 | 8 | 8 |
+
+The session ticket was a wrong guess, and the defect in MINA was not located. Updating MINA here would fix only this
+project's test, and serving only TLS 1.2 would break clients that require 1.3. So the gateway reads the ClientHello and
+selects 1.2 where it is offered.
+
+## Resends
+
+QuickFIX/J parses and formats every stored message in one call, which held an event loop for 400 ms with a full store.
+Another thread would hold the session's lock for as long, and replies on the event loop need it. `SessionOutput` now
+inserts the two header fields into the stored text, 32 KiB in each step, and only while the socket is writable.
+
+## Drop copy
+
+Copying the reports of this gateway's sessions would miss other gateways, HTTP and the Java client, and lose reports in a
+restart. The drop copy reads the outcome feed instead. The costs are up to 100 ms of polling delay and no ClOrdID. Its cursor
+is in Text(58), because a stock initiator rejects a user-defined tag.

@@ -12,6 +12,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -19,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,7 @@ import quickfix.Message;
 import quickfix.Session;
 import quickfix.field.Account;
 import quickfix.field.BusinessRejectReason;
+import quickfix.field.ClOrdID;
 import quickfix.field.CumQty;
 import quickfix.field.EncryptMethod;
 import quickfix.field.ExDestination;
@@ -36,6 +39,13 @@ import quickfix.field.ExecID;
 import quickfix.field.ExecType;
 import quickfix.field.HeartBtInt;
 import quickfix.field.LastPx;
+import quickfix.field.LastQty;
+import quickfix.field.LegPrice;
+import quickfix.field.LegRatioQty;
+import quickfix.field.LegRefID;
+import quickfix.field.LegSecurityExchange;
+import quickfix.field.LegSide;
+import quickfix.field.LegSymbol;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.NoOrders;
@@ -51,11 +61,13 @@ import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.SenderCompID;
 import quickfix.field.SendingTime;
 import quickfix.field.StopPx;
+import quickfix.field.Symbol;
 import quickfix.field.TargetCompID;
 import quickfix.field.TestReqID;
 import quickfix.field.TotNoOrders;
 import quickfix.field.TransactTime;
 import quickfix.fix44.Logon;
+import quickfix.fix44.NewOrderMultileg;
 
 /** Drives the FIX gateways of a real cluster with a stock initiator. */
 class FixEndToEndTest extends TradingFixture {
@@ -191,6 +203,82 @@ class FixEndToEndTest extends TradingFixture {
       Reply resent = trader.awaitReply();
       assertThat(resent.listReportFields(ExecID.FIELD)).isEqualTo(executionIds);
       assertThat(resent.last().toString()).contains("\00143=Y").doesNotContain("\00197=Y");
+    }
+  }
+
+  @Test
+  void tradesMultilegOrderOnce() throws Exception {
+    Group group = createGroup(OWN_ACCOUNT, "multileg");
+    try (FixTrader trader = connectTrader("C0", "MULTILEG", ownToken)) {
+      Reply reply = trader.sendUntilAdmitted(createMultilegOrder(group));
+
+      assertThat(reply.getText()).isEqualTo("COMMITTED");
+      assertThat(reply.listReportFields(CumQty.FIELD)).endsWith("10");
+      assertThat(reply.reports().get(0).toString()).contains("\001442=2", "\001654=BUY");
+      BigDecimal netCost = BigDecimal.ZERO;
+      for (Message fill : reply.reports()) {
+        BigDecimal cost = fill.getDecimal(LastPx.FIELD).multiply(fill.getDecimal(LastQty.FIELD));
+        netCost = netCost.add(fill.toString().contains("\00154=1") ? cost : cost.negate());
+      }
+      assertThat(reply.last().getInt(CumQty.FIELD)).isEqualTo(5);
+      assertThat(reply.last().getDecimal(LastPx.FIELD).multiply(BigDecimal.valueOf(5)))
+          .isEqualByComparingTo(netCost);
+      assertThat(trader.submitGroup(group).listReportFields(ExecID.FIELD))
+          .isEqualTo(reply.listReportFields(ExecID.FIELD));
+
+      Message changed = createMultilegOrder(group);
+      changed.setInt(OrderQty.FIELD, 6);
+      Reply conflict = trader.sendUntilAdmitted(changed);
+      assertThat(conflict.getText()).startsWith("CONFLICT");
+      assertThat(conflict.last().isSetField(OrdStatus.FIELD)).isFalse();
+    }
+    assertExecutedOnce(group);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "58, x, 4, ABORTED: NO_LIQUIDITY",
+    "54, 2, 8, Side(54) is 2",
+    "44, 1.5, 8, Price(44) is 1.5",
+    "100, V00, 8, legs[1].LegSecurityExchange(616) is V01",
+    "99, 95, 8, StopPx(99) is 95"
+  })
+  void cancelsOrRejectsWholeMultilegOrder(int tag, String value, char status, String text)
+      throws Exception {
+    Message order =
+        createMultilegOrder(
+            new Group(
+                new GroupId(OWN_ACCOUNT, "multileg-" + tag), List.of(BUY_LEG, UNFILLABLE_LEG)));
+    order.setString(tag, value);
+    try (FixTrader trader = connectTrader("C2", "MULTILEG" + tag, ownToken)) {
+      Reply reply = trader.sendUntilAdmitted(order);
+
+      assertThat(reply.getText()).contains(text);
+      assertThat(reply.last().getChar(OrdStatus.FIELD)).isEqualTo(status);
+    }
+  }
+
+  @Test
+  void copiesOwnFillsFromOtherGatewayAndResumesAtCursor() throws Exception {
+    String token = cluster.runCommand("token create copy --accounts A0010");
+    Map<Object, Object> settings = new HashMap<>();
+    try (FixTrader trader = connectTrader("C0", "COPY", token);
+        FixTrader stranger = connectTrader("C0", "COPY", otherToken)) {
+      for (String node : List.of("C1", "C0")) {
+        stranger.submitGroup(createGroup(OTHER_ACCOUNT, "copy-" + node));
+        List<String> expectedIds =
+            trader.submitGroup(createGroup(10, "copy-" + node)).listReportFields(ExecID.FIELD);
+        settings.put("LogonTag", "57=DROPCOPY");
+        try (FixTrader copy = new FixTrader(getNode(node).fixPort(), "COPY", token, settings)) {
+          Reply page = copy.awaitReply();
+          page.reports().add(page.last());
+
+          assertThat(page.listReportFields(ExecID.FIELD)).isEqualTo(expectedIds);
+          assertThat(copy.submitGroup(createGroup(10, "read-only")).getText())
+              .isEqualTo("Unsupported Message Type");
+          settings.put("LogonTag1", "20002=" + page.getText().substring("CURSOR: ".length()));
+        }
+      }
     }
   }
 
@@ -348,6 +436,28 @@ class FixEndToEndTest extends TradingFixture {
     Message list = FixInitiator.createOrderList(group);
     list.getGroups(NoOrders.FIELD).get(1).setString(tag, value);
     return list;
+  }
+
+  /** Returns an order for 5 units of {@code group}, whose quantities are multiples of 5. */
+  private static Message createMultilegOrder(Group group) {
+    Message order = new NewOrderMultileg();
+    order.setString(ClOrdID.FIELD, group.id().text());
+    order.setString(quickfix.field.Side.FIELD, "B");
+    order.setString(Symbol.FIELD, "[N/A]");
+    order.setUtcTimeStamp(TransactTime.FIELD, LocalDateTime.now(ZoneOffset.UTC));
+    order.setInt(OrderQty.FIELD, 5);
+    order.setChar(OrdType.FIELD, OrdType.LIMIT);
+    for (Leg leg : group.legs()) {
+      NewOrderMultileg.NoLegs fields = new NewOrderMultileg.NoLegs();
+      fields.setString(LegSymbol.FIELD, "S%04d".formatted(leg.symbol()));
+      fields.setString(LegSecurityExchange.FIELD, "V%02d".formatted(leg.venue()));
+      fields.setString(LegRatioQty.FIELD, Long.toString(leg.quantity() / 5));
+      fields.setString(LegSide.FIELD, leg.side() == Side.BUY ? "1" : "2");
+      fields.setString(LegRefID.FIELD, leg.side().name());
+      fields.setDecimal(LegPrice.FIELD, BigDecimal.valueOf(leg.limitTicks(), 2));
+      order.addGroup(fields);
+    }
+    return order;
   }
 
   private static Message createStaleResend(Group group) {

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -33,9 +37,7 @@ class FixTlsEndToEndTest {
               "SocketTrustStore",
               trustStoreFile.toString(),
               "SocketTrustStorePassword",
-              "changeit",
-              "EnabledProtocols",
-              "TLSv1.2");
+              "changeit");
       int port = cluster.directory.readConfig().getProcess("C0").fixPort();
 
       try (FixTrader trader =
@@ -43,6 +45,21 @@ class FixTlsEndToEndTest {
         assertThat(trader.submitGroup(TradingFixture.createGroup(7, "tls")).getText())
             .isEqualTo("COMMITTED");
       }
+      // The MINA release of a stock initiator, unlike this project's, fails over TLS 1.3.
+      assertThat(negotiateProtocol(trustStore, port, "TLSv1.3", "TLSv1.2")).isEqualTo("TLSv1.2");
+      assertThat(negotiateProtocol(trustStore, port, "TLSv1.3")).isEqualTo("TLSv1.3");
+    }
+  }
+
+  private static String negotiateProtocol(KeyStore trustStore, int port, String... protocols) throws Exception {
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trustStore);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    try (SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port)) {
+      socket.setEnabledProtocols(protocols);
+      socket.startHandshake();
+      return socket.getSession().getProtocol();
     }
   }
 }

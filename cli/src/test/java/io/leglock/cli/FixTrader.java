@@ -20,6 +20,7 @@ import quickfix.Message;
 import quickfix.field.ListID;
 import quickfix.field.ListStatusText;
 import quickfix.field.MsgType;
+import quickfix.field.MultiLegReportingType;
 import quickfix.field.OnBehalfOfSubID;
 import quickfix.field.Text;
 import quickfix.fix44.ExecutionReport;
@@ -98,7 +99,9 @@ final class FixTrader implements AutoCloseable {
     while (true) {
       Message message = received.poll(CliCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
       assertThat(message).as("the reply after %s", reports).isNotNull();
-      if (!(message instanceof ExecutionReport)) {
+      if (!(message instanceof ExecutionReport)
+          || getField(message, MultiLegReportingType.FIELD).equals("3")
+          || getField(message, Text.FIELD).startsWith("CURSOR")) {
         return new Reply(reports, message);
       }
       reports.add(message);

@@ -18,7 +18,7 @@ enum CsvColumn {
   TIME_IN_FORCE("timeInForce", Kind.OPTIONAL, "timeinforce|tif", "FOK"),
   SECURITY_TYPE("securityType", Kind.OPTIONAL, "securitytype|sectype", "STK|CS"),
   /** A remark, or a column that the user named with --ignore-column. */
-  IGNORED("note", Kind.UNREAD, "notes?|comments?"),
+  IGNORED("note", Kind.UNREAD, "notes?|comments?|remarks?"),
   UNKNOWN("", Kind.UNREAD, "");
 
   /** How the reader uses a column. */

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.MessageUtils;
 import quickfix.RejectLogon;
-import quickfix.Responder;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.SenderCompID;
 import quickfix.field.SendingTime;
@@ -32,12 +31,13 @@ import quickfix.fix44.Logout;
  * <pre>
  * anonymous -> attached   the first message is a Logon with a valid token
  * anonymous -> closed     any other message, or none within the logon timeout
- * attached  -> closed     logout, a timeout, a revoked token, a framing error or a full buffer
+ * attached  -> closed     logout, a timeout, a revoked token, an oversized message or a full buffer
  * </pre>
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class FixConnection extends SimpleChannelInboundHandler<String> implements Responder {
-  private static final int LOGON_TIMEOUT_SECONDS = 10;
+final class FixConnection extends SimpleChannelInboundHandler<String> {
+  private static final int LOGON_TIMEOUT_MS = 10_000;
+  private static final int TIMER_INTERVAL_MS = 100;
   private static final long MAX_UNSENT_BYTES = 4L * ResendStore.MAX_BYTES;
 
   private final Channel channel;
@@ -45,7 +45,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
   private final SessionRegistry sessions;
   private final Metrics metrics;
   private @Nullable FixSession session;
-  private int anonymousSeconds;
+  private int anonymousMs;
+  private boolean isBacklogScheduled;
 
   FixConnection(
       Channel channel,
@@ -61,7 +62,10 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
   @Override
   public void channelActive(ChannelHandlerContext context) {
     Future<?> timer =
-        channel.eventLoop().scheduleWithFixedDelay(this::runTimers, 1, 1, TimeUnit.SECONDS);
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::runTimers, TIMER_INTERVAL_MS, TIMER_INTERVAL_MS, TimeUnit.MILLISECONDS);
     channel.closeFuture().addListener(closed -> timer.cancel(false));
   }
 
@@ -90,6 +94,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     channel.config().setAutoRead(channel.isWritable());
+    scheduleBacklog();
   }
 
   @Override
@@ -109,16 +114,22 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     disconnect();
   }
 
-  @Override
-  public boolean send(String text) {
-    return sendMessages(List.of(text.getBytes(StandardCharsets.ISO_8859_1)));
+  /** Sends one step of the session's backlog, so that other connections run between steps. */
+  void sendBacklog() {
+    try {
+      if (session != null && channel.isWritable() && session.sendBacklogStep()) {
+        scheduleBacklog();
+      }
+    } catch (RuntimeException e) {
+      channel.pipeline().fireExceptionCaught(e);
+    }
   }
 
-  boolean sendMessages(List<byte[]> messages) {
+  void sendMessages(List<byte[]> messages) {
     if (channel.isActive() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
       metrics.countEvent("fix_slow_reader");
       disconnect();
-      return false;
+      return;
     }
     int byteCount = 0;
     for (byte[] message : messages) {
@@ -128,17 +139,23 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     messages.forEach(buffer::writeBytes);
     channel.writeAndFlush(buffer);
     recordUsage();
-    return true;
   }
 
-  @Override
-  public void disconnect() {
+  void disconnect() {
     channel.close();
   }
 
-  @Override
-  public String getRemoteAddress() {
-    return String.valueOf(channel.remoteAddress());
+  private void scheduleBacklog() {
+    if (!isBacklogScheduled) {
+      isBacklogScheduled = true;
+      Runnable step =
+          () -> {
+            isBacklogScheduled = false;
+            sendBacklog();
+          };
+      // An event loop runs a chain of undelayed tasks without reading any socket.
+      channel.eventLoop().schedule(step, 1, TimeUnit.MILLISECONDS);
+    }
   }
 
   private void recordUsage() {
@@ -153,7 +170,11 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
     try {
       if (session != null) {
         session.runTimers();
-      } else if (++anonymousSeconds >= LOGON_TIMEOUT_SECONDS) {
+        sendBacklog();
+        return;
+      }
+      anonymousMs += TIMER_INTERVAL_MS;
+      if (anonymousMs >= LOGON_TIMEOUT_MS) {
         metrics.countEvent("fix_logon_timeout");
         disconnect();
       }
@@ -174,8 +195,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> implements
             MessageUtils.getStringField(logonText, SenderCompID.FIELD), "UNKNOWN"));
     header.setInt(MsgSeqNum.FIELD, 1);
     header.setUtcTimeStamp(SendingTime.FIELD, LocalDateTime.now(ZoneOffset.UTC));
-    logout.setString(Text.FIELD, ListReports.sanitizeText(reason));
-    send(logout.toString());
+    logout.setString(Text.FIELD, ReplyTexts.sanitizeText(reason));
+    sendMessages(List.of(logout.toString().getBytes(StandardCharsets.ISO_8859_1)));
     disconnect();
   }
 }

@@ -18,7 +18,7 @@ import quickfix.field.converter.UtcTimestampConverter;
  */
 final class FixFields {
   private static final int INITIAL_CAPACITY = 32;
-  private static final int MAX_VALUE_LENGTH = 64;
+  static final int MAX_VALUE_LENGTH = 64;
 
   private final Int2ObjectHashMap<String> valuesByTag =
       new Int2ObjectHashMap<>(INITIAL_CAPACITY, Hashing.DEFAULT_LOAD_FACTOR);

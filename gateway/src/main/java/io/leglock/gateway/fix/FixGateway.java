@@ -30,13 +30,14 @@ public final class FixGateway implements AutoCloseable {
         settings.serverTls(),
         MAX_CONNECTIONS,
         metrics,
-        (channel, usage) ->
+        (channel, usage) -> {
+TlsVersionSelector.addToPipeline(channel.pipeline());
             channel
                 .pipeline()
                 .addLast(
                     new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
                     new FixFrameDecoder(),
-                    new FixConnection(channel, usage, sessions, metrics)));
+                    new FixConnection(channel, usage, sessions, metrics));});
   }
 
   public int getPort() {

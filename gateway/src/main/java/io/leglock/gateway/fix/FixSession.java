@@ -1,27 +1,37 @@
 package io.leglock.gateway.fix;
 
+import io.leglock.client.LeglockClient;
 import io.leglock.protocol.metrics.Metrics;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.FieldNotFound;
+import quickfix.IncorrectTagValue;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.MessageUtils;
 import quickfix.RejectLogon;
 import quickfix.Session;
 import quickfix.SessionID;
+import quickfix.StringField;
 import quickfix.UnsupportedMessageType;
+import quickfix.field.BeginSeqNo;
+import quickfix.field.EndSeqNo;
+import quickfix.field.HeartBtInt;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
+import quickfix.field.NextExpectedMsgSeqNum;
+import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.Text;
+import quickfix.fix44.BusinessMessageReject;
 import quickfix.fix44.Logon;
 import quickfix.fix44.Logout;
+import quickfix.fix44.ResendRequest;
 
 /**
  * A QuickFIX/J session, which outlives its connections. It runs on the event loop of its latest
@@ -33,6 +43,8 @@ final class FixSession extends ApplicationAdapter {
 
   private final ResendStore store = new ResendStore();
   private final Session engine;
+  private final SessionOutput output;
+  private final Function<String, DropCopy> createDropCopy;
   private final BooleanSupplier isAuthorized;
   private final ListService lists;
   private final Metrics metrics;
@@ -40,18 +52,27 @@ final class FixSession extends ApplicationAdapter {
   private volatile Executor eventLoop = Runnable::run;
   private volatile @Nullable FixConnection connection;
   private OrderTags orderTags = new OrderTags(new Message());
+  private ReplyRoute sessionRoute = ReplyRoute.NONE;
+  private @Nullable DropCopy dropCopy;
   private int highestReceivedSequence;
   private int outOfSequenceBytes;
 
-  FixSession(String compId, BooleanSupplier isAuthorized, ListService lists, Metrics metrics) {
+  FixSession(
+      String compId,
+      BooleanSupplier isAuthorized,
+      ListService lists,
+      Function<String, DropCopy> createDropCopy,
+      Metrics metrics) {
+    this.createDropCopy = createDropCopy;
     this.isAuthorized = isAuthorized;
     this.lists = lists;
     this.metrics = metrics;
+    output = new SessionOutput(store, compId);
     engine = FixEngines.createEngine(compId, this, store);
   }
 
   String getTokenName() {
-    return engine.getSessionID().getSessionQualifier();
+    return lists.getTokenName();
   }
 
   boolean isAttached() {
@@ -67,11 +88,13 @@ final class FixSession extends ApplicationAdapter {
     highestReceivedSequence = 0;
     outOfSequenceBytes = 0;
     connection = newConnection;
-    engine.setResponder(newConnection);
+    output.setConnection(newConnection);
+    engine.setResponder(output);
   }
 
   synchronized void detachConnection() throws IOException {
     engine.disconnect("the connection closed", false);
+    output.setConnection(null);
     connection = null;
   }
 
@@ -89,17 +112,37 @@ final class FixSession extends ApplicationAdapter {
       metrics.countEvent("fix_garbled_message");
       return;
     }
-    if (message instanceof Logon) {
-      if (engine.isLoggedOn()) {
-        LogonValidator.validateLogon(message, engine.getSessionID().getTargetCompID());
-      }
-      orderTags = new OrderTags(message);
+    if (message instanceof Logon && engine.isLoggedOn()) {
+      LogonValidator.validateLogon(message, engine.getSessionID().getTargetCompID());
     }
-    limitOutOfSequenceQueue(message.getHeader().getInt(MsgSeqNum.FIELD), text.length());
+    if (message.getHeader().isSetField(MsgSeqNum.FIELD)) {
+      limitOutOfSequenceQueue(message.getHeader().getInt(MsgSeqNum.FIELD), text.length());
+    }
+    boolean wasResending = output.isResending();
+    int nextSequence = store.getNextSenderMsgSeqNum();
     engine.next(message);
     if (!engine.isLoggedOn()) {
       engine.disconnect("the session is not logged on", false);
+    } else if (message instanceof Logon) {
+      applyNextExpectedSequence(message, nextSequence);
     }
+    if (!wasResending && output.isResending() && connection != null) {
+      connection.sendBacklog();
+    }
+  }
+
+  /** Sends a part of a resend or of a drop copy, and returns whether more may follow at once. */
+  synchronized boolean sendBacklogStep() {
+    if (output.isResending()) {
+      output.sendResendStep(sessionRoute);
+      return true;
+    }
+    DropCopy source = dropCopy;
+    if (source == null || !engine.isLoggedOn()) {
+      return false;
+    }
+    sendReplies(source.pollReports(), sessionRoute);
+    return source.hasWork();
   }
 
   synchronized void runTimers() throws IOException, RejectLogon {
@@ -109,15 +152,54 @@ final class FixSession extends ApplicationAdapter {
 
   synchronized void sendLogout(String reason) {
     Message logout = new Logout();
-    logout.setString(Text.FIELD, ListReports.sanitizeText(reason));
+    logout.setString(Text.FIELD, ReplyTexts.sanitizeText(reason));
     engine.send(logout);
   }
 
   @Override
-  public void fromApp(Message request, SessionID id) throws FieldNotFound, UnsupportedMessageType {
+  public void fromAdmin(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue {
+    if (message instanceof ResendRequest) {
+      output.startResend(message.getInt(BeginSeqNo.FIELD), message.getInt(EndSeqNo.FIELD));
+    } else if (message instanceof Logon) {
+      // In a stock acceptor the socket handler sets this. Without it, no timer runs.
+      engine.setHeartBeatInterval(message.getInt(HeartBtInt.FIELD));
+      sessionRoute = ReplyRoute.ofRequest(new FixFields(message.getHeader()));
+      orderTags = new OrderTags(message);
+      FixFields body = new FixFields(message);
+      if (DropCopy.isRequestedBy(message)
+          && (dropCopy == null
+              || body.hasFlag(ResetSeqNumFlag.FIELD)
+              || body.hasTag(DropCopy.CURSOR_FIELD))) {
+        dropCopy =
+            createDropCopy.apply(
+                body.findValue(DropCopy.CURSOR_FIELD).orElse(LeglockClient.FIRST_CURSOR));
+      }
+    }
+  }
+
+  @Override
+  public void toAdmin(Message message, SessionID id) {
+    for (StringField field : sessionRoute.fields()) {
+      if (!message.getHeader().isSetField(field)) {
+        message.getHeader().setField(field);
+      }
+    }
+  }
+
+  @Override
+  public void fromApp(Message request, SessionID id)
+      throws FieldNotFound, IncorrectTagValue, UnsupportedMessageType {
+    if (request instanceof BusinessMessageReject) {
+      return; // Rejecting a rejection could loop forever.
+    } else if (dropCopy != null) {
+      throw new UnsupportedMessageType();
+    }
+    FixFields header = new FixFields(request.getHeader());
+    ReplyRoute route = ReplyRoute.ofRequest(header);
     CompletableFuture<List<OutgoingMessage>> replies =
-        switch (request.getHeader().getString(MsgType.FIELD)) {
-          case MsgType.ORDER_LIST -> lists.submitList(request, orderTags, this::runOnEventLoop);
+        switch (header.readText(MsgType.FIELD)) {
+          case MsgType.ORDER_LIST, MsgType.NEW_ORDER_MULTILEG ->
+              lists.submitList(request, header, orderTags, this::runOnEventLoop);
           case MsgType.LIST_STATUS_REQUEST, MsgType.LIST_CANCEL_REQUEST ->
               lists.readStatus(request, this::runOnEventLoop);
           default -> throw new UnsupportedMessageType();
@@ -126,7 +208,7 @@ final class FixSession extends ApplicationAdapter {
         replies.whenComplete(
             (messages, failure) -> {
               if (failure == null) {
-                sendReplies(messages);
+                sendReplies(messages, route);
               } else {
                 metrics.countEvent("fix_internal_error");
                 sendLogout("the result of a request is unknown: " + failure);
@@ -134,19 +216,22 @@ final class FixSession extends ApplicationAdapter {
             });
   }
 
-  /** Numbers, stores and sends {@code replies} as the engine would. The engine resends them. */
-  private synchronized void sendReplies(List<OutgoingMessage> replies) {
-    String targetCompId = engine.getSessionID().getTargetCompID();
-    String now = OutgoingMessage.formatCurrentTime();
-    List<byte[]> messages = new ArrayList<>(replies.size());
-    for (OutgoingMessage reply : replies) {
-      byte[] message =
-          reply.encodeBytes(FixGateway.COMP_ID, targetCompId, store.getNextSenderMsgSeqNum(), now);
-      store.appendMessage(message);
-      messages.add(message);
-    }
-    if (connection != null && engine.isLoggedOn()) {
-      connection.sendMessages(messages);
+  private synchronized void sendReplies(List<OutgoingMessage> replies, ReplyRoute route) {
+    output.sendReplies(replies, route, engine.isLoggedOn());
+  }
+
+  /** An initiator that sends NextExpectedMsgSeqNum(789) sends no ResendRequest after its Logon. */
+  private void applyNextExpectedSequence(Message logon, int replySequence)
+      throws FieldNotFound, RejectLogon {
+    FixFields body = new FixFields(logon);
+    if (body.hasTag(NextExpectedMsgSeqNum.FIELD) && !body.hasFlag(ResetSeqNumFlag.FIELD)) {
+      int expected = logon.getInt(NextExpectedMsgSeqNum.FIELD);
+      if (expected > replySequence) {
+        throw new RejectLogon(
+            "NextExpectedMsgSeqNum(789) is " + expected + ": expected at most " + replySequence);
+      } else if (expected < replySequence) {
+        output.startResend(expected, replySequence);
+      }
     }
   }
 

@@ -32,6 +32,7 @@ import quickfix.field.ListID;
 import quickfix.field.ListStatusType;
 import quickfix.field.MsgType;
 import quickfix.field.OnBehalfOfSubID;
+import quickfix.fix44.NewOrderMultileg;
 
 /**
  * Serves the list requests of one token. It keeps no state that prevents a duplicate: ListID is the
@@ -39,6 +40,10 @@ import quickfix.field.OnBehalfOfSubID;
  */
 final class ListService {
   private static final int MAX_OPEN_REQUESTS = 8_192;
+
+  /** An invalid message retains fields of unchecked length, so it counts as more requests. */
+  private static final int INVALID_MESSAGE_PERMITS = 64;
+
   private static final Duration START_TIMEOUT = ClientSettings.DEFAULT_START_TIMEOUT;
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(1);
   private static final String CONFLICT_DETAIL = "the ID was used with different legs";
@@ -57,23 +62,29 @@ final class ListService {
     this.client = client;
   }
 
-  /** Returns the replies to a NewOrderList, which {@code eventLoop} builds. */
+  /**
+   * Returns the replies to a NewOrderList or a NewOrderMultileg, which {@code eventLoop} builds.
+   */
   CompletableFuture<List<OutgoingMessage>> submitList(
-      Message request, OrderTags tags, Executor eventLoop) {
-    OrderList parsed = new OrderList(request);
-    ListSummary list = parsed.createSummary();
+      Message request, FixFields header, OrderTags tags, Executor eventLoop) {
+    Supplier<String> defaultAccount = () -> getDefaultAccount(request);
+    OrderMessage parsed =
+        request instanceof NewOrderMultileg
+            ? new MultilegOrder(request, header, defaultAccount)
+            : new OrderList(request, header, defaultAccount);
+    OrderSummary list = parsed.createSummary();
     GroupId id;
     try {
-      id = parsed.readId(() -> getDefaultAccount(request));
+      id = parsed.readId();
       settings.catalog().validateId(id);
     } catch (InvalidGroupException e) {
       return completedFuture(
-          ListReports.createRejection(list, ErrorCode.INVALID, String.valueOf(e.getMessage())));
+          list.reports().createRejection(ErrorCode.INVALID, String.valueOf(e.getMessage())));
     }
     boolean isFresh;
     Group group;
     try {
-      group = new Group(id, parsed.readLegs(id, () -> getDefaultAccount(request), tags));
+      group = parsed.readGroup(id, tags);
       settings.catalog().validateGroup(group);
       isFresh = parsed.isNewerThan(Instant.now().minus(settings.maxListAge()));
     } catch (InvalidGroupException e) {
@@ -83,19 +94,23 @@ final class ListService {
     }
     boolean isRepeated = !recentLists.addCopy(group, list.clientOrderIds()) || list.isResent();
     return runRequest(
-            id, () -> isFresh ? client.trySubmit(group, START_TIMEOUT) : findOutcome(id, group))
+            id, 1, () -> isFresh ? client.trySubmit(group, START_TIMEOUT) : findOutcome(id, group))
         .thenComposeAsync(
             result -> {
               if (result.outcome() != null && group.equals(result.group())) {
                 return completedFuture(createOutcome(list, group, result.outcome(), isRepeated));
               }
               if (result.errorCode() == ErrorCode.UNKNOWN) {
-                return completedFuture(ListReports.createUnknown(list, result.detail()));
+                return completedFuture(list.reports().createUnknown(result.detail()));
               }
               recentLists.removeCopy(id);
               return answerFailure(list, group, result, eventLoop);
             },
             eventLoop);
+  }
+
+  String getTokenName() {
+    return grant.name();
   }
 
   /** Returns the reply to a ListStatusRequest or a ListCancelRequest. */
@@ -116,7 +131,7 @@ final class ListService {
               ListReports.createBusinessReject(
                   requestType, listId, ErrorCode.INVALID, String.valueOf(e.getMessage()))));
     }
-    return runRequest(id, () -> client.getStatus(id))
+    return runRequest(id, 1, () -> client.getStatus(id))
         .thenApplyAsync(
             result -> {
               if (result.errorCode() != null) {
@@ -136,7 +151,7 @@ final class ListService {
   }
 
   private CompletableFuture<GroupResult> runRequest(
-      GroupId id, Supplier<CompletableFuture<GroupResult>> request) {
+      GroupId id, int permitCount, Supplier<CompletableFuture<GroupResult>> request) {
     if (!settings.accessPolicy().hasLease()) {
       return createError(id, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
     }
@@ -146,13 +161,13 @@ final class ListService {
           ErrorCode.FORBIDDEN,
           "the token does not cover account " + NameFormat.ACCOUNT.format(id.account()));
     }
-    if (!permits.tryAcquire()) {
+    if (!permits.tryAcquire(permitCount)) {
       return createError(
           id,
           ErrorCode.RATE_LIMITED,
           "the token has " + MAX_OPEN_REQUESTS + " open requests on this gateway");
     }
-    return request.get().whenComplete((result, failure) -> permits.release());
+    return request.get().whenComplete((result, failure) -> permits.release(permitCount));
   }
 
   /**
@@ -163,17 +178,18 @@ final class ListService {
    * @param failure an error, or the stored group if that has other legs
    */
   private CompletableFuture<List<OutgoingMessage>> answerFailure(
-      ListSummary list, @Nullable Group group, GroupResult failure, Executor eventLoop) {
+      OrderSummary list, @Nullable Group group, GroupResult failure, Executor eventLoop) {
     GroupId id = failure.id();
     ErrorCode code = Objects.requireNonNullElse(failure.errorCode(), ErrorCode.CONFLICT);
     String detail = code == ErrorCode.CONFLICT ? CONFLICT_DETAIL : failure.detail();
     boolean mayHaveEarlierCopy =
         list.isResent() || code == ErrorCode.CONFLICT || recentLists.hasCopy(id);
     if (code == ErrorCode.FORBIDDEN || (!mayHaveEarlierCopy && code != ErrorCode.INVALID)) {
-      return completedFuture(ListReports.createRejection(list, code, detail));
+      return completedFuture(list.reports().createRejection(code, detail));
     }
     return runRequest(
             id,
+            group == null ? INVALID_MESSAGE_PERMITS : 1,
             () ->
                 mayHaveEarlierCopy
                     ? findEarlierCopy(id, group, list.sendingTime())
@@ -182,22 +198,30 @@ final class ListService {
             stored -> {
               if (stored.errorCode() != null) {
                 return mayHaveEarlierCopy && stored.errorCode() != ErrorCode.NOT_FOUND
-                    ? ListReports.createUnknown(list, stored.detail())
-                    : ListReports.createRejection(list, code, detail);
+                    ? list.reports().createUnknown(stored.detail())
+                    : list.reports().createRejection(code, detail);
               }
               Group storedGroup = Objects.requireNonNull(stored.group());
               if (storedGroup.equals(group)) {
                 return createOutcome(
                     list, storedGroup, Objects.requireNonNull(stored.outcome()), true);
               }
-              return ListReports.createConflict(
-                  list,
-                  group == null ? code : ErrorCode.CONFLICT,
-                  group == null ? detail : CONFLICT_DETAIL,
-                  stored,
-                  recentLists.findClientOrderIds(storedGroup));
+              return group == null
+                  ? createConflict(list, code, detail, stored)
+                  : createConflict(list, ErrorCode.CONFLICT, CONFLICT_DETAIL, stored);
             },
             eventLoop);
+  }
+
+  private List<OutgoingMessage> createConflict(
+      OrderSummary list, ErrorCode code, String detail, GroupResult stored) {
+    if (stored.status() == GroupStatus.ABORTED) {
+      return list.reports().createRejection(code, detail);
+    }
+    Group group = Objects.requireNonNull(stored.group());
+    String fullDetail = "the first group with this ID is " + stored.status() + ": " + detail;
+    List<String> orderIds = recentLists.findClientOrderIds(group);
+    return list.reports().createConflict(code, fullDetail, group, stored.outcome(), orderIds);
   }
 
   /** Reads the group with {@code id}, and awaits its outcome if it equals {@code expected}. */
@@ -235,9 +259,8 @@ final class ListService {
   }
 
   private static List<OutgoingMessage> createOutcome(
-      ListSummary list, Group group, Outcome outcome, boolean isRepeated) {
-    List<OutgoingMessage> reports =
-        ListReports.createOutcome(group, list.clientOrderIds(), outcome);
+      OrderSummary list, Group group, Outcome outcome, boolean isRepeated) {
+    List<OutgoingMessage> reports = list.reports().createOutcome(group, outcome);
     if (isRepeated) {
       reports.forEach(OutgoingMessage::markPossibleResend);
     }

@@ -3,6 +3,7 @@ package io.leglock.gateway.fix;
 import io.leglock.protocol.group.InvalidGroupException;
 import quickfix.ApplicationAdapter;
 import quickfix.FieldNotFound;
+import quickfix.IncorrectTagValue;
 import quickfix.MemoryStore;
 import quickfix.Message;
 import quickfix.RejectLogon;
@@ -34,7 +35,7 @@ final class LogonValidator extends ApplicationAdapter implements Responder {
   static void validateLogon(Message logon, String initiatorCompId) throws Exception {
     try {
       validateFields(logon);
-    } catch (InvalidGroupException e) {
+    } catch (InvalidGroupException | IncorrectTagValue e) {
       throw new RejectLogon(e.getMessage());
     }
     LogonValidator validator = new LogonValidator();
@@ -46,12 +47,13 @@ final class LogonValidator extends ApplicationAdapter implements Responder {
     }
   }
 
-  private static void validateFields(Message logon) throws FieldNotFound {
+  private static void validateFields(Message logon) throws FieldNotFound, IncorrectTagValue {
     FixFields header = new FixFields(logon.getHeader());
     FixFields body = new FixFields(logon);
     header.requireMatch(MsgType.FIELD, MsgType.LOGON, "a Logon as the first message");
     header.requireMatch(TargetCompID.FIELD, FixGateway.COMP_ID, FixGateway.COMP_ID);
     header.requireMatch(SenderCompID.FIELD, "[ -~]{1,64}", "1 to 64 printable ASCII characters");
+    ReplyRoute.ofRequest(header);
     if (body.hasFlag(ResetSeqNumFlag.FIELD)) {
       header.requireMatch(MsgSeqNum.FIELD, "0*1", "1 with ResetSeqNumFlag(141)=Y");
     }

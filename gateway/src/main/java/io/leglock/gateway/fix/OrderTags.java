@@ -30,6 +30,13 @@ import quickfix.field.HopRefID;
 import quickfix.field.HopSendingTime;
 import quickfix.field.LastFragment;
 import quickfix.field.LastMsgSeqNumProcessed;
+import quickfix.field.LegPrice;
+import quickfix.field.LegQty;
+import quickfix.field.LegRatioQty;
+import quickfix.field.LegRefID;
+import quickfix.field.LegSecurityExchange;
+import quickfix.field.LegSide;
+import quickfix.field.LegSymbol;
 import quickfix.field.ListExecInstType;
 import quickfix.field.ListID;
 import quickfix.field.ListSeqNo;
@@ -37,7 +44,9 @@ import quickfix.field.LocateReqd;
 import quickfix.field.MessageEncoding;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
+import quickfix.field.MultiLegRptTypeReq;
 import quickfix.field.NoHops;
+import quickfix.field.NoLegs;
 import quickfix.field.NoOrders;
 import quickfix.field.NoPartyIDs;
 import quickfix.field.OnBehalfOfCompID;
@@ -99,7 +108,8 @@ final class OrderTags {
     // Tags that are read.
     allowTags(ListID.FIELD, TotNoOrders.FIELD, NoOrders.FIELD, ClOrdID.FIELD, Account.FIELD);
     allowTags(ExDestination.FIELD, Symbol.FIELD, Side.FIELD, OrderQty.FIELD, Price.FIELD);
-    allowTags(TransactTime.FIELD);
+    allowTags(TransactTime.FIELD, NoLegs.FIELD, LegSymbol.FIELD, LegSecurityExchange.FIELD);
+    allowTags(LegSide.FIELD, LegQty.FIELD, LegRatioQty.FIELD, LegPrice.FIELD, LegRefID.FIELD);
 
     // Values that state what every group does.
     allowValues(BidType.FIELD, "3");
@@ -113,6 +123,7 @@ final class OrderTags {
     allowValues(SecurityType.FIELD, "CS");
     allowValues(QtyType.FIELD, "0");
     allowValues(SettlType.FIELD, "0");
+    allowValues(MultiLegRptTypeReq.FIELD, "1");
     allowValues(LocateReqd.FIELD, "N");
 
     // Remarks, references and the sender's identity, which no value turns into an instruction.
@@ -156,7 +167,9 @@ final class OrderTags {
     }
     for (Iterator<Integer> iterator = fields.groupKeyIterator(); iterator.hasNext(); ) {
       int countTag = iterator.next();
-      if (countTag != NoOrders.FIELD && !ignoredTags.contains(countTag)) {
+      if (countTag != NoOrders.FIELD
+          && countTag != NoLegs.FIELD
+          && !ignoredTags.contains(countTag)) {
         fields.getGroups(countTag).forEach(entry -> collectErrors(entry, errors));
       }
     }

@@ -3,6 +3,7 @@ package io.leglock.gateway.fix;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import quickfix.StringField;
 import quickfix.UtcTimestampPrecision;
 import quickfix.field.converter.UtcTimestampConverter;
 
@@ -20,6 +21,7 @@ public final class OutgoingMessage {
   private final StringBuilder body = new StringBuilder(TYPICAL_BODY_LENGTH);
   private final String type;
   private boolean isPossibleResend;
+  private ReplyRoute route = ReplyRoute.NONE;
 
   public OutgoingMessage(String type) {
     this.type = type;
@@ -51,6 +53,10 @@ public final class OutgoingMessage {
     isPossibleResend = true;
   }
 
+  void setRoute(ReplyRoute route) {
+    this.route = route;
+  }
+
   /** Returns the whole message, from BeginString(8) to CheckSum(10). */
   public byte[] encodeBytes(
       String senderCompId, String targetCompId, int sequence, String sendingTime) {
@@ -61,8 +67,27 @@ public final class OutgoingMessage {
         .append("\00156=")
         .append(targetCompId)
         .append(isPossibleResend ? "\00197=Y\001" : "\001");
+    for (StringField field : route.fields()) {
+      header.append(field.getTag()).append('=').append(field.getValue()).append(DELIMITER);
+    }
+    return encodeFrame(header, body);
+  }
+
+  /** Returns the whole message {@code original} with PossDupFlag(43) and OrigSendingTime(122). */
+  static byte[] encodeDuplicate(String original, String sendingTime) {
+    String timePrefix = "\00152=";
+    int timeIndex = original.indexOf(timePrefix) + timePrefix.length();
+    return encodeFrame(
+        original.substring(original.indexOf("\00135=") + 1, timeIndex)
+            + sendingTime
+            + "\00143=Y\001122=",
+        original.substring(timeIndex, original.length() - TRAILER.length()));
+  }
+
+  /** Adds BeginString(8), BodyLength(9) and CheckSum(10) around the two parts. */
+  private static byte[] encodeFrame(CharSequence start, CharSequence end) {
     String text =
-        "8=FIX.4.4\0019=" + (header.length() + body.length()) + DELIMITER + header + body + TRAILER;
+        "8=FIX.4.4\0019=" + (start.length() + end.length()) + DELIMITER + start + end + TRAILER;
     byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
     int checksum = 0;
     for (int index = 0; index < bytes.length - TRAILER.length(); index++) {

@@ -4,13 +4,15 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import quickfix.MessageStore;
 
 /**
- * A session's sequence numbers and its latest outgoing messages. The engine answers a request for
- * older ones with a gap fill. Nothing here needs to be durable, since the cluster has the outcomes.
+ * A session's sequence numbers and its latest outgoing messages. A request for older ones gets a
+ * gap fill. Nothing here needs to be durable, since the cluster has the outcomes.
  */
 final class ResendStore implements MessageStore {
   static final int MAX_BYTES = 8 << 20;
@@ -26,6 +28,8 @@ final class ResendStore implements MessageStore {
   private final Instant creationTime = Instant.now();
   private int nextSenderSequence = 1;
   private int nextTargetSequence = 1;
+
+  record Entry(int sequence, String text) {}
 
   @Override
   public synchronized boolean set(int sequence, String text) {
@@ -50,24 +54,35 @@ final class ResendStore implements MessageStore {
     chunk.putInt(sequence).putInt(message.length).put(message);
   }
 
+  /** Returns nothing to the engine, because {@link SessionOutput} resends. */
   @Override
-  public synchronized void get(int firstSequence, int lastSequence, Collection<String> result) {
-    for (ByteBuffer chunk : chunks) {
-      for (int offset = 0; offset < chunk.position(); ) {
-        int sequence = chunk.getInt(offset);
-        int length = chunk.getInt(offset + Integer.BYTES);
-        offset += RECORD_HEADER_BYTES;
-        if (sequence >= firstSequence && sequence <= lastSequence) {
-          result.add(
-              new String(
-                  chunk.array(),
-                  chunk.arrayOffset() + offset,
-                  length,
-                  StandardCharsets.ISO_8859_1));
+  public void get(int firstSequence, int lastSequence, Collection<String> result) {}
+
+  /** Returns the stored messages of a range, and stops once they have {@code maxBytes}. */
+  synchronized List<Entry> readMessages(int firstSequence, int lastSequence, int maxBytes) {
+    List<Entry> entries = new ArrayList<>();
+    List<ByteBuffer> buffers = List.copyOf(chunks);
+    int byteCount = 0;
+    for (int index = 0; index < buffers.size(); index++) {
+      if (index + 1 < buffers.size() && buffers.get(index + 1).getInt(0) <= firstSequence) {
+        continue;
+      }
+      for (ByteBuffer in = buffers.get(index).duplicate().flip(); in.hasRemaining(); ) {
+        int sequence = in.getInt();
+        int length = in.getInt();
+        if (sequence > lastSequence || byteCount >= maxBytes) {
+          return entries;
+        } else if (sequence < firstSequence) {
+          in.position(in.position() + length);
+        } else {
+          byte[] message = new byte[length];
+          in.get(message);
+          entries.add(new Entry(sequence, new String(message, StandardCharsets.ISO_8859_1)));
+          byteCount += length;
         }
-        offset += length;
       }
     }
+    return entries;
   }
 
   @Override

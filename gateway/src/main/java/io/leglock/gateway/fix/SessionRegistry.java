@@ -29,7 +29,10 @@ final class SessionRegistry {
   private final LeglockClient client;
   private final Metrics metrics;
 
-  private record TokenSessions(Grant grant, ListService lists, Map<String, FixSession> byCompId) {}
+  private record SessionKey(String compId, boolean isDropCopy) {}
+
+  private record TokenSessions(
+      Grant grant, ListService lists, Map<SessionKey, FixSession> byCompId) {}
 
   SessionRegistry(FixSettings settings, LeglockClient client, Metrics metrics) {
     this.settings = settings;
@@ -52,7 +55,8 @@ final class SessionRegistry {
     String tokenHash =
         AccessPolicy.hashToken(logon.getOptionalString(Password.FIELD).orElse("").strip());
     TokenSessions owner = authenticateToken(tokenHash);
-    FixSession session = owner.byCompId().get(compId);
+    SessionKey key = new SessionKey(compId, DropCopy.isRequestedBy(logon));
+    FixSession session = owner.byCompId().get(key);
     if (session != null) {
       return session;
     }
@@ -67,8 +71,12 @@ final class SessionRegistry {
     }
     session =
         new FixSession(
-            compId, () -> isGrantCurrent(tokenHash, owner.grant()), owner.lists(), metrics);
-    owner.byCompId().put(compId, session);
+            compId,
+            () -> isGrantCurrent(tokenHash, owner.grant()),
+            owner.lists(),
+            cursor -> new DropCopy(client, owner.grant(), settings.accessPolicy(), cursor),
+            metrics);
+    owner.byCompId().put(key, session);
     return session;
   }
 

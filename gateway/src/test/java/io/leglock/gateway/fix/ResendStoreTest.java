@@ -2,7 +2,6 @@ package io.leglock.gateway.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,8 +16,10 @@ class ResendStoreTest {
       store.set(index + 1, sent.get(index));
     }
 
-    List<String> stored = new ArrayList<>();
-    store.get(1, 39_999, stored);
+    List<String> stored =
+        store.readMessages(1, 39_999, ResendStore.MAX_BYTES).stream()
+            .map(ResendStore.Entry::text)
+            .toList();
 
     assertThat(stored).isEqualTo(sent.subList(39_999 - stored.size(), 39_999));
     assertThat(stored.stream().mapToInt(String::length).sum())

@@ -1,0 +1,139 @@
+package io.leglock.gateway.fix;
+
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Prices;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.message.client.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ObjIntConsumer;
+import quickfix.field.Account;
+import quickfix.field.AvgPx;
+import quickfix.field.CumQty;
+import quickfix.field.ExecID;
+import quickfix.field.ExecType;
+import quickfix.field.LastMkt;
+import quickfix.field.LastPx;
+import quickfix.field.LastQty;
+import quickfix.field.LeavesQty;
+import quickfix.field.MsgType;
+import quickfix.field.OrdRejReason;
+import quickfix.field.OrdStatus;
+import quickfix.field.OrderID;
+import quickfix.field.OrderQty;
+import quickfix.field.Price;
+import quickfix.field.Symbol;
+import quickfix.field.Text;
+
+/** Builds the ExecutionReports that lists, multileg orders and drop copies share. */
+final class ExecutionReports {
+  private static final int SIDE_TAG = quickfix.field.Side.FIELD;
+
+  private ExecutionReports() {}
+
+  /**
+   * Returns a report for each fill or each cancelled leg.
+   *
+   * @param addReferences gets each report with its leg index, and adds the client's IDs
+   */
+  static List<OutgoingMessage> createLegReports(
+      Group group, Outcome outcome, ObjIntConsumer<OutgoingMessage> addReferences) {
+    List<OutgoingMessage> reports = new ArrayList<>();
+    for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {
+      Leg leg = group.legs().get(legIndex);
+      if (outcome.abortReason() != null) {
+        OutgoingMessage report = createLegReport(group, legIndex, 0);
+        report.addString(Text.FIELD, outcome.abortReason().toString());
+        addState(report, ExecType.CANCELED, OrdStatus.CANCELED, 0, FillTotal.ZERO);
+        addReferences.accept(report, legIndex);
+        reports.add(report);
+      }
+      FillTotal total = FillTotal.ZERO;
+      for (Fill fill : outcome.fills()) {
+        if (fill.legIndex() == legIndex) {
+          total = total.addFill(fill);
+          long leavesQuantity = leg.quantity() - total.quantity();
+          OutgoingMessage report = createLegReport(group, legIndex, total.fillCount());
+          report.addNumber(LastQty.FIELD, fill.quantity());
+          report.addString(LastPx.FIELD, fill.getPrice().toString());
+          report.addString(LastMkt.FIELD, NameFormat.VENUE.format(leg.venue()));
+          char status = leavesQuantity == 0 ? OrdStatus.FILLED : OrdStatus.PARTIALLY_FILLED;
+          addState(report, ExecType.TRADE, status, leavesQuantity, total);
+          addReferences.accept(report, legIndex);
+          reports.add(report);
+        }
+      }
+    }
+    return reports;
+  }
+
+  /**
+   * The ExecID depends only on the stored outcome, so every gateway reports the same one.
+   *
+   * @param legNumber from 1, or 0 for the whole group
+   */
+  static OutgoingMessage createOutcomeReport(GroupId id, int legNumber, int fillNumber) {
+    String account = NameFormat.ACCOUNT.format(id.account());
+    String orderId = account + ":" + id.text() + ":" + legNumber;
+    OutgoingMessage report = new OutgoingMessage(MsgType.EXECUTION_REPORT);
+    report.addString(OrderID.FIELD, orderId);
+    report.addString(ExecID.FIELD, orderId + ":" + fillNumber);
+    report.addString(Account.FIELD, account);
+    return report;
+  }
+
+  /** A report that is not of an outcome can recur, so each has a new ExecID. */
+  static OutgoingMessage createEcho(OrderEcho order, String text) {
+    OutgoingMessage report = new OutgoingMessage(MsgType.EXECUTION_REPORT);
+    order.addFields(report);
+    report.addString(OrderID.FIELD, "NONE");
+    report.addString(ExecID.FIELD, "R" + Long.toHexString(ThreadLocalRandom.current().nextLong()));
+    report.addString(Text.FIELD, text);
+    return report;
+  }
+
+  static OutgoingMessage createRejection(OrderEcho order, ErrorCode code, String detail) {
+    OutgoingMessage report = createEcho(order, ReplyTexts.describeRejection(code, detail));
+    report.addNumber(
+        OrdRejReason.FIELD,
+        switch (code) {
+          case VENUE_UNAVAILABLE, HALTED -> OrdRejReason.EXCHANGE_CLOSED;
+          case LIMIT_EXCEEDED, RATE_LIMITED -> OrdRejReason.ORDER_EXCEEDS_LIMIT;
+          case START_TIMEOUT -> OrdRejReason.TOO_LATE_TO_ENTER;
+          case CONFLICT -> OrdRejReason.DUPLICATE_ORDER;
+          case NOT_FOUND -> OrdRejReason.STALE_ORDER;
+          default -> OrdRejReason.OTHER;
+        });
+    addState(report, ExecType.REJECTED, OrdStatus.REJECTED, 0, FillTotal.ZERO);
+    return report;
+  }
+
+  static void addState(
+      OutgoingMessage report,
+      char executionType,
+      char orderStatus,
+      long leavesQuantity,
+      FillTotal total) {
+    report.addChar(ExecType.FIELD, executionType);
+    report.addChar(OrdStatus.FIELD, orderStatus);
+    report.addNumber(LeavesQty.FIELD, leavesQuantity);
+    report.addNumber(CumQty.FIELD, total.quantity());
+    report.addString(AvgPx.FIELD, total.formatAveragePrice());
+  }
+
+  private static OutgoingMessage createLegReport(Group group, int legIndex, int fillNumber) {
+    Leg leg = group.legs().get(legIndex);
+    OutgoingMessage report = createOutcomeReport(group.id(), legIndex + 1, fillNumber);
+    report.addString(Symbol.FIELD, NameFormat.SYMBOL.format(leg.symbol()));
+    report.addString(SIDE_TAG, leg.side() == Side.BUY ? "1" : "2");
+    report.addNumber(OrderQty.FIELD, leg.quantity());
+    report.addString(Price.FIELD, Prices.toDecimal(leg.limitTicks()).toString());
+    return report;
+  }
+}

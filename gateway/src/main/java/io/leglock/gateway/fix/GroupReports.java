@@ -1,0 +1,31 @@
+package io.leglock.gateway.fix;
+
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.message.client.ErrorCode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the replies to one order message. docs/fix.md has the tables of their fields. */
+interface GroupReports {
+  List<OutgoingMessage> createOutcome(Group group, Outcome outcome);
+
+  /** The group may have traded, so the initiator must keep its orders open. */
+  List<OutgoingMessage> createUnknown(String detail);
+
+  /** No order of the message has traded. */
+  List<OutgoingMessage> createRejection(ErrorCode code, String detail);
+
+  /**
+   * The message is rejected, and its ID belongs to {@code stored}, which is committed or pending.
+   * No reply may reject an order of that group.
+   *
+   * @param storedOrderIds the ClOrdIDs of {@code stored}, or empty if they are unknown
+   */
+  List<OutgoingMessage> createConflict(
+      ErrorCode code,
+      String detail,
+      Group stored,
+      @Nullable Outcome outcome,
+      List<String> storedOrderIds);
+}

@@ -1,0 +1,35 @@
+package io.leglock.gateway.fix;
+
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.message.client.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** The texts of replies, whose first word is the status that docs/fix.md lists. */
+final class ReplyTexts {
+  static final int MAX_TEXT_LENGTH = 400;
+
+  private ReplyTexts() {}
+
+  /** Truncates {@code text} and removes control characters, the field delimiter among them. */
+  static String sanitizeText(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH))
+        .replaceAll("\\p{Cntrl}", " ");
+  }
+
+  static String describeOutcome(@Nullable Outcome outcome) {
+    if (outcome == null) {
+      return "PENDING";
+    }
+    return outcome.isCommitted() ? "COMMITTED" : "ABORTED: " + outcome.abortReason();
+  }
+
+  static String describeRejection(ErrorCode code, String detail) {
+    return code == ErrorCode.NOT_FOUND
+        ? "REFUSED: STALE: the list is too old to start, by tag 52, 122 or 60"
+        : sanitizeText((code.isRefusal() ? "REFUSED: " : "REJECTED: ") + code + ": " + detail);
+  }
+
+  static String describeUnknown(String detail) {
+    return sanitizeText("UNKNOWN: " + detail);
+  }
+}

@@ -1,0 +1,187 @@
+package io.leglock.gateway.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.client.FakeCoordinator;
+import io.leglock.client.LeglockClient;
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.PolicySource;
+import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.metrics.Metrics;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The session layer, over a real socket. */
+@Timeout(120)
+class FixSessionTest {
+  private static final String LOGON = "35=A|34=1|98=0|108=300|141=Y|554=secret";
+  private static final AccessPolicy POLICY =
+      new AccessPolicy(
+          Map.of(
+              AccessPolicy.hashToken("secret"),
+              new Grant("trader", List.of(new AccountRange(7, 7)), false)),
+          List.of());
+
+  private FakeCoordinator coordinator;
+  private LeglockClient client;
+  private FixGateway gateway;
+
+  @BeforeEach
+  void startServers() {
+    coordinator = new FakeCoordinator();
+    client = LeglockClient.connect(coordinator.topology.coordinators(), FakeCoordinator.TOKEN);
+    client.getTopology().join();
+    FixSettings settings =
+        new FixSettings(
+            new Endpoint("127.0.0.1", 0),
+            null,
+            coordinator.topology.catalog(),
+            new PolicySource.Fixed(POLICY),
+            Duration.ofMinutes(1));
+    gateway = new FixGateway(settings, client, new Metrics());
+  }
+
+  @AfterEach
+  void stopServers() {
+    gateway.close();
+    client.close();
+    coordinator.close();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvFileSource(resources = "/fix-session-cases.csv")
+  void passesSessionCase(String name, String script) throws Exception {
+    try (FixPeer peer = openSession(name)) {
+      peer.runScript(script);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "35=A, 35=0, MsgType(35)",
+    "34=1, 34=1|56=OTHER, TargetCompID(56)",
+    "34=1, 34=1|52=20200101-00:00:00, SendingTime",
+    "34=1, 34=1|43=Y, invalid",
+    "34=1, 34=0, MsgSeqNum(34)",
+    "108=300, 108=301, HeartBtInt(108)",
+    "98=0, 98=0|464=Y, TestMessageIndicator(464)",
+    "98=0, 98=0|20001=Strike, (20001) is Strike"
+  })
+  void keepsSessionAfterInvalidLogon(String field, String replacement, String expectedText)
+      throws Exception {
+    try (FixPeer first = openSession("A");
+        FixPeer second = new FixPeer(gateway.getPort(), "A")) {
+      first.runScript("> 35=M|34=2|66=a; < 35=j; > 35=5|34=3; < 35=5; closed");
+      second.sendMessage(LOGON.replace(field, replacement));
+      assertThat(second.expectMessage("35=5")).contains(expectedText);
+    }
+    try (FixPeer peer = reopenSession("A", "35=A|34=4|98=0|108=300|789=2|554=secret")) {
+      peer.runScript("< 35=j|34=2|43=Y; < 35=4|34=3|36=5");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "\\|10=\\d+, |10=999",
+    "\\|10=\\d+, |10=7",
+    "\\|9=\\d+, |9=20",
+    "\\|9=\\d+, |9=90",
+    "\\|9=\\d+, |9=9000",
+    "\\|9=\\d+, |9=-x",
+    "\\|9=\\d+, ''",
+    "35=1\\|(52=[^|]+), $1|35=1",
+    "112=, 1x2=",
+    "35=, 36=",
+    "112=.*, ''",
+    "^8=FIX, garbage"
+  })
+  void ignoresGarbledMessage(String regex, String replacement) throws Exception {
+    try (FixPeer peer = openSession("A")) {
+      peer.sendText(peer.formatMessage("35=1|34=2|112=a").replaceFirst(regex, replacement));
+      peer.runScript("> 35=1|34=2|112=b; < 35=0|34=2|112=b");
+    }
+  }
+
+  @Test
+  void logsOutAfterOtherBeginString() throws Exception {
+    try (FixPeer peer = openSession("A")) {
+      peer.sendText(peer.formatMessage("35=0|34=2").replace("FIX.4.4", "FIX.4.2"));
+      assertThat(peer.expectMessage("35=5")).contains("BeginString(8) is FIX.4.2");
+    }
+  }
+
+  @Test
+  void sendsHeartbeatAndTestRequestThenReleasesSilentPeersCompId() throws Exception {
+    try (FixPeer silent = new FixPeer(gateway.getPort(), "A")) {
+      silent.sendMessage(LOGON.replace("108=300", "108=4"));
+      silent.runScript("< 35=A; < 35=0; < 35=1; closed");
+      reopenSession("A", LOGON).close();
+    }
+  }
+
+  @Test
+  void resendsFullStoreInOrderBeforeNewMessages() throws Exception {
+    int lastSequence = 1_000;
+    try (FixPeer peer = openSession("A")) {
+      List<String> bodies = new ArrayList<>();
+      for (int sequence = 2; sequence <= lastSequence; sequence++) {
+        peer.sendMessage("35=M|34=" + sequence + "|66=" + sequence + "x".repeat(10_000));
+        bodies.add(getField(peer.expectMessage("35=j"), 379));
+      }
+      peer.runScript("> 35=2|34=1001|7=1|16=0; > 35=1|34=1002|112=last");
+
+      int firstStored = Integer.parseInt(getField(peer.expectMessage("35=4|34=1"), 36));
+      assertThat(firstStored).isBetween(100, 300);
+      for (int sequence = firstStored; sequence <= lastSequence; sequence++) {
+        assertThat(getField(peer.expectMessage("43=Y|34=" + sequence), 379))
+            .isEqualTo(bodies.get(sequence - 2));
+      }
+      assertThat(peer.expectMessage("35=0|34=1001|112=last")).doesNotContain("|43=");
+    }
+  }
+
+  @Test
+  void logsOutDropCopyWithInvalidCursor() throws Exception {
+    try (FixPeer peer = new FixPeer(gateway.getPort(), "A")) {
+      peer.sendMessage(LOGON.replace("34=1", "34=1|57=DROPCOPY") + "|20002=wrong");
+      peer.expectMessage("35=A|50=DROPCOPY");
+      assertThat(peer.expectMessage("35=5")).contains("cursor \"wrong\"");
+    }
+  }
+
+  private FixPeer openSession(String compId) throws Exception {
+    FixPeer peer = new FixPeer(gateway.getPort(), compId);
+    peer.runScript("> " + LOGON + "; < 35=A|34=1");
+    return peer;
+  }
+
+  /** The gateway releases a session just after it closes the connection. */
+  private FixPeer reopenSession(String compId, String logon) throws Exception {
+    while (true) {
+      FixPeer peer = new FixPeer(gateway.getPort(), compId);
+      peer.sendMessage(logon);
+      String reply = peer.readMessage();
+      if (reply.contains("|35=A|")) {
+        return peer;
+      }
+      peer.close();
+      assertThat(reply).contains("already logged on");
+    }
+  }
+
+  private static String getField(String message, int tag) {
+    int index = message.indexOf('=', message.indexOf("|" + tag + "=")) + 1;
+    return message.substring(index, message.indexOf('|', index));
+  }
+}
