@@ -1,10 +1,10 @@
 package io.leglock.gateway.fix;
 
-import io.leglock.protocol.access.PolicySource;
 import io.leglock.client.FeedBatch;
 import io.leglock.client.LeglockClient;
 import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.util.ArrayDeque;

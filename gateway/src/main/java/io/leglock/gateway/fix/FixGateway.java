@@ -31,13 +31,14 @@ public final class FixGateway implements AutoCloseable {
         MAX_CONNECTIONS,
         metrics,
         (channel, usage) -> {
-TlsVersionSelector.addToPipeline(channel.pipeline());
-            channel
-                .pipeline()
-                .addLast(
-                    new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
-                    new FixFrameDecoder(),
-                    new FixConnection(channel, usage, sessions, metrics));});
+          TlsVersionSelector.addToPipeline(channel.pipeline());
+          channel
+              .pipeline()
+              .addLast(
+                  new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
+                  new FixFrameDecoder(),
+                  new FixConnection(channel, usage, sessions, metrics));
+        });
   }
 
   public int getPort() {

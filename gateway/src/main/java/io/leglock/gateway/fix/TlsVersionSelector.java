@@ -33,13 +33,19 @@ final class TlsVersionSelector extends SslClientHelloHandler<Boolean> {
 
   @Override
   protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable ByteBuf clientHello) {
-    return context.executor().newSucceededFuture(clientHello != null && offersTls12(clientHello.slice()));
+    return context
+        .executor()
+        .newSucceededFuture(clientHello != null && offersTls12(clientHello.slice()));
   }
 
   @Override
   protected void onLookupComplete(ChannelHandlerContext context, Future<Boolean> offersTls12) {
     if (offersTls12.getNow()) {
-      context.pipeline().get(SslHandler.class).engine().setEnabledProtocols(new String[] {SslProtocols.TLS_v1_2});
+      context
+          .pipeline()
+          .get(SslHandler.class)
+          .engine()
+          .setEnabledProtocols(new String[] {SslProtocols.TLS_v1_2});
     }
     context.pipeline().remove(this);
   }
