@@ -8,10 +8,13 @@ import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.LeaderNotice;
+import io.leglock.protocol.message.client.LeaderTiming;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.protocol.metrics.Stage;
+import io.leglock.protocol.metrics.StageHistogram;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -48,6 +51,7 @@ final class Dispatcher {
   private final Network network;
   private final Backoff backoff;
   private final AtomicLong retryCount;
+  private final StageHistogram clientStage;
   private @Nullable Topology topology;
   private long nextPacingNs = Actor.NO_DEADLINE;
   private long lastPacingNs;
@@ -56,6 +60,7 @@ final class Dispatcher {
     this.links = links;
     this.network = network;
     this.backoff = backoff;
+    this.clientStage = new StageHistogram(metrics, Stage.CLIENT);
     this.retryCount = metrics.getCounter("client_retries");
   }
 
@@ -103,6 +108,8 @@ final class Dispatcher {
       onRedirect(links.getLink(sender), request, redirect, nowNs);
     } else if (reply instanceof Rejection rejection) {
       onRejection(links.getLink(sender), request, rejection, nowNs);
+    } else if (reply instanceof LeaderTiming timing && request instanceof SubmitRequest submit) {
+      clientStage.recordDuration(submit.getAgeNs(nowNs) - timing.durationNs());
     } else {
       removeRequest(request);
       request.reportReply(reply, nowNs);

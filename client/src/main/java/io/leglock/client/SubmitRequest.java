@@ -81,6 +81,10 @@ final class SubmitRequest extends Request {
     return createdNs + replaceInvalidTimeout(startTimeoutNs);
   }
 
+  long getAgeNs(long nowNs) {
+    return nowNs - createdNs;
+  }
+
   /** An invalid timeout is reported with the other fields, once the topology is known. */
   private static long replaceInvalidTimeout(long timeoutNs) {
     return timeoutNs >= 0 && timeoutNs <= MAX_START_TIMEOUT_NS

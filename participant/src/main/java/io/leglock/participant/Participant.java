@@ -173,7 +173,7 @@ public final class Participant implements Actor {
     }
     ledger.flush();
     syncDelay.poll(nowNs);
-    outbox.sendDurableMessages();
+    outbox.sendDurableMessages(nowNs);
     return Math.min(deadlineNs, peerPacer.poll(nowNs));
   }
 

@@ -21,6 +21,7 @@ import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
+import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.MemoryLog;
 import java.util.ArrayList;
@@ -185,7 +186,9 @@ final class ScriptedVenue {
   }
 
   private void recordMessage(Address receiver, Message message) {
-    sentMessages.add(new SentMessage(receiver, message));
+    if (!(message instanceof VenueTiming)) {
+      sentMessages.add(new SentMessage(receiver, message));
+    }
     if (message instanceof ReplayRequest request) {
       lastReplayRequest = request;
     }

@@ -50,11 +50,14 @@ public final class ClusterHttpClient {
     return sendRequest(process, path, body, COMMAND_TIMEOUT);
   }
 
-  /** Returns the value of each Prometheus series, keyed like {@code name{label="value"}}. */
   public Map<String, Double> fetchMetrics(ProcessConfig process) throws IOException {
+    return parseMetrics(sendQuery(process, "/metrics"));
+  }
+
+  /** Returns the value of each Prometheus series, keyed like {@code name{label="value"}}. */
+  public static Map<String, Double> parseMetrics(byte[] text) {
     Map<String, Double> values = new TreeMap<>();
-    for (String line :
-        new String(sendQuery(process, "/metrics"), StandardCharsets.UTF_8).lines().toList()) {
+    for (String line : new String(text, StandardCharsets.UTF_8).lines().toList()) {
       int separator = line.lastIndexOf(' ');
       if (!line.startsWith("#") && separator > 0) {
         values.put(line.substring(0, separator), Double.valueOf(line.substring(separator + 1)));

@@ -27,6 +27,7 @@ final class LinkPolicy {
           MessageType.THROTTLED,
           MessageType.PEER_HEARTBEAT,
           MessageType.LOGON_REPLY,
+          MessageType.VENUE_TIMING,
           MessageType.REPLAY_REQUEST);
 
   private LinkPolicy() {}

@@ -159,6 +159,7 @@ final class Admission {
       return;
     }
     Attempt attempt = new Attempt(submit.group(), venueLinks);
+    attempt.receivedNs = lane.getNowNs();
     attempt.startDeadlineNs = submit.startDeadlineNs();
     attempt.requesters.add(requester);
     attempt.needsOutcome = submit.needsOutcome();

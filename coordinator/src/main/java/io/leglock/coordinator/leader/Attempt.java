@@ -38,7 +38,9 @@ final class Attempt {
   /** Whether an earlier leader began the group. */
   boolean isInherited;
 
+  long receivedNs;
   long admittedNs;
+
   long startDeadlineNs;
   long leaseDeadlineNs;
   int budgetedMask;
@@ -60,6 +62,8 @@ final class Attempt {
 
   /** Set for a group that begins only so that its refusal becomes an outcome. */
   boolean isRefused;
+
+  StageTimer.@Nullable Sample sample;
 
   private @Nullable OpenGroup open;
 

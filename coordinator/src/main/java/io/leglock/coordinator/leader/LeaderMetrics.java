@@ -20,15 +20,19 @@ final class LeaderMetrics {
   private final String shardLabel;
   private final AtomicLong committedGroups;
   private final AtomicLong queuedGroups;
+  private final AtomicLong latencySumMs;
   private final List<AtomicLong> latencyBuckets = new ArrayList<>();
   private final int[] unpublishedCounts = new int[LATENCY_BOUNDS_MS.length + 1];
   private final Map<String, AtomicLong> refusalsByCause = new HashMap<>();
+
+  private long unpublishedLatencyNs;
 
   LeaderMetrics(Metrics metrics, int shard) {
     this.metrics = metrics;
     this.shardLabel = Integer.toString(shard);
     this.committedGroups = metrics.getCounter("groups_committed");
     this.queuedGroups = metrics.getCounter("groups_queued");
+    this.latencySumMs = metrics.getCounter("commit_latency_ms_sum");
     for (int boundMs : LATENCY_BOUNDS_MS) {
       latencyBuckets.add(
           metrics.getCounter("commit_latency_ms_bucket", "le", Integer.toString(boundMs)));
@@ -48,10 +52,13 @@ final class LeaderMetrics {
       bucket++;
     }
     unpublishedCounts[bucket]++;
+    unpublishedLatencyNs += latencyNs;
   }
 
   /** Adds the commits since the last call to the counters, which other threads share. */
   void publishCommits() {
+    latencySumMs.addAndGet(TimeUnit.NANOSECONDS.toMillis(unpublishedLatencyNs));
+    unpublishedLatencyNs %= TimeUnit.MILLISECONDS.toNanos(1);
     for (int bucket = 0; bucket < unpublishedCounts.length; bucket++) {
       if (unpublishedCounts[bucket] > 0) {
         latencyBuckets.get(bucket).addAndGet(unpublishedCounts[bucket]);

@@ -31,6 +31,7 @@ import io.leglock.protocol.message.replica.RatePermitReply;
 import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ReplayRequest;
+import io.leglock.protocol.message.session.VenueTiming;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -51,6 +52,7 @@ public final class ShardLeader implements GroupListener {
   private final LeaderMetrics metrics;
   private final RateCounter rateCounter;
   private final RatePermits ratePermits;
+  private final StageTimer stageTimer;
   private final Admission admission;
   private final Voting voting;
   private final Settlement settlement;
@@ -80,6 +82,7 @@ public final class ShardLeader implements GroupListener {
     this.ratePermits = new RatePermits(context, term);
     this.admission =
         new Admission(context, log, attempts, venueLinks, ratePermits, rollbackDetector, metrics);
+    this.stageTimer = new StageTimer(lane);
     this.voting = new Voting(context, log, attempts);
     this.settlement = new Settlement(context, log, attempts);
     this.recovery = new RecoveryResponder(context, log, attempts, voting, settlement);
@@ -123,12 +126,16 @@ public final class ShardLeader implements GroupListener {
 
   @Override
   public void onBegun(OpenGroup open) {
-    voting.startVote(attempts.attachOpenGroup(open));
+    Attempt attempt = attempts.attachOpenGroup(open);
+    stageTimer.onBegun(attempt);
+    voting.startVote(attempt);
   }
 
   @Override
   public void onCommitDecided(OpenGroup open) {
-    settlement.sendConfirms(attempts.getAttempt(open));
+    Attempt attempt = attempts.getAttempt(open);
+    stageTimer.onCommitDecided(attempt);
+    settlement.sendConfirms(attempt);
   }
 
   @Override
@@ -136,6 +143,7 @@ public final class ShardLeader implements GroupListener {
     Outcome outcome = encodedOutcome.toValue(Outcome::decode);
     Attempt attempt = attempts.getAttempt(open);
     admission.onOutcome(attempt.group, outcome);
+    stageTimer.onOutcome(attempt, outcome);
     metrics.countOutcome(outcome, lane.getNowNs() - attempt.admittedNs);
     attempt.requesters.forEach(requester -> requester.sendOutcome(outcome));
     attempt.requesters.clear();
@@ -178,6 +186,8 @@ public final class ShardLeader implements GroupListener {
       replay.onRequest(link, route, request);
     } else if (answer != null) {
       onVenueAnswer(venue, answer);
+    } else if (message instanceof VenueTiming timing) {
+      stageTimer.onVenueTiming(attempts.findBySequence(timing.sequence()), timing);
     }
   }
 
@@ -198,6 +208,7 @@ public final class ShardLeader implements GroupListener {
     } else if (answer instanceof Throttled) {
       voting.abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.THROTTLED, participant));
     }
+    stageTimer.onAnswerHandled(attempt);
   }
 
   public void onVenueDisconnect(int venue) {

@@ -22,16 +22,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Exposes {@link Metrics} in the Prometheus text format. Counters named {@code *_bucket}, with the
- * single label {@code le} and counts that are not cumulative, become one histogram.
+ * label {@code le} and counts that are not cumulative, become histograms with their {@code *_sum}.
  */
 public final class PrometheusText {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
   private static final String PREFIX = "leglock_";
   private static final String BUCKET_SUFFIX = "_bucket";
+
+  private static final String SUM_SUFFIX = "_sum";
 
   private PrometheusText() {}
 
@@ -45,11 +48,18 @@ public final class PrometheusText {
                 .add(NodeStatus.createSample(series, value)));
     List<MetricSnapshot> snapshots = new ArrayList<>();
     counters.forEach(
-        (name, samples) ->
+        (name, samples) -> {
+          if (name.endsWith(BUCKET_SUFFIX)) {
+            String histogramName = name.substring(0, name.length() - BUCKET_SUFFIX.length());
             snapshots.add(
-                name.endsWith(BUCKET_SUFFIX)
-                    ? toHistogram(name, samples)
-                    : toCounter(name, samples)));
+                toHistogram(
+                    histogramName,
+                    samples,
+                    counters.getOrDefault(histogramName + SUM_SUFFIX, List.of())));
+          } else if (!name.endsWith(SUM_SUFFIX)) {
+            snapshots.add(toCounter(name, samples));
+          }
+        });
     gauges.forEach((name, samples) -> snapshots.add(toGauge(name, samples)));
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
@@ -84,7 +94,24 @@ public final class PrometheusText {
     return gauge.build();
   }
 
-  private static MetricSnapshot toHistogram(String name, List<Sample> samples) {
+  private static MetricSnapshot toHistogram(String name, List<Sample> buckets, List<Sample> sums) {
+    Map<Labels, Long> sumsByLabels =
+        sums.stream().collect(Collectors.toMap(PrometheusText::toLabels, Sample::value));
+    HistogramSnapshot.Builder histogram = HistogramSnapshot.builder().name(name);
+    buckets.stream()
+        .collect(Collectors.groupingBy(PrometheusText::toLabels))
+        .forEach(
+            (labels, samples) ->
+                histogram.dataPoint(
+                    HistogramDataPointSnapshot.builder()
+                        .labels(labels)
+                        .classicHistogramBuckets(toBuckets(samples))
+                        .sum(sumsByLabels.getOrDefault(labels, 0L).doubleValue())
+                        .build()));
+    return histogram.build();
+  }
+
+  private static ClassicHistogramBuckets toBuckets(List<Sample> samples) {
     // A scrape can arrive before the last bucket is registered, and the format requires that one.
     Map<Double, Long> countsByBound = new TreeMap<>(Map.of(Double.POSITIVE_INFINITY, 0L));
     for (Sample sample : samples) {
@@ -93,14 +120,13 @@ public final class PrometheusText {
     }
     ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
     countsByBound.forEach(buckets::bucket);
-    return HistogramSnapshot.builder()
-        .name(name.substring(0, name.length() - BUCKET_SUFFIX.length()))
-        .dataPoint(
-            HistogramDataPointSnapshot.builder().classicHistogramBuckets(buckets.build()).build())
-        .build();
+    return buckets.build();
   }
 
+  /** Omits the bound of a bucket. */
   private static Labels toLabels(Sample sample) {
-    return Labels.of(List.copyOf(sample.labels().keySet()), List.copyOf(sample.labels().values()));
+    Map<String, String> labels = new TreeMap<>(sample.labels());
+    labels.remove("le");
+    return Labels.of(List.copyOf(labels.keySet()), List.copyOf(labels.values()));
   }
 }

@@ -38,7 +38,7 @@ public final class LoadGenerator implements Closeable {
   private record Worker<D extends ClientDriver>(ActorHost host, D driver) {}
 
   /** How long after its scheduled time a group of the measured period was sent. */
-  public record SendLagMs(double p50, double p99, double p999, double max) {}
+  public record SendLagMs(double mean, double p50, double p99, double p999, double max) {}
 
   private final LoadPlan plan;
   private final RunClock clock;
@@ -46,6 +46,7 @@ public final class LoadGenerator implements Closeable {
   private final HostSettings hostSettings;
   private final ClientSettings clientSettings;
   private final LoadCounters counters;
+  private final Metrics metrics = new Metrics();
   private final List<Worker<?>> workers = new ArrayList<>();
   private final List<Worker<LoadDriver>> loadWorkers = new ArrayList<>();
   private final List<Worker<StormDriver>> stormWorkers = new ArrayList<>();
@@ -94,7 +95,7 @@ public final class LoadGenerator implements Closeable {
     String name = "client-" + number + "-" + clock.originMicros() + ".history";
     Path file = Files.createFile(historyDirectory.resolve(name));
     HistoryRecorder history = new HistoryRecorder(file, number, topology.shards().size());
-    Metrics metrics = new Metrics();
+
     ActorHost host =
         new ActorHost(hostSettings.withUnixSockets(), metrics, error -> failure = error);
     ClientActor actor =
@@ -122,6 +123,10 @@ public final class LoadGenerator implements Closeable {
         (double) number / plan.getClientCount(),
         plan.divideAmongClients(plan.scenario().getMaxStormGroupCount()),
         counters);
+  }
+
+  public Metrics getMetrics() {
+    return metrics;
   }
 
   public LoadCounters getCounters() {
@@ -175,6 +180,7 @@ public final class LoadGenerator implements Closeable {
     Histogram lagMicros = new Histogram(3);
     loadWorkers.forEach(worker -> lagMicros.add(worker.driver().getSendLagMicros()));
     return new SendLagMs(
+        lagMicros.getMean() / 1_000,
         getPercentileMs(lagMicros, 50),
         getPercentileMs(lagMicros, 99),
         getPercentileMs(lagMicros, 99.9),

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ public final class Report {
     appendFields(
         text, "goodput", json, "committedPerSecond", "commitRatio", "coordinatorCpuMicrosPerGroup");
     appendAllFields(text, "latency ms", json.path("commitLatencyMs"));
+    appendStages(text);
     appendAllFields(text, "aborts", json.path("abortsByReason"));
     appendAllFields(text, "refusals", json.path("refusalsByCode"));
     appendFields(text, "venues", json, "maxLockMs", "throttleRejects", "duplicateReservations");
@@ -122,6 +124,21 @@ public final class Report {
                 List.of("PASS", "FAIL", "INCOMPLETE").get(getExitCode()),
                 json.at("/audited/groups").asLong()))
         .toString();
+  }
+
+  private void appendStages(StringBuilder text) {
+    StringJoiner stages = new StringJoiner(", ", "mean/p99 ms ", "\n").setEmptyValue("");
+    json.path("stageLatencyMs")
+        .properties()
+        .forEach(
+            stage ->
+                stages.add(
+                    "%s %s/%s"
+                        .formatted(
+                            stage.getKey(),
+                            stage.getValue().path("mean"),
+                            stage.getValue().path("p99"))));
+    text.append(stages);
   }
 
   private void appendHosts(StringBuilder text) {

@@ -1,7 +1,10 @@
 package io.leglock.harness.run;
 
+import io.leglock.gateway.monitor.PrometheusText;
 import io.leglock.harness.cluster.LocalCluster;
 import io.leglock.harness.cluster.Polling;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.server.ClusterHttpClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +22,11 @@ final class CounterCollector {
 
   private static final Pattern CUMULATIVE_SERIES =
       Pattern.compile("^\\w+_(total|bucket|sum|count)\\b");
+
+  /** Stands for the process name and the PID of the load generator. */
+  private static final String LOAD_NAME = "load";
+
+  private static final long LOAD_PID = 0;
 
   private final LocalCluster cluster;
   private final List<String> names;
@@ -39,13 +47,24 @@ final class CounterCollector {
     cluster.findPid(name).ifPresent(pid -> addValues(name, pid, fetchValues(name)));
   }
 
+  void readLoadGenerator(Metrics metrics) {
+    addValues(
+        LOAD_NAME, LOAD_PID, ClusterHttpClient.parseMetrics(PrometheusText.encodeMetrics(metrics)));
+  }
+
   /** Returns the current sum of the series that start with {@code prefix}, over all processes. */
   double fetchGaugeSum(String prefix) {
     return names.stream().mapToDouble(name -> sumSeries(fetchValues(name), prefix)).sum();
   }
 
   synchronized Map<String, Map<String, Double>> getIncreasesByProcess() {
-    return new TreeMap<>(increasesByProcess);
+    Map<String, Map<String, Double>> increases = new TreeMap<>(increasesByProcess);
+    increases.remove(LOAD_NAME);
+    return increases;
+  }
+
+  synchronized Map<String, Double> getLoadIncreases() {
+    return increasesByProcess.getOrDefault(LOAD_NAME, Map.of());
   }
 
   synchronized void resetSums() {

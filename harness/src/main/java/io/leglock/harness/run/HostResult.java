@@ -19,6 +19,7 @@ record HostResult(
     List<MemoryTimeline.Step> memory,
     List<StealTimeline.Step> cpuSteal,
     Map<String, Map<String, Double>> metricsByProcess,
+    Map<String, Double> loadMetrics,
     LoadGenerator.SendLagMs sendLagMs,
     List<Long> roundRecoveryMs,
     String quiescenceError) {}

@@ -99,6 +99,7 @@ final class LoadedRun {
       machine = runLoadAndFaults(generator, faults);
       progress.println("Resolving open groups and reading old outcomes again");
       sendLag = generator.finishLoad(Set.of(), this::checkProcesses);
+      counters.readLoadGenerator(generator.getMetrics());
     }
     group.awaitHosts("load finished");
     String quiescenceError = awaitQuiescence();
@@ -117,6 +118,7 @@ final class LoadedRun {
         resources.listMemorySteps(),
         steal.listSteps(),
         counters.getIncreasesByProcess(),
+        counters.getLoadIncreases(),
         sendLag,
         faults.listRoundRecoveryMs(),
         quiescenceError);
@@ -153,6 +155,7 @@ final class LoadedRun {
     try {
       load.waitUntil(-BASELINE_LEAD_NS, healthCheck);
       counters.readAllProcesses();
+      counters.readLoadGenerator(generator.getMetrics());
       counters.resetSums();
       faults.startFaults();
       load.waitUntil(0, healthCheck);

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leglock.checker.format.JsonDocument;
 import io.leglock.harness.load.LatencyFloor;
+import io.leglock.harness.load.LoadGenerator;
 import io.leglock.harness.report.Measurements;
 import io.leglock.harness.scenario.Scenario;
 import io.leglock.server.config.ClusterConfig;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -22,7 +24,11 @@ record MergedResults(Scenario scenario, ClusterConfig config, List<HostResult> h
   Measurements toMeasurements() {
     Map<String, Map<String, Long>> counters = sumCountersByRole();
     Map<String, Object> sections = new LinkedHashMap<>();
-    sections.put("sendLagMs", findMaxHost(host -> host.sendLagMs().p99()).sendLagMs());
+    LoadGenerator.SendLagMs sendLag = findMaxHost(host -> host.sendLagMs().p99()).sendLagMs();
+    sections.put("sendLagMs", sendLag);
+    List<Map<String, Double>> metrics = new ArrayList<>(getMetricsByProcess().values());
+    hosts.forEach(host -> metrics.add(host.loadMetrics()));
+    sections.put("stageLatencyMs", StageLatency.computeStages(sendLag, metrics));
     sections.put("network", describeNetwork());
     sections.put("hosts", hosts.stream().map(MergedResults::describeHost).toList());
     Map<String, ResourceMonitor.RoleUsage> resources = new TreeMap<>();

@@ -9,6 +9,7 @@ import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.LeaderNotice;
+import io.leglock.protocol.message.client.LeaderTiming;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.StatusQuery;
@@ -42,6 +43,7 @@ import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.VenueTiming;
 
 /** Every message and its decoder. The ordinal is the wire code, so new types go at the end. */
 public enum MessageType {
@@ -84,7 +86,9 @@ public enum MessageType {
   RATE_PERMIT_REPLY(RatePermitReply::decode),
   CONFIG_MESSAGE(ConfigMessage::decode),
   INTENT_REQUEST(IntentRequest::decode),
-  INTENT_REPORT(IntentReport::decode);
+  INTENT_REPORT(IntentReport::decode),
+  VENUE_TIMING(VenueTiming::decode),
+  LEADER_TIMING(LeaderTiming::decode);
 
   private static final MessageType[] VALUES = values();
 

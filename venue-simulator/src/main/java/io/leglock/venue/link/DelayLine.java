@@ -62,7 +62,8 @@ final class DelayLine<T> {
     schedule.updateSettings(settings);
   }
 
-  void addMessage(Address peer, T message, long nowNs) {
+  /** Returns the delay that {@code message} got. */
+  long addMessage(Address peer, T message, long nowNs) {
     if (!schedule.hasDelay()) {
       receiver.accept(peer, message);
     } else if (messageCount == CAPACITY) {
@@ -72,7 +73,9 @@ final class DelayLine<T> {
       bucket.peers().add(peer);
       codec.encoder().accept(message, bucket.messages());
       messageCount++;
+      return Math.max(0, bucket.dueNs() - nowNs);
     }
+    return 0;
   }
 
   void deliverDueMessages(long nowNs) {

@@ -5,6 +5,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.venue.VenueSettings;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class LatencyInjector implements Actor {
   private final DelayLine<Message> outbound;
   private final DelayLine<LinkEvent> disconnects;
   private final List<DelayLine<?>> delayLines;
+  private final RoundTripTimer timer = new RoundTripTimer();
   private long deliveryNs;
 
   /** Creates an injector that delivers messages and polls {@code engine} every {@code tickNs}. */
@@ -47,7 +49,8 @@ public final class LatencyInjector implements Actor {
     this.engine = engine;
     ticks = new TickGrid(tickNs, seeds.nextLong(tickNs));
     outbound =
-        new DelayLine<>(latency, ticks, seeds.split(), metrics, MESSAGE_CODEC, network::send);
+        new DelayLine<>(
+            latency, ticks, seeds.split(), metrics, MESSAGE_CODEC, this::deliverOutbound);
     inbound =
         new DelayLine<>(
             latency,
@@ -71,7 +74,7 @@ public final class LatencyInjector implements Actor {
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
     deliveryNs = Math.max(deliveryNs, nowNs);
-    inbound.addMessage(sender, message, nowNs);
+    timer.onInbound(message, nowNs, inbound.addMessage(sender, message, nowNs));
   }
 
   @Override
@@ -84,9 +87,19 @@ public final class LatencyInjector implements Actor {
   public void sendMessage(Address receiver, Message message, long sentNs) {
     if (receiver.role() == Address.Role.VENUE) {
       network.send(receiver, message);
+    } else if (message instanceof VenueTiming timing) {
+      timer.onTiming(timing);
     } else {
-      outbound.addMessage(receiver, message, sentNs);
+      timer.onOutbound(message, sentNs, outbound.addMessage(receiver, message, sentNs));
     }
+  }
+
+  private void deliverOutbound(Address receiver, Message message) {
+    VenueTiming timing = timer.finishRoundTrip(message, deliveryNs);
+    if (timing != null) {
+      network.send(receiver, timing);
+    }
+    network.send(receiver, message);
   }
 
   @Override

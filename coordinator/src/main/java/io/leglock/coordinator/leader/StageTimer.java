@@ -1,0 +1,115 @@
+package io.leglock.coordinator.leader;
+
+import io.leglock.coordinator.LaneContext;
+import io.leglock.coordinator.Requester;
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.message.client.LeaderTiming;
+import io.leglock.protocol.message.session.VenueTiming;
+import io.leglock.protocol.metrics.Stage;
+import io.leglock.protocol.metrics.StageHistogram;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Times the {@link Stage stages} of sampled groups at their leader. */
+final class StageTimer {
+  /** The times of one group's steps, on the leader's clock. */
+  static final class Sample {
+    private long begunNs;
+    private long votedNs;
+    private long decidedNs;
+    private long executedNs;
+    private @Nullable VenueTiming latestTiming;
+    private @Nullable VenueTiming voteTiming;
+    private @Nullable VenueTiming confirmTiming;
+  }
+
+  private static final List<Stage> VOTE_STAGES =
+      List.of(Stage.VOTE_NETWORK, Stage.VOTE_INJECTED, Stage.VOTE_ENGINE, Stage.VOTE_FSYNC);
+  private static final List<Stage> CONFIRM_STAGES =
+      List.of(
+          Stage.CONFIRM_NETWORK, Stage.CONFIRM_INJECTED, Stage.CONFIRM_ENGINE, Stage.CONFIRM_FSYNC);
+  private static final VenueTiming NO_TIMING = new VenueTiming(0, 0, 0, 0, 0);
+
+  private final LaneContext lane;
+  private final Map<Stage, StageHistogram> histograms = new EnumMap<>(Stage.class);
+
+  StageTimer(LaneContext lane) {
+    this.lane = lane;
+    for (Stage stage : EnumSet.complementOf(EnumSet.of(Stage.CLIENT))) {
+      histograms.put(stage, new StageHistogram(lane.getMetrics(), stage));
+    }
+  }
+
+  void onBegun(Attempt attempt) {
+    if (Stage.isSampled(attempt.getSequence())) {
+      attempt.sample = new Sample();
+      attempt.sample.begunNs = lane.getNowNs();
+    }
+  }
+
+  void onVenueTiming(@Nullable Attempt attempt, VenueTiming timing) {
+    if (attempt != null && attempt.sample != null) {
+      attempt.sample.latestTiming = timing;
+    }
+  }
+
+  /** Follows each answer of a venue, which may have completed a round trip. */
+  void onAnswerHandled(Attempt attempt) {
+    Sample sample = attempt.sample;
+    if (sample == null) {
+      return;
+    }
+    if (sample.votedNs == 0 && attempt.proposal == Attempt.Proposal.COMMIT) {
+      sample.votedNs = lane.getNowNs();
+      sample.voteTiming = sample.latestTiming;
+    } else if (sample.decidedNs != 0
+        && sample.executedNs == 0
+        && attempt.proposal != Attempt.Proposal.COMMIT) {
+      sample.executedNs = lane.getNowNs();
+      sample.confirmTiming = sample.latestTiming;
+    }
+    sample.latestTiming = null;
+  }
+
+  void onCommitDecided(Attempt attempt) {
+    if (attempt.sample != null) {
+      attempt.sample.decidedNs = lane.getNowNs();
+    }
+  }
+
+  void onOutcome(Attempt attempt, Outcome outcome) {
+    Sample sample = attempt.sample;
+    if (sample == null || sample.executedNs == 0 || !outcome.isCommitted()) {
+      return;
+    }
+    recordStage(Stage.QUEUE, attempt.admittedNs - attempt.receivedNs);
+    recordStage(Stage.BEGIN_LOG, sample.begunNs - attempt.admittedNs);
+    recordRoundTrip(VOTE_STAGES, sample.votedNs - sample.begunNs, sample.voteTiming);
+    recordStage(Stage.DECISION_LOG, sample.decidedNs - sample.votedNs);
+    recordRoundTrip(CONFIRM_STAGES, sample.executedNs - sample.decidedNs, sample.confirmTiming);
+    recordStage(Stage.OUTCOME_LOG, lane.getNowNs() - sample.executedNs);
+    for (Requester requester : attempt.requesters) {
+      requester.sendReply(
+          new LeaderTiming(
+              requester.requestId(), Math.max(0, lane.getNowNs() - attempt.receivedNs)));
+    }
+  }
+
+  private void recordRoundTrip(
+      List<Stage> stages, long durationNs, @Nullable VenueTiming reported) {
+    VenueTiming timing = Objects.requireNonNullElse(reported, NO_TIMING);
+    recordStage(
+        stages.get(0), durationNs - timing.injectedNs() - timing.engineNs() - timing.fsyncNs());
+    recordStage(stages.get(1), timing.injectedNs());
+    recordStage(stages.get(2), timing.engineNs());
+    recordStage(stages.get(3), timing.fsyncNs());
+  }
+
+  private void recordStage(Stage stage, long durationNs) {
+    Objects.requireNonNull(histograms.get(stage)).recordDuration(durationNs);
+  }
+}

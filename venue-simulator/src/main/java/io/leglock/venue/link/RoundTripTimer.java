@@ -1,0 +1,87 @@
+package io.leglock.venue.link;
+
+import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.Vote;
+import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.VenueTiming;
+import io.leglock.protocol.metrics.Stage;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the injected delay and the wait for the engine to the participant's {@link VenueTiming}. */
+final class RoundTripTimer {
+  private static final int MAX_OPEN_ROUND_TRIPS = 4_096;
+
+  private record Key(int shard, long sequence, boolean isVote) {}
+
+  /** Where a message has copies, its delay ends with the first that is due. */
+  private static final class Delay {
+    private long startNs = Long.MAX_VALUE;
+    private long endNs = Long.MAX_VALUE;
+
+    void addCopy(long copyStartNs, long delayNs) {
+      startNs = Math.min(startNs, copyStartNs);
+      endNs = Math.min(endNs, copyStartNs + delayNs);
+    }
+  }
+
+  private static final class RoundTrip {
+    private final Delay inbound = new Delay();
+    private final Delay outbound = new Delay();
+    private long fsyncNs = -1;
+  }
+
+  private final Map<Key, RoundTrip> roundTrips = new LinkedHashMap<>();
+  private long nextFsyncNs;
+
+  void onInbound(Message message, long arrivalNs, long delayNs) {
+    if (message instanceof SessionMessage envelope && Stage.isSampled(envelope.body().sequence())) {
+      GroupMessage request = envelope.body();
+      Key key = new Key(request.shard(), request.sequence(), request instanceof Reserve);
+      roundTrips
+          .computeIfAbsent(key, unused -> new RoundTrip())
+          .inbound
+          .addCopy(arrivalNs, delayNs);
+      if (roundTrips.size() > MAX_OPEN_ROUND_TRIPS) {
+        roundTrips.remove(roundTrips.keySet().iterator().next());
+      }
+    }
+  }
+
+  /** Takes the participant's timing of its next answer. */
+  void onTiming(VenueTiming timing) {
+    nextFsyncNs = timing.fsyncNs();
+  }
+
+  void onOutbound(Message message, long sentNs, long delayNs) {
+    Key key = findKey(message);
+    RoundTrip roundTrip = key == null ? null : roundTrips.get(key);
+    if (roundTrip != null) {
+      roundTrip.outbound.addCopy(sentNs, delayNs);
+      roundTrip.fsyncNs = roundTrip.fsyncNs < 0 ? nextFsyncNs : roundTrip.fsyncNs;
+    }
+  }
+
+  /** Returns the timing to send before {@code message}, if that ends a sampled round trip. */
+  @Nullable VenueTiming finishRoundTrip(Message message, long nowNs) {
+    Key key = findKey(message);
+    RoundTrip trip = key == null ? null : roundTrips.remove(key);
+    if (key == null || trip == null || trip.fsyncNs < 0) {
+      return null;
+    }
+    long injectedNs =
+        trip.inbound.endNs - trip.inbound.startNs + trip.outbound.endNs - trip.outbound.startNs;
+    long engineNs = Math.max(0, nowNs - trip.inbound.startNs - injectedNs - trip.fsyncNs);
+    return new VenueTiming(key.shard(), key.sequence(), injectedNs, engineNs, trip.fsyncNs);
+  }
+
+  private static @Nullable Key findKey(Message message) {
+    GroupMessage answer = VenueTiming.findSampledAnswer(message);
+    return answer == null
+        ? null
+        : new Key(answer.shard(), answer.sequence(), answer instanceof Vote);
+  }
+}
