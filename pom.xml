@@ -7,22 +7,13 @@
   <packaging>pom</packaging>
   <description>All-or-nothing execution of order groups across trading venues</description>
 
+  <!-- Each layer has its own groupId, and may depend only on the layers before it. -->
   <modules>
-    <module>protocol</module>
-    <module>transport</module>
-    <module>storage</module>
-    <module>consensus</module>
-    <module>coordinator</module>
-    <module>participant</module>
-    <module>venue-simulator</module>
-    <module>client</module>
-    <module>gateway</module>
-    <module>server</module>
-    <module>checker</module>
-    <module>harness</module>
-    <module>simulation</module>
-    <module>fuzz</module>
-    <module>cli</module>
+    <module>core</module>
+    <module>libraries</module>
+    <module>product</module>
+    <module>testing</module>
+    <module>distribution</module>
   </modules>
 
   <properties>
@@ -114,6 +105,21 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-enforcer-plugin</artifactId>
+          <version>3.6.3</version>
+          <executions>
+            <execution>
+              <goals>
+                <goal>enforce</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>

@@ -1,6 +1,6 @@
 import io.leglock.harness.audit.HistoryRecorder;
-import io.leglock.harness.cluster.ClusterSpec;
-import io.leglock.harness.cluster.Provisioner;
+import io.leglock.operations.ClusterSpec;
+import io.leglock.operations.Provisioner;
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockTerms;
@@ -10,7 +10,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
-import io.leglock.server.config.ClusterDirectory;
+import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.storage.log.FileLog;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,0 +1,37 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.leglock</groupId>
+    <artifactId>leglock-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>leglock-libraries</artifactId>
+  <packaging>pom</packaging>
+  <description>What traders and venues embed</description>
+
+  <modules>
+    <module>client</module>
+    <module>participant</module>
+    <module>runtime</module>
+  </modules>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <configuration>
+          <rules>
+            <bannedDependencies>
+              <message>A module in libraries/ must not depend on a higher layer.</message>
+              <excludes>
+                <exclude>io.leglock.product:*</exclude>
+                <exclude>io.leglock.testing:*</exclude>
+              </excludes>
+            </bannedDependencies>
+          </rules>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,32 @@
+package io.leglock.runtime;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+
+/** A process answered with a status other than 2xx. */
+public final class HttpStatusException extends IOException {
+  private static final long serialVersionUID = 1L;
+
+  private final int statusCode;
+  private final String body;
+
+  HttpStatusException(String url, int statusCode, String body) {
+    super(url + " answered " + statusCode + ": " + body);
+    this.statusCode = statusCode;
+    this.body = body;
+  }
+
+  public int getStatusCode() {
+    return statusCode;
+  }
+
+  /** Returns the {@code detail} of a problem response, or else the whole message. */
+  public String getDetail() {
+    try {
+      return new ObjectMapper().readTree(body).path("detail").asText(getMessage());
+    } catch (JsonProcessingException e) {
+      return String.valueOf(getMessage());
+    }
+  }
+}

@@ -1,0 +1,256 @@
+package io.leglock.runtime;
+
+import io.leglock.client.LeglockClient;
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.PolicySource;
+import io.leglock.protocol.actor.Actor;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.protocol.validation.FieldChecks;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.config.YamlFiles;
+import io.leglock.runtime.control.ConfigService;
+import io.leglock.runtime.control.ConfigStore;
+import io.leglock.runtime.fault.FaultRequest;
+import io.leglock.runtime.http.HttpSettings;
+import io.leglock.runtime.http.NodeInfo;
+import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.log.FileLog;
+import io.leglock.transport.ActorHost;
+import io.leglock.transport.HostSettings;
+import io.leglock.transport.LinkFaults;
+import io.leglock.transport.TlsSettings;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.NetUtil;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the server processes share: config, hosts, logs, faults and the order of closing. */
+public final class ServerContext implements AutoCloseable {
+  /** With more venues, each connection opens at its first message. */
+  private static final int MAX_STANDBY_VENUE_COUNT = 64;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServerContext.class);
+  private static final long MAX_FSYNC_DELAY_MS = 60_000;
+
+  public final ClusterDirectory directory;
+  public final ConfigStore configStore;
+  public final ProcessConfig self;
+  public final Path dataPath;
+  public final Metrics metrics = new Metrics();
+  public final DiskFaults diskFaults = new DiskFaults();
+
+  private final @Nullable LinkFaults linkFaults;
+  private final @Nullable TlsSettings tls;
+  private final Consumer<Throwable> fatalHandler;
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  /** An actor and the host whose thread alone may change it. */
+  public record HostedActor<A extends Actor>(ActorHost host, A actor) {
+    public static <A extends Actor> HostedActor<A> start(
+        ActorHost host, LongFunction<A> actorFactory) {
+      return new HostedActor<>(host, host.start(actorFactory));
+    }
+
+    public void runOnActor(Consumer<A> action) {
+      host.execute(() -> action.accept(actor));
+    }
+  }
+
+  public ServerContext(
+      ClusterDirectory directory,
+      ConfigStore configStore,
+      ProcessConfig self,
+      Consumer<Throwable> fatalHandler) {
+    this.directory = directory;
+    this.configStore = configStore;
+    this.self = self;
+    this.fatalHandler = fatalHandler;
+    dataPath = directory.getDataDirectory(self);
+    ClusterConfig config = configStore.getConfig();
+    linkFaults = config.faultControl() ? new LinkFaults() : null;
+    tls = config.usesTls() ? directory.loadNodeTls(self.name()) : null;
+  }
+
+  /** Has {@link #close} close {@code resource}, before those that were added earlier. */
+  public <R extends AutoCloseable> R addResource(R resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  /** Returns the venues to connect to in advance of a ballot or a failover. */
+  public List<Address> listStandbyVenues() {
+    int venueCount = configStore.getConfig().venues().size();
+    return venueCount <= MAX_STANDBY_VENUE_COUNT
+        ? IntStream.range(0, venueCount).mapToObj(Address::ofVenue).toList()
+        : List.of();
+  }
+
+  public ActorHost createHost(Address address) {
+    ClusterConfig config = configStore.getConfig();
+    HostSettings settings =
+        HostSettings.forNode(config.clusterId(), address, config.toTopology())
+            .withBindHost(getBindHost())
+            .withTls(tls)
+            .withLinkFaults(linkFaults)
+            .withUnixSockets();
+    return new ActorHost(settings, metrics, fatalHandler);
+  }
+
+  /** Opens the log of the actor on {@code host}. {@link #close} closes the host, then the log. */
+  public FileLog openLog(String name, ActorHost host) throws IOException {
+    try {
+      return addResource(FileLog.open(dataPath.resolve(name), host::wakeUp, diskFaults));
+    } finally {
+      addResource(host);
+    }
+  }
+
+  public ConfigService createConfigService(ActorHost socketHost, ActorHost actorHost) {
+    return new ConfigService(socketHost, actorHost, configStore, createRandom(), metrics);
+  }
+
+  /** Actors draw their restart nonces from this source, so no two starts may share a seed. */
+  public static Random createRandom() {
+    return new Random(new SecureRandom().nextLong());
+  }
+
+  /** Returns whether a second thread for one actor is worth its hand-offs. */
+  public static boolean hasSpareCores() {
+    return Runtime.getRuntime().availableProcessors() > 2;
+  }
+
+  /** Subscribes {@code server} to config changes, and describes it to the HTTP server. */
+  public NodeInfo registerServer(Server server, Map<String, NodeInfo.AdminHandler> configRoutes) {
+    configStore.setListener(server);
+    Map<String, NodeInfo.AdminHandler> commands = new HashMap<>(configRoutes);
+    if (linkFaults != null) {
+      commands.put(FaultRequest.PATH, createRoute(body -> injectFault(server, linkFaults, body)));
+    }
+    return createNodeInfo(server::findWaitReason, commands);
+  }
+
+  public NodeInfo createNodeInfo(
+      Supplier<Optional<String>> waitReason, Map<String, NodeInfo.AdminHandler> commands) {
+    return new NodeInfo(
+        self.name(),
+        metrics,
+        configStore.getConfig().toTopology().catalog(),
+        self.isCoordinator() ? configStore : createVenuePolicy(),
+        this::listHttpUrls,
+        waitReason,
+        commands);
+  }
+
+  /** A venue accepts only its own token, so that nobody sends it one that a coordinator accepts. */
+  private PolicySource createVenuePolicy() {
+    Map<String, Grant> grants = new HashMap<>();
+    try {
+      grants.put(
+          AccessPolicy.hashToken(directory.readVenueToken(self.name())),
+          new Grant(self.name(), List.of(), true));
+    } catch (IOException e) {
+      LOG.warn("{}", e.getMessage());
+    }
+    return new PolicySource.Fixed(new AccessPolicy(grants, List.of()));
+  }
+
+  public HttpSettings createHttpSettings(int port) throws IOException {
+    Endpoint endpoint = new Endpoint(getBindHost(), port);
+    if (tls == null) {
+      return new HttpSettings(endpoint, null, null);
+    }
+    File certificateFile = directory.getCertificateFile(self.name()).toFile();
+    return new HttpSettings(
+        endpoint,
+        SslContextBuilder.forServer(certificateFile, directory.getKeyFile(self.name()).toFile())
+            .build(),
+        directory.getAuthorityFiles());
+  }
+
+  public LeglockClient connectClient() {
+    return addResource(directory.connectClient(configStore.getConfig(), readServiceToken()));
+  }
+
+  public String readServiceToken() {
+    return directory.readServiceToken(self.name());
+  }
+
+  /** A machine often resolves its own DNS name to loopback, so a name binds every interface. */
+  public String getBindHost() {
+    String host = self.host();
+    boolean isAddress = NetUtil.createByteArrayFromIpAddressString(host) != null;
+    return isAddress || ProcessConfig.isLoopback(host) ? host : "0.0.0.0";
+  }
+
+  private Map<String, URI> listHttpUrls() {
+    ClusterConfig config = configStore.getConfig();
+    Map<String, URI> urls = new LinkedHashMap<>();
+    for (ProcessConfig process : config.listProcesses()) {
+      if (!process.drained()) {
+        urls.put(process.name(), URI.create(config.getHttpUrl(process)));
+      }
+    }
+    return urls;
+  }
+
+  private static NodeInfo.AdminHandler createRoute(Consumer<byte[]> handler) {
+    return (token, body) -> {
+      handler.accept(body);
+      return "{}".getBytes(StandardCharsets.UTF_8);
+    };
+  }
+
+  private void injectFault(Server server, LinkFaults links, byte[] body) {
+    FaultRequest request = YamlFiles.parseBytes("the fault request", body, FaultRequest.class);
+    if (request.blockOutbound() != null || request.blockInbound() != null) {
+      links.setBlockedPeers(
+          Objects.requireNonNullElse(request.blockOutbound(), List.of()),
+          Objects.requireNonNullElse(request.blockInbound(), List.of()));
+    }
+    if (request.fsyncDelayMs() != null) {
+      FieldChecks.requireRange("fsyncDelayMs", request.fsyncDelayMs(), 0, MAX_FSYNC_DELAY_MS);
+      diskFaults.setSyncDelay(Duration.ofMillis(request.fsyncDelayMs()));
+    }
+    if (request.diskFull() != null) {
+      diskFaults.setDiskFull(request.diskFull());
+    }
+    if (request.clockStepMs() != null || request.venueSettings() != null) {
+      server.injectVenueFault(request);
+    }
+    LOG.info("injected {}", request);
+  }
+
+  @Override
+  public void close() {
+    while (!resources.isEmpty()) {
+      CloseHelper.close(error -> LOG.warn("cannot close a resource", error), resources.pop());
+    }
+  }
+}

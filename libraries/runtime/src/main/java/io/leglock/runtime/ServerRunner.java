@@ -1,0 +1,158 @@
+package io.leglock.runtime;
+
+import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.control.ConfigStore;
+import io.leglock.storage.log.CorruptLogException;
+import io.leglock.storage.log.LogQuarantine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one coordinator node or venue as the JVM's only job.
+ *
+ * <pre>
+ * running -> stopped      SIGTERM or SIGINT: hands leaderships away, then closes
+ * running -> running      a damaged log: moves only that log aside and starts again
+ * running -> halted       any other failure: exits at once, since a restart is always safe
+ * </pre>
+ */
+public final class ServerRunner {
+  /** The system property that names a process with which this one ends. */
+  public static final String OWNER_PID_PROPERTY = "leglock.ownerPid";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServerRunner.class);
+  private static final int FAILURE_EXIT_CODE = 2;
+
+  private static final long SHUTDOWN_TIMEOUT_MS = 8_000;
+
+  private final ClusterDirectory directory;
+  private final ConfigStore configStore;
+  private final ProcessConfig self;
+  private final Server.Factory factory;
+  private final Semaphore wakeUps = new Semaphore(0);
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+  private volatile boolean stopRequested;
+  private volatile @Nullable CorruptLogException corruption;
+
+  private ServerRunner(Path configFile, String name, Server.Factory factory) {
+    this.factory = factory;
+    directory = ClusterDirectory.ofConfigFile(configFile);
+    configStore = ConfigStore.open(directory, name);
+    self = configStore.getConfig().getProcess(name);
+  }
+
+  /** Returns after a signal has stopped the server. A failure halts the JVM. */
+  public static void runServer(
+      Path configFile, String name, BooleanSupplier warmUp, Server.Factory factory) {
+    installHaltHandlers();
+    try {
+      new ServerRunner(configFile, name, factory).runUntilStopped(warmUp);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      haltProcess(e);
+    }
+  }
+
+  public static void installHaltHandlers() {
+    Thread.setDefaultUncaughtExceptionHandler((thread, error) -> haltProcess(error));
+    Optional.ofNullable(Long.getLong(OWNER_PID_PROPERTY)).ifPresent(ServerRunner::haltWithOwner);
+  }
+
+  private void runUntilStopped(BooleanSupplier warmUp) throws IOException, InterruptedException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stopServer, "shutdown"));
+    try (DataDirectory data =
+        DataDirectory.open(
+            directory.getDataDirectory(self), configStore.getConfig(), self.name())) {
+      if (!warmUp.getAsBoolean()) {
+        LOG.warn("the warm-up did not finish, so the first groups may be slow");
+      }
+      while (!stopRequested) {
+        try {
+          serveData();
+        } catch (RuntimeException e) {
+          CorruptLogException damage = findCorruption(e);
+          if (damage == null) {
+            throw e;
+          }
+          LogQuarantine.moveDamagedLog(data.getPath(), damage);
+        }
+      }
+      LOG.info("{} stopped", self.name());
+    } finally {
+      stopped.complete(true);
+    }
+  }
+
+  private void serveData() throws IOException, InterruptedException {
+    corruption = null;
+    try (ServerContext context =
+        new ServerContext(directory, configStore, self, this::onActorFailure)) {
+      Server server = factory.startServer(context);
+      LOG.info(
+          "{} listens on {} and {}",
+          self.name(),
+          self.getEndpoint(),
+          configStore.getConfig().getHttpUrl(self));
+      while (!stopRequested) {
+        CorruptLogException failure = corruption;
+        if (failure != null) {
+          throw failure;
+        }
+        wakeUps.acquire();
+      }
+      server.prepareShutdown();
+    }
+  }
+
+  private void onActorFailure(Throwable error) {
+    CorruptLogException cause = findCorruption(error);
+    if (cause == null) {
+      haltProcess(error);
+    }
+    corruption = cause;
+    wakeUps.release();
+  }
+
+  private void stopServer() {
+    stopRequested = true;
+    wakeUps.release();
+    stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
+  }
+
+  private static @Nullable CorruptLogException findCorruption(@Nullable Throwable error) {
+    if (error == null) {
+      return null;
+    }
+    return error instanceof CorruptLogException corrupt
+        ? corrupt
+        : findCorruption(error.getCause());
+  }
+
+  /** Skips the shutdown hooks: after a broken invariant, nothing more may be written or sent. */
+  public static void haltProcess(Throwable error) {
+    try {
+      String message = ErrorMessages.describeExpectedError(error);
+      if (message != null && Thread.currentThread().getName().equals("main")) {
+        System.err.println("leglock: " + message);
+      } else {
+        LOG.error("halting after a fatal error", error);
+      }
+    } finally {
+      Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static void haltWithOwner(long ownerPid) {
+    Runnable halt = () -> Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+    ProcessHandle.of(ownerPid).ifPresentOrElse(owner -> owner.onExit().thenRun(halt), halt);
+  }
+}

@@ -1,0 +1,244 @@
+package io.leglock.runtime.config;
+
+import static io.leglock.protocol.validation.FieldChecks.requireDistinct;
+import static io.leglock.protocol.validation.FieldChecks.requirePresent;
+import static io.leglock.protocol.validation.FieldChecks.requireRange;
+
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.message.commit.Reserve;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contents of {@code cluster.yaml}, which is the same on every host and holds no secret.
+ *
+ * @param clusterId stamps the data directories, so that no other cluster opens them
+ * @param revision grows with each change, so that an old copy never replaces a newer one
+ * @param faultControl whether processes accept injected faults from the holder of an admin token
+ * @param tls whether every link uses TLS; if absent, it does unless all hosts are loopback
+ */
+public record ClusterConfig(
+    int formatVersion,
+    String clusterId,
+    long revision,
+    int laneCount,
+    int lockTtlMs,
+    int symbolCount,
+    int accountCount,
+    boolean faultControl,
+    @Nullable Boolean tls,
+    List<ProcessConfig> coordinators,
+    List<ProcessConfig> venues,
+    List<ShardConfig> shards,
+    List<TokenConfig> tokens,
+    List<LimitConfig> limits) {
+  public static final int FORMAT_VERSION = 1;
+  public static final long FIRST_REVISION = 1;
+  public static final int MAX_PROCESS_COUNT = 4_096;
+  public static final int MAX_SHARD_COUNT = 4_096;
+  public static final int MAX_LANE_COUNT = 64;
+
+  public ClusterConfig {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "formatVersion " + formatVersion + " is unsupported: expected " + FORMAT_VERSION);
+    }
+    requirePresent("clusterId", clusterId);
+    requirePresent("coordinators", coordinators);
+    requirePresent("venues", venues);
+    requirePresent("shards", shards);
+    requirePresent("tokens", tokens);
+    limits = Objects.requireNonNullElse(limits, List.of());
+    requireRange("revision", revision, FIRST_REVISION, Long.MAX_VALUE);
+    requireRange("laneCount", laneCount, 1, MAX_LANE_COUNT);
+    requireRange("lockTtlMs", lockTtlMs, Reserve.MIN_TTL_MS, Reserve.MAX_TTL_MS);
+    requireRange("symbolCount", symbolCount, 1, 1_000_000);
+    requireRange("accountCount", accountCount, 1, 1_000_000);
+    validateNames("coordinators", coordinators, NameFormat.COORDINATOR);
+    validateNames("venues", venues, NameFormat.VENUE);
+    validatePorts(concatenate(coordinators, venues), laneCount);
+    validateShards(shards, coordinators);
+    venues.forEach(venue -> validateSessionCount(venue, shards.size()));
+    Stream.concat(
+            tokens.stream().flatMap(token -> token.accounts().stream()),
+            limits.stream().map(LimitConfig::accounts))
+        .forEach(range -> AccountRanges.requireKnown(range, accountCount));
+    LimitConfig.validateNesting(limits);
+    requireDistinct("token name", tokens.stream().map(TokenConfig::name).toList());
+    requireDistinct("token sha256", tokens.stream().map(TokenConfig::sha256).toList());
+  }
+
+  /** Returns the coordinator nodes, then the venues. */
+  public List<ProcessConfig> listProcesses() {
+    return concatenate(coordinators, venues);
+  }
+
+  public ProcessConfig getProcess(String name) {
+    for (ProcessConfig process : listProcesses()) {
+      if (process.name().equalsIgnoreCase(name)) {
+        return process;
+      }
+    }
+    throw new IllegalArgumentException(
+        "process \"%s\" is unknown: expected C0 to %s, or V00 to %s"
+            .formatted(
+                name,
+                NameFormat.COORDINATOR.format(coordinators.size() - 1),
+                NameFormat.VENUE.format(venues.size() - 1)));
+  }
+
+  /** Returns the endpoints from which a client learns the topology. */
+  public List<Endpoint> listSeeds() {
+    return coordinators.stream()
+        .filter(node -> !node.drained())
+        .map(ProcessConfig::getEndpoint)
+        .toList();
+  }
+
+  public boolean usesTls() {
+    return tls != null ? tls : !isLoopback();
+  }
+
+  public boolean isLoopback() {
+    return listProcesses().stream().map(ProcessConfig::host).allMatch(ProcessConfig::isLoopback);
+  }
+
+  /** Returns the base URL of the HTTP server of {@code process}, with no trailing slash. */
+  public String getHttpUrl(ProcessConfig process) {
+    String host = process.host().contains(":") ? "[" + process.host() + "]" : process.host();
+    return (usesTls() ? "https://" : "http://") + host + ":" + process.httpPort();
+  }
+
+  public Topology toTopology() {
+    return new Topology(
+        revision,
+        new Catalog(venues.size(), symbolCount, accountCount),
+        laneCount,
+        coordinators.stream().map(ProcessConfig::getEndpoint).toList(),
+        venues.stream().map(ProcessConfig::getEndpoint).toList(),
+        shards.stream().map(ShardConfig::toPlacement).toList());
+  }
+
+  public AccessPolicy toAccessPolicy() {
+    return new AccessPolicy(
+        tokens.stream()
+            .collect(Collectors.toUnmodifiableMap(TokenConfig::sha256, TokenConfig::toGrant)),
+        LimitConfig.resolveLimits(limits));
+  }
+
+  /** Returns the next revision, with other coordinator nodes and placement. */
+  public ClusterConfig withPlacement(
+      List<ProcessConfig> newCoordinators, List<ShardConfig> newShards) {
+    return createCopy(revision + 1, newCoordinators, newShards, tokens, limits);
+  }
+
+  public ClusterConfig withRevision(long newRevision) {
+    return createCopy(newRevision, coordinators, shards, tokens, limits);
+  }
+
+  /** Returns what a venue may know of this revision: no token hash and no limit. */
+  public ClusterConfig withoutPolicy() {
+    return createCopy(revision, coordinators, shards, List.of(), List.of());
+  }
+
+  /** Returns this config with the revision, placement, tokens and limits of {@code source}. */
+  public ClusterConfig withReplicatedState(ClusterConfig source) {
+    return createCopy(source.revision, coordinators, source.shards, source.tokens, source.limits);
+  }
+
+  public ClusterConfig withTokens(List<TokenConfig> newTokens) {
+    return createCopy(revision + 1, coordinators, shards, newTokens, limits);
+  }
+
+  public ClusterConfig withLimits(List<LimitConfig> newLimits) {
+    return createCopy(revision + 1, coordinators, shards, tokens, newLimits);
+  }
+
+  private ClusterConfig createCopy(
+      long newRevision,
+      List<ProcessConfig> newCoordinators,
+      List<ShardConfig> newShards,
+      List<TokenConfig> newTokens,
+      List<LimitConfig> newLimits) {
+    return new ClusterConfig(
+        formatVersion,
+        clusterId,
+        newRevision,
+        laneCount,
+        lockTtlMs,
+        symbolCount,
+        accountCount,
+        faultControl,
+        tls,
+        newCoordinators,
+        venues,
+        newShards,
+        newTokens,
+        newLimits);
+  }
+
+  private static <T> List<T> concatenate(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+
+  private static void validateNames(
+      String field, List<ProcessConfig> processes, NameFormat format) {
+    requireRange("size of " + field, processes.size(), 1, MAX_PROCESS_COUNT);
+    for (int index = 0; index < processes.size(); index++) {
+      String name = processes.get(index).name();
+      if (!name.equals(format.format(index))) {
+        throw new IllegalArgumentException(
+            "%s[%d].name is \"%s\": expected %s, because names follow the list order"
+                .formatted(field, index, name, format.format(index)));
+      }
+    }
+  }
+
+  private static void validatePorts(List<ProcessConfig> processes, int laneCount) {
+    Map<Endpoint, String> owners = new HashMap<>();
+    for (ProcessConfig process : processes) {
+      for (int port : process.listPorts(laneCount)) {
+        requireRange(process.name() + " port", port, 1, ProcessConfig.MAX_PORT);
+        String owner = owners.put(new Endpoint(process.host(), port), process.name());
+        if (owner != null) {
+          throw new IllegalArgumentException(
+              "port %d on %s is assigned to both %s and %s"
+                  .formatted(port, process.host(), owner, process.name()));
+        }
+      }
+    }
+  }
+
+  private static void validateSessionCount(ProcessConfig venue, int shardCount) {
+    try {
+      venue.getVenueSettings().throttle().validateShardCount(shardCount);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("settings of " + venue.name() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void validateShards(List<ShardConfig> shards, List<ProcessConfig> coordinators) {
+    requireRange("size of shards", shards.size(), 1, MAX_SHARD_COUNT);
+    Set<String> names = coordinators.stream().map(ProcessConfig::name).collect(Collectors.toSet());
+    for (int index = 0; index < shards.size(); index++) {
+      ShardConfig shard = shards.get(index);
+      for (String name : concatenate(shard.initialNodes(), shard.nodes())) {
+        if (!names.contains(name)) {
+          throw new IllegalArgumentException(
+              "shards[%d] names the node \"%s\", which is not in coordinators"
+                  .formatted(index, name));
+        }
+      }
+    }
+  }
+}

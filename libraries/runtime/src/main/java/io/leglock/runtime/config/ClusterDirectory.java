@@ -1,0 +1,194 @@
+package io.leglock.runtime.config;
+
+import io.leglock.client.ClientSettings;
+import io.leglock.client.LeglockClient;
+import io.leglock.transport.AuthorityFiles;
+import io.leglock.transport.TlsSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of a cluster on one host. docs/configuration.md lists them.
+ *
+ * @param root the directory that holds {@code configFile}
+ */
+public record ClusterDirectory(Path root, Path configFile) {
+  public ClusterDirectory {
+    root = root.toAbsolutePath().normalize();
+    configFile = configFile.toAbsolutePath().normalize();
+  }
+
+  public ClusterDirectory(Path root) {
+    this(root, root.resolve("cluster.yaml"));
+  }
+
+  public static ClusterDirectory ofConfigFile(Path configFile) {
+    return new ClusterDirectory(configFile.toAbsolutePath().resolveSibling(""), configFile);
+  }
+
+  public boolean hasConfig() {
+    return Files.exists(configFile);
+  }
+
+  public ClusterConfig readConfig() {
+    requireConfig();
+    return YamlFiles.readFile(configFile, ClusterConfig.class);
+  }
+
+  /** Like {@link #readConfig}, but warns and returns the last valid copy if the file is invalid. */
+  public ClusterConfig readConfigOrFallback() {
+    try {
+      return readConfig();
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      Path fallbackFile = getFallbackConfigFile();
+      if (!Files.exists(fallbackFile)) {
+        throw e;
+      }
+      System.err.println("Warning: using " + fallbackFile + ", because " + e.getMessage());
+      return YamlFiles.readFile(fallbackFile, ClusterConfig.class);
+    }
+  }
+
+  private void requireConfig() {
+    if (!Files.isRegularFile(configFile)) {
+      throw new IllegalArgumentException(
+          configFile + " is not a file: `leglock cluster up` or `leglock cluster init` creates it");
+    }
+  }
+
+  public void writeConfig(ClusterConfig config) {
+    writeFallbackConfig(config);
+    AtomicFiles.writeText(configFile, YamlFiles.formatValue(config));
+    writeFallbackConfig(config);
+  }
+
+  /** Returns the valid copy of the config that operator commands use if the file is invalid. */
+  public Path getFallbackConfigFile() {
+    return root.resolve(configFile.getFileName() + ".last-valid");
+  }
+
+  public void writeFallbackConfig(ClusterConfig config) {
+    AtomicFiles.writeText(getFallbackConfigFile(), YamlFiles.formatValue(config));
+  }
+
+  /** Replaces the file unless it has the revision of {@code config} or a later one. */
+  public void writeConfigIfNewer(ClusterConfig config) {
+    FileLocks.callLocked(
+        root.resolve(".config.lock"),
+        () -> {
+          boolean isNewer = config.revision() > readConfig().revision();
+          if (isNewer) {
+            writeConfig(config);
+          }
+          return isNewer;
+        });
+  }
+
+  /** Returns a client of the cluster without waiting for a connection. */
+  public LeglockClient connectClient(ClusterConfig config, String token) {
+    return LeglockClient.connect(
+        config.listSeeds(), ClientSettings.of(token), findClientTls(config));
+  }
+
+  public @Nullable TlsSettings findClientTls(ClusterConfig config) {
+    return config.usesTls() ? TlsSettings.forClient(getCaFile()) : null;
+  }
+
+  public Path getAdminTokenFile() {
+    return root.resolve("admin.token");
+  }
+
+  public String readAdminToken() {
+    return readToken(getAdminTokenFile());
+  }
+
+  /** Returns the file of the token with which the gateways of a node reach the cluster. */
+  public Path getServiceTokenFile(String name) {
+    return getCredentialDirectory(name).resolve("service.token");
+  }
+
+  public String readServiceToken(String name) {
+    return readToken(getServiceTokenFile(name));
+  }
+
+  public Path getCaFile() {
+    return root.resolve("ca.pem");
+  }
+
+  public AuthorityFiles getAuthorityFiles() {
+    return new AuthorityFiles(getCaFile(), root.resolve("venue-ca.pem"));
+  }
+
+  public Path getCaKeyFile(boolean isCoordinator) {
+    return root.resolve(isCoordinator ? "ca.key" : "venue-ca.key");
+  }
+
+  public TlsSettings loadNodeTls(String name) {
+    AuthorityFiles authorities = getAuthorityFiles();
+    if (!Files.exists(authorities.venueCaFile())) {
+      throw new IllegalArgumentException(describeMissingCredential(authorities.venueCaFile()));
+    }
+    return TlsSettings.forNode(authorities, getCertificateFile(name), getKeyFile(name));
+  }
+
+  /** Returns the file of the token that only the venue {@code name} accepts. */
+  public Path getVenueTokenFile(String name) {
+    return getCredentialDirectory(name).resolve("venue.token");
+  }
+
+  public String readVenueToken(String name) throws IOException {
+    try {
+      return Files.readString(getVenueTokenFile(name)).strip();
+    } catch (NoSuchFileException e) {
+      throw new IOException(describeMissingCredential(getVenueTokenFile(name)), e);
+    }
+  }
+
+  /** Returns the file of the distributed audit's secret, which no server accepts. */
+  public Path getAuditTokenFile() {
+    return root.resolve("audit.token");
+  }
+
+  private static String describeMissingCredential(Path file) {
+    return file
+        + " is missing: run `leglock cluster renew` on the operator's host, and copy hosts/HOST to each host";
+  }
+
+  public Path getCredentialDirectory(String name) {
+    return root.resolve("credentials").resolve(name);
+  }
+
+  public Path getCertificateFile(String name) {
+    return getCredentialDirectory(name).resolve("certificate.pem");
+  }
+
+  public Path getKeyFile(String name) {
+    return getCredentialDirectory(name).resolve("key.pem");
+  }
+
+  public Path getDataDirectory(ProcessConfig process) {
+    return root.resolve(
+        Objects.requireNonNullElse(process.dataDirectory(), "data/" + process.name()));
+  }
+
+  public Path getLogFile(String name) {
+    return root.resolve("logs").resolve(name + ".log");
+  }
+
+  public Path getPidFile(String name) {
+    return root.resolve("run").resolve(name + ".pid");
+  }
+
+  private static String readToken(Path file) {
+    try {
+      return Files.readString(file).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

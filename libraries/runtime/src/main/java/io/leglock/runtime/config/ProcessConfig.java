@@ -1,0 +1,119 @@
+package io.leglock.runtime.config;
+
+import static io.leglock.protocol.validation.FieldChecks.requirePresent;
+import static io.leglock.protocol.validation.FieldChecks.requireRange;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.group.NameFormat;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator node or venue.
+ *
+ * @param host the DNS name or IP address at which the process listens and is reached
+ * @param port the binary protocol's port; a coordinator node uses {@code laneCount} ports from it
+ * @param fixPort the port of a coordinator node's FIX gateway, or 0 for none
+ * @param zone the failure domain of {@code host}
+ * @param drained whether the placement keeps replicas off this coordinator node
+ * @param dataDirectory overrides {@code data/NAME}; relative to the config file
+ * @param settings the fields in which a venue differs from the default {@code VenueSettings}
+ */
+@JsonInclude(JsonInclude.Include.NON_DEFAULT)
+public record ProcessConfig(
+    String name,
+    String host,
+    int port,
+    int httpPort,
+    int fixPort,
+    @Nullable String zone,
+    boolean drained,
+    @Nullable String dataDirectory,
+    Map<String, Object> settings) {
+  public static final int MAX_PORT = 65_535;
+
+  public ProcessConfig {
+    requirePresent("name", name);
+    validateHost(host);
+    requireRange("port", port, 1, MAX_PORT);
+    requireRange("httpPort", httpPort, 1, MAX_PORT);
+    requireRange("fixPort", fixPort, 0, MAX_PORT);
+    settings = Objects.requireNonNullElse(settings, Map.of());
+    if (!settings.isEmpty()) {
+      parseSettings(settings);
+    }
+  }
+
+  public static void validateHost(String host) {
+    requirePresent("host", host);
+    if (!host.matches("[A-Za-z0-9][A-Za-z0-9.-]*") && !NetUtil.isValidIpV6Address(host)) {
+      throw new IllegalArgumentException(
+          "host \"" + host + "\" is neither a DNS name nor an IP address");
+    }
+  }
+
+  /** Decides from the text alone, so that every host reaches the same answer. */
+  public static boolean isLoopback(String host) {
+    InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+    return address == null ? host.equalsIgnoreCase("localhost") : address.isLoopbackAddress();
+  }
+
+  public boolean isCoordinator() {
+    return name.startsWith("C");
+  }
+
+  /** Returns {@code coordinator} or {@code venue}. */
+  public String getRole() {
+    return isCoordinator() ? "coordinator" : "venue";
+  }
+
+  /** Returns this process, or throws if {@link #getRole} is not {@code expectedRole}. */
+  public ProcessConfig requireRole(String expectedRole) {
+    if (!getRole().equals(expectedRole)) {
+      throw new IllegalArgumentException(
+          name + " is a " + getRole() + ": expected a " + expectedRole);
+    }
+    return this;
+  }
+
+  /** Returns the node index or the venue index. */
+  public int getIndex() {
+    return (isCoordinator() ? NameFormat.COORDINATOR : NameFormat.VENUE).parse(name);
+  }
+
+  public Endpoint getEndpoint() {
+    return new Endpoint(host, port);
+  }
+
+  public VenueSettings getVenueSettings() {
+    return settings.isEmpty() ? VenueSettings.DEFAULT : parseSettings(settings);
+  }
+
+  private static VenueSettings parseSettings(Map<String, Object> settings) {
+    return YamlFiles.applyOverrides(
+        "settings", VenueSettings.DEFAULT, settings, VenueSettings.class);
+  }
+
+  public ProcessConfig markDrained() {
+    return new ProcessConfig(
+        name, host, port, httpPort, fixPort, zone, true, dataDirectory, settings);
+  }
+
+  /** Returns every port on which the process listens. */
+  public List<Integer> listPorts(int laneCount) {
+    List<Integer> ports = new ArrayList<>();
+    IntStream.range(port, port + (isCoordinator() ? laneCount : 1)).forEach(ports::add);
+    ports.add(httpPort);
+    if (fixPort != 0) {
+      ports.add(fixPort);
+    }
+    return ports;
+  }
+}

@@ -1,0 +1,92 @@
+package io.leglock.runtime.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** An immutable response, which any thread may create. */
+public final class ApiResponse {
+  public static final String JSON_TYPE = "application/json";
+
+  private static final JsonFactory JSON_FACTORY = new JsonFactory();
+
+  public interface JsonWriter {
+    void writeJson(JsonGenerator out) throws IOException;
+  }
+
+  private final HttpResponseStatus status;
+  private final String contentType;
+  private final Supplier<byte[]> bodyEncoder;
+  private final Map<CharSequence, String> extraHeaders;
+
+  public ApiResponse(
+      HttpResponseStatus status,
+      String contentType,
+      byte[] body,
+      Map<CharSequence, String> extraHeaders) {
+    this(status, contentType, () -> body, extraHeaders);
+  }
+
+  private ApiResponse(
+      HttpResponseStatus status,
+      String contentType,
+      Supplier<byte[]> bodyEncoder,
+      Map<CharSequence, String> extraHeaders) {
+    this.status = status;
+    this.contentType = contentType;
+    this.bodyEncoder = bodyEncoder;
+    this.extraHeaders = extraHeaders;
+  }
+
+  public static ApiResponse ofBytes(String contentType, byte[] body) {
+    return new ApiResponse(HttpResponseStatus.OK, contentType, body, Map.of());
+  }
+
+  public static ApiResponse ofJson(JsonWriter writer) {
+    return ofBytes(JSON_TYPE, encodeJson(writer));
+  }
+
+  /** The connection's event loop runs {@code writer}, which spares the client's single thread. */
+  public static ApiResponse ofDeferredJson(JsonWriter writer) {
+    return new ApiResponse(HttpResponseStatus.OK, JSON_TYPE, () -> encodeJson(writer), Map.of());
+  }
+
+  static byte[] encodeJson(JsonWriter writer) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JsonGenerator out = JSON_FACTORY.createGenerator(bytes)) {
+      writer.writeJson(out);
+      out.writeRaw('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  FullHttpResponse toHttpResponse(boolean includeBody) {
+    byte[] body = bodyEncoder.get();
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            status,
+            includeBody ? Unpooled.wrappedBuffer(body) : Unpooled.EMPTY_BUFFER);
+    response
+        .headers()
+        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+        .add("x-content-type-options", "nosniff");
+    extraHeaders.forEach(response.headers()::add);
+    return response;
+  }
+}

@@ -1,0 +1,90 @@
+package io.leglock.runtime.http;
+
+import io.leglock.runtime.tcp.InputDelay;
+import io.leglock.runtime.tcp.TcpServer;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** The HTTP server of a coordinator or a venue. It shares no thread with the node's actors. */
+public final class HttpServer implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 16_384;
+  private static final int WORKER_COUNT = 4;
+
+  private final TcpServer server;
+  private final InputDelay inputDelay;
+  private final ThreadPoolExecutor workers;
+
+  public HttpServer(int eventLoopCount) {
+    server = new TcpServer("http", eventLoopCount);
+    inputDelay = server.measureInputDelay();
+    workers =
+        new ThreadPoolExecutor(
+            WORKER_COUNT,
+            WORKER_COUNT,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(MAX_CONNECTIONS),
+            new DefaultThreadFactory("http-worker", true));
+    workers.allowCoreThreadTimeOut(true);
+  }
+
+  /** Serves the monitoring and admin routes. A venue's status has only public data. */
+  public static HttpServer startVenue(HttpSettings settings, NodeInfo node) {
+    HttpServer http = new HttpServer(1);
+    http.bindPort(
+        settings,
+        node,
+        new MonitoringRoutes(node, List::of, http.workers).listNodeRoutes(Route.Access.PUBLIC));
+    return http;
+  }
+
+  /** Returns the threads for handlers that block. */
+  public Executor getWorkers() {
+    return workers;
+  }
+
+  public InputDelay getInputDelay() {
+    return inputDelay;
+  }
+
+  public int getPort() {
+    return server.getPort();
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    workers.shutdown();
+  }
+
+  public void bindPort(HttpSettings settings, NodeInfo node, List<Route> routes) {
+    RequestRouter router = new RequestRouter(routes, node.accessPolicy());
+    server.bindPort(
+        settings.listen(),
+        settings.serverTls(),
+        MAX_CONNECTIONS,
+        node.metrics(),
+        (channel, usage) -> {
+          channel.config().setAllowHalfClosure(true);
+          RequestDecoder decoder = new RequestDecoder();
+          channel
+              .pipeline()
+              .addLast(
+                  decoder,
+                  new HttpResponseEncoder(),
+                  new HttpConnection(
+                      channel,
+                      decoder,
+                      usage,
+                      router,
+                      node.metrics(),
+                      inputDelay,
+                      settings.idleTimeout()));
+        });
+  }
+}

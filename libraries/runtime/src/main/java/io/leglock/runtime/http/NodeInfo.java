@@ -1,0 +1,33 @@
+package io.leglock.runtime.http;
+
+import io.leglock.protocol.access.PolicySource;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.metrics.Metrics;
+import java.net.URI;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * What the HTTP server needs from its process. Any thread may call the suppliers.
+ *
+ * @param httpUrls of every coordinator and venue, by name
+ * @param waitReason why the process is not ready, or empty if it is
+ * @param adminRoutes by path
+ */
+public record NodeInfo(
+    String name,
+    Metrics metrics,
+    Catalog catalog,
+    PolicySource accessPolicy,
+    Supplier<Map<String, URI>> httpUrls,
+    Supplier<Optional<String>> waitReason,
+    Map<String, AdminHandler> adminRoutes) {
+  /** Handles a POST, and may block. An {@link IllegalArgumentException} becomes status 400. */
+  public interface AdminHandler {
+    /**
+     * Returns JSON. {@code token} is an admin's in the last known policy, which may have no lease.
+     */
+    byte[] handleRequest(String token, byte[] body);
+  }
+}

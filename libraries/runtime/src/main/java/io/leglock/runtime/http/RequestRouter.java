@@ -1,0 +1,141 @@
+package io.leglock.runtime.http;
+
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.PolicySource;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Selects a request's route and checks its token, before any of its body is buffered. */
+final class RequestRouter {
+  private static final Grant ANONYMOUS = new Grant("anonymous", List.of(), false);
+  private static final String BEARER_PREFIX = "Bearer ";
+
+  /** A route with the caller who may use it. */
+  record Match(Route route, Grant grant, String token, QueryStringDecoder uri) {
+    static Match ofError(ApiResponse response) {
+      return new Match(Route.ofConstant("", response), ANONYMOUS, "", new QueryStringDecoder(""));
+    }
+
+    /** Starts the handler. The result always completes normally. */
+    CompletableFuture<ApiResponse> startHandler(byte[] body, long arrivalNs) {
+      CompletableFuture<ApiResponse> response;
+      try {
+        response =
+            route.handler().handleRequest(new ApiRequest(grant, token, uri, body, arrivalNs));
+      } catch (RuntimeException e) {
+        response = CompletableFuture.failedFuture(e);
+      }
+      return response.exceptionally(failure -> ProblemException.ofFailure(failure).toResponse());
+    }
+  }
+
+  private final List<Route> routes;
+  private final PolicySource accessPolicy;
+
+  RequestRouter(List<Route> routes, PolicySource accessPolicy) {
+    this.routes = routes;
+    this.accessPolicy = accessPolicy;
+  }
+
+  Match matchRequest(HttpRequest request) {
+    try {
+      QueryStringDecoder uri = decodeUri(request.uri());
+      HttpMethod method =
+          request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
+      for (Route route : routes) {
+        if (route.method().equals(method) && route.matchesPath(uri.path())) {
+          String token = readToken(request);
+          return new Match(route, authorizeToken(token, route), token, uri);
+        }
+      }
+      return Match.ofError(describeMismatch(method, uri.path()));
+    } catch (ProblemException problem) {
+      return Match.ofError(problem.toResponse());
+    }
+  }
+
+  AccessPolicy getPolicy() {
+    return accessPolicy.getPolicy();
+  }
+
+  /**
+   * Checks the token again if {@code matchedPolicy} has ended, since a body can come much later.
+   */
+  @SuppressWarnings("ReferenceEquality") // An equal policy only costs a second check.
+  Match refreshMatch(Match match, AccessPolicy matchedPolicy) {
+    if (accessPolicy.hasLease() && getPolicy() == matchedPolicy) {
+      return match;
+    }
+    try {
+      return new Match(
+          match.route(), authorizeToken(match.token(), match.route()), match.token(), match.uri());
+    } catch (ProblemException problem) {
+      return Match.ofError(problem.toResponse());
+    }
+  }
+
+  private Grant authorizeToken(String token, Route route) {
+    if (route.access() == Route.Access.PUBLIC) {
+      return ANONYMOUS;
+    }
+    if (token.isEmpty()) {
+      throw new ProblemException(
+          ErrorCode.UNAUTHENTICATED, "the header \"Authorization: Bearer TOKEN\" is missing");
+    }
+    if (route.access() != Route.Access.ADMIN_WITHOUT_LEASE && !accessPolicy.hasLease()) {
+      throw new ProblemException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
+    }
+    Grant grant = accessPolicy.getPolicy().findGrant(token);
+    if (grant == null) {
+      throw new ProblemException(ErrorCode.UNAUTHENTICATED, "the bearer token is unknown");
+    }
+    if (route.access() != Route.Access.TOKEN && !grant.admin()) {
+      throw new ProblemException(
+          ErrorCode.FORBIDDEN,
+          "token \"" + grant.name() + "\" is not an admin token, which " + route.path() + " needs");
+    }
+    return grant;
+  }
+
+  private ApiResponse describeMismatch(HttpMethod method, String path) {
+    String allowedMethods =
+        routes.stream()
+            .filter(route -> route.matchesPath(path))
+            .map(route -> route.method().name())
+            .collect(Collectors.joining(", "));
+    if (allowedMethods.isEmpty()) {
+      return new ProblemException(404, "UNKNOWN_PATH", "path \"" + path + "\" is unknown")
+          .toResponse();
+    }
+    return new ProblemException(
+            405, "METHOD_NOT_ALLOWED", "method is " + method + ": expected " + allowedMethods)
+        .toResponse(Map.of(HttpHeaderNames.ALLOW, allowedMethods));
+  }
+
+  private static String readToken(HttpRequest request) {
+    String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    return header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+        ? header.substring(BEARER_PREFIX.length()).strip()
+        : "";
+  }
+
+  private static QueryStringDecoder decodeUri(String text) {
+    try {
+      // The decoder is lazy, so these calls are what detects a bad percent escape.
+      QueryStringDecoder uri = new QueryStringDecoder(text);
+      uri.path();
+      uri.parameters();
+      return uri;
+    } catch (IllegalArgumentException e) {
+      throw ProblemException.ofInvalid("malformed URL: " + e.getMessage());
+    }
+  }
+}

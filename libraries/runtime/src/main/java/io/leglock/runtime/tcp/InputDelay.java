@@ -1,0 +1,105 @@
+package io.leglock.runtime.tcp;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Estimates how long the input that is now being read has waited in its socket, from the lateness
+ * of a timer on each event loop. Without it, a paused, starting or overloaded gateway would give an
+ * old request its whole start timeout.
+ */
+public final class InputDelay {
+  /** Also the most by which a stall is underestimated. */
+  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Short, so that a stall stops counting once the loop has read its backlog. */
+  private static final long INTERVAL_AFTER_STALL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private static final long MIN_STALL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Covers a new connection's iterations after the stalled one: accept, register and read. */
+  private static final int SAMPLE_COUNT = 4;
+
+  private final List<LoopTimer> timers = new ArrayList<>();
+
+  InputDelay(Iterable<EventExecutor> eventLoops) {
+    eventLoops.forEach(eventLoop -> timers.add(new LoopTimer(eventLoop)));
+    timers.forEach(timer -> timer.scheduleAfter(INTERVAL_AFTER_STALL_NS));
+  }
+
+  /** Returns what is left of {@code timeout}. */
+  public Duration subtractFrom(Duration timeout) {
+    long stallNs = measureStallNs();
+    return stallNs == 0 ? timeout : Duration.ofNanos(Math.max(0, timeout.toNanos() - stallNs));
+  }
+
+  /** Returns the longest that input can have waited in a detected stall, or 0 without one. */
+  public long getMaxDelayNs() {
+    long stallNs = measureStallNs();
+    return stallNs == 0 ? 0 : stallNs + INTERVAL_NS;
+  }
+
+  /** Every loop counts, since one accepts for all. */
+  private long measureStallNs() {
+    long nowNs = System.nanoTime();
+    long delayNs = 0;
+    for (LoopTimer timer : timers) {
+      delayNs = Math.max(delayNs, Math.max(0, nowNs - timer.dueNs) + timer.recentLatenessNs);
+    }
+    return delayNs < MIN_STALL_NS ? 0 : delayNs;
+  }
+
+  private final class LoopTimer implements Runnable {
+    volatile long dueNs;
+    volatile long recentLatenessNs;
+    private final EventExecutor eventLoop;
+    private final long[] latenessSamplesNs = new long[SAMPLE_COUNT];
+    private int sampleIndex;
+
+    LoopTimer(EventExecutor eventLoop) {
+      this.eventLoop = eventLoop;
+    }
+
+    @Override
+    public void run() {
+      sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
+      long latenessNs = Math.max(0, System.nanoTime() - dueNs);
+      long sumNs = recentLatenessNs - latenessSamplesNs[sampleIndex] + latenessNs;
+      latenessSamplesNs[sampleIndex] = latenessNs;
+      recentLatenessNs = sumNs;
+      if (sumNs < MIN_STALL_NS) {
+        scheduleAfter(INTERVAL_NS);
+      } else {
+        scheduleAfterAllLoops();
+      }
+    }
+
+    /** Keeps a stall until the other loops have read the connections that this one accepted. */
+    private void scheduleAfterAllLoops() {
+      dueNs = System.nanoTime() + INTERVAL_AFTER_STALL_NS;
+      AtomicInteger remainingCount = new AtomicInteger(timers.size());
+      Runnable countDown =
+          () -> {
+            if (remainingCount.decrementAndGet() == 0) {
+              eventLoop.execute(this);
+            }
+          };
+      timers.forEach(timer -> timer.scheduleTask(countDown, INTERVAL_AFTER_STALL_NS));
+    }
+
+    void scheduleAfter(long delayNs) {
+      dueNs = System.nanoTime() + delayNs;
+      scheduleTask(this, delayNs);
+    }
+
+    private void scheduleTask(Runnable task, long delayNs) {
+      if (!eventLoop.isShuttingDown()) {
+        var unused = eventLoop.schedule(task, delayNs, TimeUnit.NANOSECONDS);
+      }
+    }
+  }
+}

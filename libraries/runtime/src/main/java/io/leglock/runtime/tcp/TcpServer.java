@@ -1,0 +1,107 @@
+package io.leglock.runtime.tcp;
+
+import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.transport.ClientQuotas;
+import io.leglock.transport.ClientSocketBudget;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The event loops and the listening socket of a gateway, with a limit on its connections. */
+public final class TcpServer implements AutoCloseable {
+  /** Outcomes arrive in bursts, which several threads send sooner. */
+  public static final int TRADING_EVENT_LOOP_COUNT =
+      Math.min(1 + Runtime.getRuntime().availableProcessors() / 4, 8);
+
+  private final String protocol;
+  private final EventLoopGroup eventLoops;
+  private int port;
+
+  /** {@code protocol} is the lowercase prefix of thread names and metrics. */
+  public TcpServer(String protocol, int eventLoopCount) {
+    this.protocol = protocol;
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            eventLoopCount, new DefaultThreadFactory(protocol, true), NioIoHandler.newFactory());
+  }
+
+  /** Listens on {@code endpoint}, or closes this server and throws. */
+  public void bindPort(
+      Endpoint endpoint,
+      @Nullable SslContext tls,
+      int maxConnections,
+      Metrics metrics,
+      BiConsumer<SocketChannel, ClientQuotas.ConnectionUsage> initializer) {
+    AtomicLong connectionCount = metrics.getGauge(protocol + "_connections");
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NioServerSocketChannel.class)
+            // Each iteration empties the accept queue, where InputDelay cannot see a request wait.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(maxConnections))
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    ClientSocketBudget.PROCESS.countChannel(channel);
+                    channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
+                    if (connectionCount.incrementAndGet() > maxConnections) {
+                      ClientQuotas.PROCESS.evictConnection(
+                          other -> channel.parent().equals(other.parent()));
+                    } else if (ClientSocketBudget.PROCESS.isExceeded()) {
+                      ClientQuotas.PROCESS.evictConnection(other -> true);
+                    }
+                    channel.pipeline().addLast(new ReadGate());
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    }
+                    initializer.accept(
+                        channel, ClientQuotas.PROCESS.addConnection(channel, metrics));
+                  }
+                })
+            .bind(endpoint.host(), endpoint.port())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      String message =
+          "cannot serve %s on %s: %s"
+              .formatted(protocol.toUpperCase(Locale.ROOT), endpoint, binding.cause());
+      throw new UncheckedIOException(new IOException(message, binding.cause()));
+    }
+    port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+  }
+
+  /** Starts to measure how long input waits for the event loops. */
+  public InputDelay measureInputDelay() {
+    return new InputDelay(eventLoops);
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,109 @@
+package io.leglock.runtime.config;
+
+import static io.leglock.runtime.TestConfigs.TEXT;
+import static io.leglock.runtime.TestConfigs.parseConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.AccountLimits;
+import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.access.Grant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterConfigTest {
+  private final ClusterConfig config = parseConfig(TEXT);
+
+  @Test
+  void survivesRoundTrip() {
+    assertThat(parseConfig(YamlFiles.formatValue(config))).isEqualTo(config);
+  }
+
+  @Test
+  void acceptsByteOrderMarkAndWindowsLineEndings() {
+    assertThat(parseConfig("\uFEFF" + TEXT.replace("\n", "\r\n"))).isEqualTo(config);
+  }
+
+  @Test
+  void mergesVenueSettingsIntoDefaults() {
+    assertThat(config.getProcess("V00").getVenueSettings())
+        .isEqualTo(VenueSettings.DEFAULT.withLatency(new VenueSettings.Latency(1, 7, 40)));
+  }
+
+  @Test
+  void buildsAccessPolicy() {
+    AccessPolicy policy = config.toAccessPolicy();
+    assertThat(policy.findGrant("secret"))
+        .isEqualTo(
+            new Grant("desk", List.of(new AccountRange(7, 7), new AccountRange(100, 199)), false));
+    assertThat(policy.getLimits(3).maxGroupNotionalTicks()).isEqualTo(500_000);
+  }
+
+  @Test
+  void inheritsLimitsFromEnclosingRange() {
+    String nested = TEXT + "  - {accounts: A0005-A0009, maxLegQuantity: 3}\n";
+    AccessPolicy policy = parseConfig(nested).toAccessPolicy();
+    assertThat(policy.getLimits(7))
+        .isEqualTo(new AccountLimits(new AccountRange(5, 9), 3, 500_000, Long.MAX_VALUE));
+    assertThat(policy.getLimits(10).maxLegQuantity()).isEqualTo(Long.MAX_VALUE);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parseConfig(nested + "  - {accounts: A0009-A0010}"))
+        .withMessageContaining("A0005-A0009 and A0009-A0010 overlap");
+  }
+
+  @Test
+  void hasSafeDefaults() {
+    assertThat(config.faultControl()).isFalse();
+    assertThat(config.usesTls()).isFalse();
+    assertThat(parseConfig(TEXT.replace("localhost", "node1.example")).usesTls()).isTrue();
+    assertThat(parseConfig(TEXT.replace("localhost", "127.0.0.1.example")).usesTls()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      formatVersion: 1 | formatVersion: 2 | formatVersion 2 is unsupported
+      laneCount: 2 | laneCount: 0 | laneCount 0 is outside 1 to 64
+      laneCount: 2 | laneCount: two | laneCount: "two" is not an integer
+      laneCount: 2 | laneCount: 2.5 | laneCount: "2.5" is not an integer
+      laneCount: 2 | laneCuont: 2 | laneCuont: unknown field
+      laneCount: 2 | revision: 6 | revision
+      laneCount: 2 | laneCount: [2] | laneCount: expected an integer
+      clusterId: test | clusterId: | clusterId is missing
+      clusterId: test | clusterId: a: b | line 2
+      port: 7403 | port: 70000 | coordinators[1]: port 70000 is outside 1 to 65535
+      port: 7406 | port: 7401 | port 7401 on 127.0.0.1 is assigned to both C0 and V00
+      name: C1 | name: C2 | coordinators[1].name is "C2": expected C1
+      host: localhost | host: a/b | host "a/b" is neither
+      , nodes: [C1] | , nodes: [C9] | shards[1] names the node "C9"
+      , nodes: [C1] | , nodes: [C1, C1] | shards[1]: nodes entry C1 appears more than once
+      , nodes: [C1] | , nodes: [null] | shards[1].nodes[0]: the value is missing
+      medianMs: 7 | medianMs: 70 | latency.medianMs 70 is outside 1 to 40
+      medianMs: 7 | median: 7 | latency.median: unknown field
+      latency: {medianMs: 7} | throttle: {sessionCount: 1} | V00: throttle.sessionCount 1 is less
+      A0007 | A3000 | accounts "A3000" is outside A0000 to A2999
+      A0007 | A0009-A0007 | accounts "A0009-A0007" is an empty range
+      Notional: 5000 | Notional: -1 | limits[0]: maxGroupNotional -1 is outside
+      """)
+  void namesInvalidFieldAndValue(String valid, String invalid, String expectedMessage) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parseConfig(TEXT.replace(valid, invalid)))
+        .withMessageStartingWith("cluster.yaml: ")
+        .withMessageContaining(expectedMessage)
+        .withMessageNotContaining("\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "null", "text", "[1]"})
+  void rejectsDocumentThatIsNotAMapping(String text) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parseConfig(text))
+        .withMessageContaining("cluster.yaml");
+  }
+}

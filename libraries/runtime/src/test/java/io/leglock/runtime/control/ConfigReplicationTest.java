@@ -1,0 +1,192 @@
+package io.leglock.runtime.control;
+
+import static io.leglock.runtime.TestConfigs.parseConfig;
+import static io.leglock.runtime.control.SimulatedConfigCluster.ADMIN_TOKEN;
+import static io.leglock.runtime.control.SimulatedConfigCluster.NODE_COUNT;
+import static io.leglock.runtime.control.SimulatedConfigCluster.SEED_CONFIG;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.message.ConfigMessage;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.LimitConfig;
+import io.leglock.runtime.config.YamlFiles;
+import io.leglock.runtime.control.SimulatedConfigCluster.Disk;
+import io.leglock.runtime.control.SimulatedConfigCluster.Node;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ConfigReplicationTest {
+
+  private SimulatedConfigCluster cluster = new SimulatedConfigCluster(1);
+
+  @Test
+  void noLeaseOutlivesACompletedChange() {
+    for (int seed = 0; seed < Integer.getInteger("config.seedCount", 10); seed++) {
+      cluster = new SimulatedConfigCluster(seed);
+      Map<Long, ClusterConfig> configsByRevision = new HashMap<>();
+      TreeMap<Long, Long> revisionsByCompletionNs = new TreeMap<>(Map.of(0L, 0L));
+      int restoredNode = seed % NODE_COUNT;
+      cluster.advanceTime(2_000);
+      Disk backup = cluster.nodes[restoredNode].copyDisk();
+      for (int step = 0; step < 12_000; step++) {
+        injectRandomEvent(restoredNode, backup);
+        cluster.runStep();
+        long distributed = findDistributedRevision();
+        if (distributed > revisionsByCompletionNs.lastEntry().getValue()) {
+          revisionsByCompletionNs.put(cluster.nowNs + ConfigLease.DURATION.toNanos(), distributed);
+        }
+        long completed = revisionsByCompletionNs.floorEntry(cluster.nowNs).getValue();
+        for (Node node : cluster.nodes) {
+          if (node.hasLease()) {
+            ClusterConfig config = node.store.getConfig();
+            assertThat(config.revision()).as("seed %d", seed).isGreaterThanOrEqualTo(completed);
+            assertThat(configsByRevision.computeIfAbsent(config.revision(), unused -> config))
+                .as("seed %d", seed)
+                .isEqualTo(config);
+          }
+        }
+      }
+      Arrays.fill(cluster.sides, 0);
+      cluster.advanceTime(5_000);
+      long revision = commitChange(this::incrementRevision).revision();
+      assertThat(revision).isGreaterThan(SEED_CONFIG.revision() + 3);
+      assertThat(cluster.nodes).allMatch(node -> node.hasLease() && node.getRevision() == revision);
+    }
+  }
+
+  @Test
+  void restoredNodeGivesNoLeaseToAPartitionedOne() {
+    cluster.advanceTime(2_000);
+    Disk backup = cluster.nodes[3].copyDisk();
+    cluster.sides[4] = 1;
+    commitChange(this::incrementRevision);
+    cluster.sides[3] = 1;
+    cluster.startNode(3, backup);
+    cluster.advanceTime(1_000);
+    assertThat(cluster.nodes)
+        .extracting(Node::hasLease)
+        .containsExactly(true, true, true, false, false);
+  }
+
+  @Test
+  void shardKeepsItsLeaseAndRestartsWithoutTheLog() {
+    cluster.advanceTime(2_000);
+    cluster.sides[0] = 1;
+    cluster.sides[1] = 2;
+    cluster.advanceTime(5_000);
+    assertThat(cluster.nodes)
+        .extracting(Node::hasLease)
+        .containsExactly(false, false, true, true, true);
+    IntStream.of(2, 3, 4).forEach(node -> cluster.startNode(node, cluster.nodes[node].copyDisk()));
+    cluster.advanceTime(200);
+    assertThat(cluster.nodes)
+        .extracting(Node::hasLease)
+        .containsExactly(false, false, true, true, true);
+    assertThat(cluster.proposeChange(ADMIN_TOKEN, this::incrementRevision)).isNull();
+  }
+
+  @Test
+  void importsTheNewestFileAndThenNoOther() {
+    cluster.startNode(2, Disk.ofFile(SEED_CONFIG.withRevision(7)));
+    cluster.advanceTime(2_000);
+    cluster.startNode(0, Disk.ofFile(SEED_CONFIG.withRevision(99)));
+    cluster.advanceTime(2_000);
+    assertThat(cluster.nodes).allMatch(node -> node.hasLease() && node.getRevision() == 7);
+  }
+
+  @Test
+  void recordsTheAuthorAndLogsNoRejectedChange() {
+    cluster.advanceTime(2_000);
+    assertRejected("wrong", this::incrementRevision, "not an admin token");
+    assertRejected(ADMIN_TOKEN, config -> config.withRevision(4), "revision is 4: expected 6");
+    assertRejected(ADMIN_TOKEN, config -> config.withTokens(List.of()), "revokes its own token");
+    String weakened =
+        YamlFiles.formatValue(SEED_CONFIG.withRevision(6))
+            .replace("faultControl: false", "faultControl: true");
+    assertRejected(ADMIN_TOKEN, config -> parseConfig(weakened), "faultControl=true");
+
+    ConfigChange change = commitChange(this::incrementRevision);
+    assertThat(change).isEqualTo(new ConfigChange(6, "operator", "1970-01-01T01:00:02Z"));
+    assertThat(commitChange(UnaryOperator.identity())).isEqualTo(change);
+  }
+
+  @Test
+  void sendsTokenHashesOnlyToNodesAndAdmins() {
+    String hash = AccessPolicy.hashToken(ADMIN_TOKEN);
+    assertThat(fetchText(Address.ofClient(1), ADMIN_TOKEN)).contains(hash);
+    assertThat(fetchText(Address.ofClient(1), "wrong")).isEmpty();
+    assertThat(fetchText(Address.ofVenue(0), "")).contains("V00").doesNotContain(hash);
+  }
+
+  private ClusterConfig incrementRevision(ClusterConfig config) {
+    return config.withRevision(config.revision() + 1);
+  }
+
+  private String fetchText(Address sender, String token) {
+    cluster.externalMessages.clear();
+    cluster.nodes[0].actor.onMessage(
+        sender,
+        new ConfigMessage(ConfigMessage.Kind.POLL, new ConfigPoll(1, 1, true, token)),
+        cluster.nowNs);
+    cluster.runStep();
+    return cluster.externalMessages.stream()
+        .map(
+            message ->
+                ConfigPoll.Reply.decode(new Decoder(((ConfigMessage) message).payload())).text())
+        .collect(Collectors.joining());
+  }
+
+  private void assertRejected(String token, UnaryOperator<ClusterConfig> change, String expected) {
+    assertThatThrownBy(() -> cluster.proposeChange(token, change).isDone())
+        .hasMessageContaining(expected);
+  }
+
+  private ConfigChange commitChange(UnaryOperator<ClusterConfig> change) {
+    CompletableFuture<ConfigChange> result = cluster.proposeChange(ADMIN_TOKEN, change);
+    cluster.advanceTime(3_000);
+    assertThat(result).isCompleted();
+    return result.join();
+  }
+
+  private void injectRandomEvent(int restoredNode, Disk backup) {
+    int choice = cluster.random.nextInt(1_500);
+    int node = cluster.random.nextInt(NODE_COUNT);
+    if (choice < 3) {
+      Arrays.setAll(cluster.sides, unused -> cluster.random.nextInt(3) / 2);
+    } else if (choice < 5) {
+      Arrays.fill(cluster.sides, 0);
+    } else if (choice < 6) {
+      cluster.startNode(node, cluster.nodes[node].copyDisk());
+    } else if (choice < 8) {
+      cluster.startNode(restoredNode, new Disk(backup.storedRecord(), backup.log().copy()));
+    } else if (choice < 14) {
+      LimitConfig limit = new LimitConfig("all", cluster.nowNs, null, null);
+      var unused = cluster.proposeChange(ADMIN_TOKEN, config -> config.withLimits(List.of(limit)));
+    }
+  }
+
+  /** Returns the newest revision that a majority of every shard's nodes have. */
+  private long findDistributedRevision() {
+    return SEED_CONFIG.toTopology().shards().stream()
+        .mapToLong(
+            shard ->
+                shard.nodes().stream()
+                    .mapToLong(node -> cluster.nodes[node].getRevision())
+                    .sorted()
+                    .toArray()[1])
+        .min()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,158 @@
+package io.leglock.runtime.control;
+
+import static io.leglock.runtime.TestConfigs.parseConfig;
+
+import io.leglock.client.RequestFailedException;
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.storage.log.MemoryLog;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The config actors of five nodes with three shards, on a seeded network and clock. */
+final class SimulatedConfigCluster {
+  static final int NODE_COUNT = 5;
+  static final String ADMIN_TOKEN = "secret";
+  static final ClusterConfig SEED_CONFIG =
+      parseConfig(
+          """
+          {formatVersion: 1, clusterId: test, revision: 5, laneCount: 1, lockTtlMs: 50,
+           symbolCount: 10, accountCount: 10,
+           coordinators: [%s],
+           venues: [{name: V00, host: venue, port: 1, httpPort: 2}],
+           shards: [{initialNodes: [C0, C1, C2], nodes: [C0, C1, C2]},
+                    {initialNodes: [C1, C2, C3], nodes: [C1, C2, C3]},
+                    {initialNodes: [C2, C3, C4], nodes: [C2, C3, C4]}],
+           tokens: [{name: operator, sha256: %s, accounts: [all], admin: true}]}
+          """
+              .formatted(
+                  IntStream.range(0, NODE_COUNT)
+                      .mapToObj("{name: C%1$d, host: host%1$d, port: 1, httpPort: 2}"::formatted)
+                      .collect(Collectors.joining(", ")),
+                  AccessPolicy.hashToken(ADMIN_TOKEN)));
+
+  private static final int STEP_MS = 10;
+
+  record Disk(ConfigRecord storedRecord, MemoryLog log) {
+    static Disk ofFile(ClusterConfig config) {
+      return new Disk(ConfigRecord.of(List.of(), config), new MemoryLog());
+    }
+  }
+
+  private record Delivery(Address sender, Address receiver, Message message) {}
+
+  final class Node implements ConfigStore.Listener {
+    final ConfigStore store;
+    final ConfigActor actor;
+    private final MemoryLog log;
+    private long leaseExpiryNs;
+
+    private Node(Address self, Disk disk) {
+      log = disk.log();
+      store = new ConfigStore(disk.storedRecord(), unused -> {});
+      store.setListener(this);
+      Network network = (receiver, message) -> inFlight.add(new Delivery(self, receiver, message));
+      actor =
+          ConfigActor.createForNode(
+              self,
+              store,
+              log,
+              network,
+              random,
+              new Metrics(),
+              () -> Instant.EPOCH.plusNanos(nowNs),
+              nowNs);
+    }
+
+    Disk copyDisk() {
+      return new Disk(store.getRecord(), log.copy());
+    }
+
+    boolean hasLease() {
+      return nowNs < leaseExpiryNs;
+    }
+
+    long getRevision() {
+      return store.getVersion().isCommitted() ? store.getVersion().revision() : 0;
+    }
+
+    @Override
+    public void applyConfig(ClusterConfig config) {}
+
+    @Override
+    public void extendLease(long expiryNs) {
+      leaseExpiryNs = expiryNs;
+    }
+  }
+
+  final Node[] nodes = new Node[NODE_COUNT];
+
+  /** Only nodes with equal values reach each other. */
+  final int[] sides = new int[NODE_COUNT];
+
+  /** What the nodes have sent to venues and clients. */
+  final List<Message> externalMessages = new ArrayList<>();
+
+  final Random random;
+  long nowNs = TimeUnit.HOURS.toNanos(1);
+  private final List<Delivery> inFlight = new ArrayList<>();
+
+  SimulatedConfigCluster(long seed) {
+    random = new Random(seed);
+    IntStream.range(0, NODE_COUNT).forEach(node -> startNode(node, Disk.ofFile(SEED_CONFIG)));
+  }
+
+  void startNode(int node, Disk disk) {
+    nodes[node] = new Node(Address.ofCoordinator(node, 0), disk);
+  }
+
+  void advanceTime(int durationMs) {
+    IntStream.range(0, durationMs / STEP_MS).forEach(unused -> runStep());
+  }
+
+  void runStep() {
+    nowNs += TimeUnit.MILLISECONDS.toNanos(STEP_MS);
+    List<Delivery> deliveries = List.copyOf(inFlight);
+    inFlight.clear();
+    for (Delivery delivery : deliveries) {
+      int receiver = delivery.receiver().index();
+      if (delivery.receiver().role() != Address.Role.COORDINATOR) {
+        externalMessages.add(delivery.message());
+      } else if (random.nextInt(4) == 0) {
+        inFlight.add(delivery);
+      } else if (sides[receiver] == sides[delivery.sender().index()]) {
+        nodes[receiver].actor.onMessage(delivery.sender(), delivery.message(), nowNs);
+      }
+    }
+    for (Node node : nodes) {
+      node.log.completeSync();
+      node.actor.poll(nowNs);
+    }
+  }
+
+  /** Returns the result of the first node that accepts the proposal, or null if none leads. */
+  CompletableFuture<ConfigChange> proposeChange(String token, UnaryOperator<ClusterConfig> change) {
+    for (Node node : nodes) {
+      try {
+        return node.actor.getLog().proposeChange(token, change.apply(node.store.getConfig()));
+      } catch (RequestFailedException e) {
+        if (e.getCode() != ErrorCode.NO_QUORUM) {
+          throw e;
+        }
+      }
+    }
+    return null;
+  }
+}

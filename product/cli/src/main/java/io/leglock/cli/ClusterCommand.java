@@ -1,0 +1,200 @@
+package io.leglock.cli;
+
+import io.leglock.operations.CpuAffinity;
+import io.leglock.operations.Host;
+import io.leglock.operations.HostBundles;
+import io.leglock.operations.HostList;
+import io.leglock.operations.LocalCluster;
+import io.leglock.operations.Provisioner;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.control.ConfigChange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Creates, starts, inspects and stops a cluster. */
+@Command(name = "cluster", description = "Creates, starts, inspects and stops a cluster.")
+final class ClusterCommand {
+
+  @Command(
+      name = "init",
+      description = "Writes the config and credentials of a cluster on many hosts.")
+  void initializeCluster(
+      @Mixin ClusterOption cluster,
+      @Mixin ClusterSizeOptions size,
+      @Option(
+              names = "--hosts",
+              required = true,
+              paramLabel = "FILE",
+              description = "One line per host: HOST [ROLE...] [zone=ZONE] [venues=COUNT].")
+          Path hostFile,
+      @Option(
+              names = "--base-port",
+              defaultValue = "7400",
+              paramLabel = "PORT",
+              description = "The first port on each host (default: ${DEFAULT-VALUE}).")
+          int basePort)
+      throws IOException {
+    List<Host> hosts = HostList.readFile(hostFile);
+    int hostCount =
+        (int) hosts.stream().filter(host -> host.roles().contains(Host.Role.COORDINATOR)).count();
+
+    ClusterDirectory directory = cluster.getDirectory();
+    ClusterConfig config =
+        Provisioner.provisionHosts(directory, size.createSpec(hostCount), hosts, basePort);
+    hosts.forEach(host -> HostBundles.writeBundle(directory, config, host));
+    if (hostCount < config.shards().get(0).nodes().size()) {
+      System.err.println(
+          "Warning: with " + hostCount + " coordinator hosts, replicas of a shard share a host.");
+    }
+    System.err.printf(
+        "Wrote %s.%nCopy %s to each HOST, and there run: leglock cluster up --dir COPY --host HOST%n",
+        describeSize(config), HostBundles.getBundlePath(directory, "HOST"));
+  }
+
+  @Command(
+      name = "up",
+      description =
+          "Starts the processes that are down. Creates a loopback cluster if there is none.")
+  void startCluster(
+      @Mixin ClusterOption option,
+      @Mixin ClusterSizeOptions size,
+      @Mixin ProcessSelection selection) {
+    ClusterDirectory directory = option.getDirectory();
+    if (!directory.hasConfig() && selection.selectsAll()) {
+      Provisioner.provisionLocal(directory, size.createSpec(1));
+    }
+    try (LocalCluster cluster = LocalCluster.openDetached(directory)) {
+      ClusterConfig config = cluster.getConfig();
+      size.requireMatch(config);
+      if (selection.selectsAll()) {
+        startAllProcesses(cluster);
+      } else {
+        List<String> names = selection.selectNames(config, process -> !process.drained());
+        names.forEach(cluster::start);
+        cluster.awaitListening(names);
+        System.err.println("Listening: " + String.join(", ", names));
+      }
+    }
+  }
+
+  @Command(name = "status", description = "Shows each process and shard, and why any is waiting.")
+  void printStatus(
+      @Mixin OperatorOptions options,
+      @Option(names = "--json", description = "Print JSON.") boolean json,
+      @Option(names = "--wait", description = "First wait until everything is healthy.")
+          boolean waitsForHealth)
+      throws IOException {
+    if (waitsForHealth) {
+      options.createOperator().awaitHealthy();
+    }
+    try (LocalCluster cluster = LocalCluster.openDetached(options.getDirectory())) {
+      ClusterStatus status = ClusterStatus.fetchStatus(cluster);
+      System.out.println(json ? status.formatJson() : status.formatText());
+    }
+  }
+
+  @Command(name = "down", description = "Stops the processes on this machine and keeps their data.")
+  void stopCluster(@Mixin ClusterOption option, @Mixin ProcessSelection selection) {
+    try (LocalCluster cluster = LocalCluster.openDetached(option.getDirectory())) {
+      List<String> names =
+          selection.selectNames(cluster.getConfig(), process -> cluster.isRunning(process.name()));
+      cluster.stopAll(names);
+      System.err.println("Stopped " + names.size() + " processes.");
+    }
+  }
+
+  @Command(
+      name = "restart",
+      description = "Restarts this machine's coordinator nodes one at a time, without an outage.")
+  void restartCluster(@Mixin OperatorOptions options, @Mixin ProcessSelection selection) {
+    try (LocalCluster cluster = LocalCluster.openDetached(options.getDirectory())) {
+      List<String> names =
+          selection.selectNames(
+              cluster.getConfig(),
+              process -> process.isCoordinator() && cluster.isRunning(process.name()));
+      options.createOperator().restartProcesses(cluster, names);
+      System.err.println("Restarted " + names.size() + " processes.");
+    }
+  }
+
+  @Command(name = "apply", description = "Commits an edited cluster.yaml as the next revision.")
+  void applyConfig(
+      @Mixin OperatorOptions options,
+      @Parameters(
+              arity = "0..1",
+              paramLabel = "FILE",
+              description = "An edited copy (default: the directory's cluster.yaml).")
+          @Nullable Path file) {
+    options
+        .createConfigClient()
+        .applyFile(file == null ? options.getDirectory().configFile() : file);
+  }
+
+  @Command(name = "pull", description = "Replaces cluster.yaml with the cluster's current config.")
+  void pullConfig(@Mixin OperatorOptions options) {
+    ClusterConfig config = options.createConfigClient().fetchConfig();
+    options.getDirectory().writeConfig(config);
+    System.err.println("Wrote config revision " + config.revision() + ".");
+  }
+
+  @Command(
+      name = "history",
+      description = "Prints the time and the author of each config revision.")
+  void printHistory(@Mixin OperatorOptions options) {
+    for (ConfigChange change : options.createConfigClient().fetchHistory()) {
+      System.out.println(change.revision() + "\t" + change.time() + "\t" + change.author());
+    }
+  }
+
+  @Command(
+      name = "renew",
+      description =
+          "Issues new certificates and missing credentials, and rewrites the hosts' directories.")
+  void renewCertificates(@Mixin ClusterOption cluster) throws IOException {
+    ClusterDirectory directory = cluster.getDirectory();
+    ClusterConfig config = directory.readConfig();
+    if (!Provisioner.issueMissingCredentials(directory, config) && config.usesTls()) {
+      Provisioner.issueCertificates(directory, config);
+    }
+    HostBundles.rewriteBundles(directory, config);
+    System.err.printf(
+        "Copy %s to each HOST, and restart its processes.%n",
+        HostBundles.getBundlePath(directory, "HOST"));
+  }
+
+  private static void startAllProcesses(LocalCluster cluster) {
+    ClusterConfig config = cluster.getConfig();
+    if (!config.isLoopback()) {
+      throw new IllegalArgumentException(
+          "--host is missing: the cluster has hosts other than loopback");
+    }
+    if (Provisioner.issueMissingCredentials(cluster.getDirectory(), config)) {
+      System.err.println(
+          "Replaced " + cluster.getDirectory().getCaFile() + ": clients need the new file.");
+    }
+    System.err.println("Starting " + describeSize(config) + ".");
+    CpuAffinity.avoidDiskInterrupts(cluster.getDirectory().root());
+    cluster.startAll();
+    ProcessConfig node =
+        config.coordinators().stream()
+            .filter(process -> !process.drained())
+            .findFirst()
+            .orElseThrow();
+    System.err.printf(
+        "Ready. The HTTP API and the operator page are at %s%nThe admin token is in %s%n",
+        config.getHttpUrl(node), cluster.getDirectory().getAdminTokenFile());
+  }
+
+  private static String describeSize(ClusterConfig config) {
+    return "%d coordinator nodes, %d shards and %d venues"
+        .formatted(config.listSeeds().size(), config.shards().size(), config.venues().size());
+  }
+}

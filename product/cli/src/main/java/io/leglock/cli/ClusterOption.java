@@ -1,0 +1,22 @@
+package io.leglock.cli;
+
+import io.leglock.runtime.config.ClusterDirectory;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The {@code --dir} option of commands that address an existing cluster. */
+public final class ClusterOption {
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIRECTORY",
+      defaultValue = "${env:LEGLOCK_DIR}",
+      description = "The directory that holds cluster.yaml (default: $LEGLOCK_DIR).")
+  private @Nullable Path root;
+
+  public ClusterDirectory getDirectory() {
+    return new ClusterDirectory(Objects.requireNonNull(root));
+  }
+}

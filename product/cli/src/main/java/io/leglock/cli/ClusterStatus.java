@@ -1,0 +1,158 @@
+package io.leglock.cli;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.leglock.operations.ClusterHealth;
+import io.leglock.operations.LocalCluster;
+import io.leglock.operations.ProcessReport;
+import io.leglock.operations.ShardHealth;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ProcessConfig;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The output of {@code cluster status}. */
+record ClusterStatus(
+    String clusterId,
+    long configRevision,
+    boolean healthy,
+    boolean killSwitchOn,
+    List<ProcessStatus> processes,
+    List<ShardHealth> shards) {
+
+  /** The state of a process, as seen from this machine. */
+  enum State {
+    READY,
+    WAITING,
+    /** It runs on this machine but does not answer, as when it is starting or paused. */
+    UNRESPONSIVE,
+    DOWN,
+    DRAINED
+  }
+
+  /**
+   * One process.
+   *
+   * @param pid null unless {@code cluster up} started it on this machine and it runs
+   */
+  record ProcessStatus(
+      String name,
+      String role,
+      @Nullable Long pid,
+      String httpUrl,
+      String dataDirectory,
+      String endpoint,
+      @Nullable Integer fixPort,
+      State state,
+      @Nullable String waitReason,
+      long configRevision) {}
+
+  static ClusterStatus fetchStatus(LocalCluster cluster) {
+    ClusterConfig config = cluster.getConfig();
+    ClusterHealth health = cluster.getAdminClient().fetchHealth(config.listProcesses());
+    List<ProcessStatus> processes = new ArrayList<>();
+    health
+        .reports()
+        .forEach(
+            (name, report) ->
+                processes.add(describeProcess(cluster, config.getProcess(name), report)));
+    return new ClusterStatus(
+        config.clusterId(),
+        config.revision(),
+        health.findProblem() == null,
+        health.reports().values().stream().anyMatch(ProcessReport::hasKillSwitch),
+        processes,
+        health.shards());
+  }
+
+  String formatJson() throws IOException {
+    return new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(this);
+  }
+
+  String formatText() {
+    List<String> lines = new ArrayList<>();
+    Map<String, List<Object>> processProblems = new LinkedHashMap<>();
+    lines.add(formatRow("PROCESS", "STATE", "PID", "URL, JAVA CLIENT ENDPOINT, FIX PORT"));
+    for (ProcessStatus process : processes) {
+      lines.add(
+          formatRow(process.name(), process.state(), process.pid(), formatAddresses(process)));
+      if (process.waitReason() != null && process.state() != State.DRAINED) {
+        addProblem(processProblems, process.waitReason(), process.name());
+      }
+      if (process.configRevision() != 0 && process.configRevision() != configRevision) {
+        addProblem(
+            processProblems,
+            "config revision is %d, but %d in this directory"
+                .formatted(process.configRevision(), configRevision),
+            process.name());
+      }
+    }
+    lines.add("");
+    Map<String, List<Object>> shardProblems = new LinkedHashMap<>();
+    lines.add(formatRow("SHARD", "STATE", "LEADER", "VOTERS"));
+    for (ShardHealth shard : shards) {
+      lines.add(
+          formatRow(
+              shard.shard(), shard.state(), shard.leader(), String.join(" ", shard.votingNodes())));
+      shard.problems().forEach(problem -> addProblem(shardProblems, problem, shard.shard()));
+    }
+    lines.add("");
+    processProblems.forEach((problem, names) -> lines.add("Processes " + names + ": " + problem));
+    shardProblems.forEach((problem, indexes) -> lines.add("Shards " + indexes + ": " + problem));
+    if (killSwitchOn) {
+      lines.add("A kill switch is on: some or all accounts cannot start groups.");
+    }
+    lines.add(healthy ? "The cluster is healthy." : "The cluster is not healthy.");
+    return String.join("\n", lines);
+  }
+
+  /** Groups by problem, since one dead node gives hundreds of shards the same one. */
+  private static void addProblem(
+      Map<String, List<Object>> subjectsByProblem, String problem, Object subject) {
+    subjectsByProblem.computeIfAbsent(problem, unused -> new ArrayList<>()).add(subject);
+  }
+
+  private static String formatAddresses(ProcessStatus process) {
+    if (!process.role().equals("coordinator")) {
+      return process.httpUrl();
+    }
+    return process.httpUrl()
+        + "  "
+        + process.endpoint()
+        + "  "
+        + Objects.toString(process.fixPort(), "-");
+  }
+
+  private static String formatRow(
+      Object name, Object state, @Nullable Object owner, String detail) {
+    return "%-8s %-13s %-8s %s".formatted(name, state, Objects.toString(owner, "-"), detail);
+  }
+
+  private static ProcessStatus describeProcess(
+      LocalCluster cluster, ProcessConfig process, ProcessReport report) {
+    OptionalLong pid = cluster.findPid(process.name());
+    return new ProcessStatus(
+        process.name(),
+        process.getRole(),
+        pid.isPresent() ? pid.getAsLong() : null,
+        cluster.getConfig().getHttpUrl(process),
+        cluster.getDataDirectory(process.name()).toString(),
+        process.getEndpoint().toString(),
+        process.fixPort() == 0 ? null : process.fixPort(),
+        process.drained() ? State.DRAINED : getState(report, pid.isPresent()),
+        report.waitReason(),
+        report.configRevision());
+  }
+
+  private static State getState(ProcessReport report, boolean runsLocally) {
+    if (report.reachable()) {
+      return report.waitReason() == null ? State.READY : State.WAITING;
+    }
+    return runsLocally ? State.UNRESPONSIVE : State.DOWN;
+  }
+}

@@ -1,0 +1,63 @@
+package io.leglock.cli;
+
+import io.leglock.client.LeglockClient;
+import io.leglock.operations.ClusterException;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.runtime.config.AccountRanges;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ClusterDirectory;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Sets the replicated kill switch. */
+@Command(
+    name = "kill-switch",
+    description = "Stops or resumes new groups. Open groups finish, and outcomes stay readable.")
+final class KillSwitchCommand implements Runnable {
+  enum Position {
+    ON,
+    OFF
+  }
+
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Parameters(paramLabel = "on|off", description = "on refuses new groups.")
+  private Position position = Position.ON;
+
+  @Option(
+      names = "--account",
+      paramLabel = "ACCOUNT",
+      description = "One account's own switch (default: the switch for all accounts).")
+  private @Nullable String account;
+
+  @Override
+  public void run() {
+    ClusterDirectory directory = cluster.getDirectory();
+    ClusterConfig config = directory.readConfigOrFallback();
+    int accountIndex = LeglockClient.ALL_ACCOUNTS;
+    if (account != null) {
+      accountIndex = NameFormat.ACCOUNT.parse(account.toUpperCase(Locale.ROOT));
+      AccountRanges.requireKnown(account, config.accountCount());
+    }
+    try (LeglockClient client = directory.connectClient(config, directory.readAdminToken())) {
+      Duration age = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+      client.setHalted(accountIndex, position == Position.ON, age).join();
+    } catch (CompletionException e) {
+      throw new ClusterException(
+          "not every shard confirmed the kill switch, so repeat the command if it still applies: "
+              + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+          e);
+    }
+    System.err.printf(
+        "The kill switch for %s is %s.%n",
+        Objects.requireNonNullElse(account, "all accounts"), position);
+  }
+}

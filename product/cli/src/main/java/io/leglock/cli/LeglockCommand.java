@@ -1,0 +1,84 @@
+package io.leglock.cli;
+
+import io.leglock.cli.trade.FeedCommand;
+import io.leglock.cli.trade.StatusCommand;
+import io.leglock.cli.trade.SubmitCommand;
+import io.leglock.operations.ClusterException;
+import io.leglock.runtime.ErrorMessages;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The root of the command line. Data goes to stdout, and progress and errors to stderr. */
+@Command(
+    name = "leglock",
+    description = "Executes groups of orders on independent venues, all or nothing.",
+    mixinStandardHelpOptions = true,
+    versionProvider = LeglockCommand.VersionProvider.class,
+    scope = CommandLine.ScopeType.INHERIT,
+    usageHelpAutoWidth = true,
+    subcommands = {
+      SubmitCommand.class,
+      StatusCommand.class,
+      FeedCommand.class,
+      ClusterCommand.class,
+      CoordinatorCommand.class,
+      GatewayCommand.class,
+      NodeCommand.class,
+      TokenCommand.class,
+      LimitCommand.class,
+      KillSwitchCommand.class,
+      CommandLine.HelpCommand.class,
+    })
+public final class LeglockCommand {
+  /** Exit code 1 is left for a negative result, such as a violation. */
+  private static final int ERROR_EXIT_CODE = 2;
+
+  private LeglockCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    CommandLine root = new CommandLine(new LeglockCommand());
+    Extension.findInstalled().ifPresent(tools -> tools.listCommands().forEach(root::addSubcommand));
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
+        // A group ID may begin with @, which picocli would read as a file of arguments.
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((error, arguments) -> reportUsageError(error))
+        .setExecutionExceptionHandler((error, command, parsed) -> reportError(error, command));
+  }
+
+  private static int reportUsageError(CommandLine.ParameterException error) {
+    CommandLine command = error.getCommandLine();
+    command
+        .getErr()
+        .printf(
+            "leglock: %s (see `%s --help`)%n",
+            error.getMessage(), command.getCommandSpec().qualifiedName());
+    return ERROR_EXIT_CODE;
+  }
+
+  private static int reportError(Exception error, CommandLine command) {
+    String message =
+        error instanceof ClusterException
+            ? error.getMessage()
+            : ErrorMessages.describeExpectedError(error);
+    if (message == null) {
+      error.printStackTrace(command.getErr());
+    } else {
+      command.getErr().println("leglock: " + message);
+    }
+    return ERROR_EXIT_CODE;
+  }
+
+  /** Reads the version from the jar's manifest. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {
+        "leglock " + LeglockCommand.class.getPackage().getImplementationVersion()
+      };
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.leglock.cli;
+
+import io.leglock.operations.Host;
+import io.leglock.operations.HostBundles;
+import io.leglock.operations.LocalCluster;
+import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ProcessConfig;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Changes the coordinator nodes of a running cluster. */
+@Command(name = "node", description = "Adds, drains and replaces coordinator nodes under load.")
+final class NodeCommand {
+  /** Where a new node runs. */
+  static final class HostOptions {
+    @Option(
+        names = "--host",
+        paramLabel = "HOST",
+        description =
+            "The new node's host (default: ${DEFAULT-VALUE}, where this command starts it).")
+    private String name = Host.LOOPBACK.name();
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "The host's zone.")
+    private @Nullable String zone;
+  }
+
+  @Command(
+      name = "add",
+      description = "Adds a node, waits for it to start, and moves replicas to it.")
+  void addNode(
+      @Mixin OperatorOptions options,
+      @Mixin HostOptions host,
+      @Option(
+              names = "--no-wait",
+              description =
+                  "Only write its config and credentials. Run `node rebalance` or `node drain` once it runs.")
+          boolean noWait) {
+    ProcessConfig node = registerNode(options, host);
+    if (!noWait) {
+      awaitStart(options, node);
+      rebalanceNodes(options);
+    }
+  }
+
+  @Command(name = "rebalance", description = "Spreads replicas and leaders evenly over the nodes.")
+  void rebalanceNodes(@Mixin OperatorOptions options) {
+    options.createOperator().rebalanceNodes();
+    System.err.println("Every shard has its planned replicas.");
+  }
+
+  @Command(
+      name = "drain",
+      description = "Moves every replica off a running or dead node, and revokes its token.")
+  void drainNode(
+      @Mixin OperatorOptions options,
+      @Parameters(paramLabel = "NODE", description = "Such as C1.") String name) {
+    options.createOperator().drainNode(name);
+    System.err.printf(
+        "%s votes in no shard, and its token is revoked. Stop it on its host with: leglock cluster down --only %s%n",
+        name, name);
+  }
+
+  @Command(name = "replace", description = "Adds a node, then drains a running or dead one.")
+  void replaceNode(
+      @Mixin OperatorOptions options,
+      @Mixin HostOptions host,
+      @Parameters(paramLabel = "NODE", description = "Such as C1.") String name) {
+    ProcessConfig oldNode =
+        options.getDirectory().readConfig().getProcess(name).requireRole("coordinator");
+    awaitStart(options, registerNode(options, host));
+    drainNode(options, oldNode.name());
+  }
+
+  private static ProcessConfig registerNode(OperatorOptions options, HostOptions hostOptions) {
+    Host host = new Host(hostOptions.name, hostOptions.zone);
+    ProcessConfig node = options.createOperator().registerNode(host);
+    System.out.println(node.name());
+    if (!isLocal(node)) {
+      ClusterDirectory directory = options.getDirectory();
+      HostBundles.writeBundle(directory, directory.readConfig(), host);
+      System.err.printf(
+          "Copy %s to its host, and there run: leglock cluster up --dir COPY --host %s%n",
+          HostBundles.getBundlePath(directory, host.name()), host.name());
+    }
+    return node;
+  }
+
+  private static void awaitStart(OperatorOptions options, ProcessConfig node) {
+    if (isLocal(node)) {
+      try (LocalCluster cluster = LocalCluster.openDetached(options.getDirectory())) {
+        cluster.start(node.name());
+        cluster.awaitListening(List.of(node.name()));
+      }
+    } else {
+      options.createOperator().awaitListening(node.name());
+    }
+  }
+
+  private static boolean isLocal(ProcessConfig node) {
+    return node.host().equals(Host.LOOPBACK.name());
+  }
+}

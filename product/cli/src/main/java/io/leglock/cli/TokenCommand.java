@@ -1,0 +1,78 @@
+package io.leglock.cli;
+
+import io.leglock.operations.Tokens;
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.TokenConfig;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Manages the bearer tokens of a cluster. */
+@Command(
+    name = "token",
+    description = "Creates, lists and revokes tokens that are scoped to accounts.")
+final class TokenCommand {
+  @Command(name = "create", description = "Prints a new token. The cluster stores only its hash.")
+  void createToken(
+      @Mixin OperatorOptions options,
+      @Parameters(paramLabel = "NAME", description = "Identifies the holder.") String name,
+      @Option(
+              names = "--accounts",
+              required = true,
+              split = ",",
+              paramLabel = "RANGE",
+              description = "Such as A0007,A0100-A0199, or all.")
+          List<String> accounts,
+      @Option(names = "--admin", description = "Also allow every operator command.")
+          boolean admin) {
+    String token = Tokens.generateToken();
+    TokenConfig entry = new TokenConfig(name, AccessPolicy.hashToken(token), accounts, admin);
+    options
+        .createConfigClient()
+        .changeConfig(
+            config ->
+                config.withTokens(
+                    Stream.concat(config.tokens().stream(), Stream.of(entry)).toList()));
+    System.out.println(token);
+  }
+
+  @Command(name = "list", description = "Prints each token's name, role and accounts.")
+  void listTokens(@Mixin OperatorOptions options) {
+    for (TokenConfig token : options.createConfigClient().fetchOrReadConfig().tokens()) {
+      System.out.println(
+          String.join(
+              "\t",
+              token.name(),
+              token.admin() ? "admin" : "trader",
+              String.join(",", token.accounts())));
+    }
+  }
+
+  @Command(name = "revoke", description = "Revokes a token, on open connections too.")
+  void revokeToken(
+      @Mixin OperatorOptions options,
+      @Parameters(paramLabel = "NAME", description = "As `token list` prints it.") String name) {
+
+    options.createConfigClient().changeConfig(config -> removeToken(config, name));
+  }
+
+  private static ClusterConfig removeToken(ClusterConfig config, String name) {
+    List<TokenConfig> remaining =
+        config.tokens().stream().filter(token -> !token.name().equals(name)).toList();
+    if (remaining.size() == config.tokens().size()) {
+      throw new IllegalArgumentException(
+          "token \"" + name + "\" is unknown: see `leglock token list`");
+    }
+
+    if (config.coordinators().stream()
+        .anyMatch(node -> !node.drained() && Tokens.getServiceTokenName(node).equals(name))) {
+      throw new IllegalArgumentException(
+          "token \"" + name + "\" is in use by the gateways of its node: drain the node first");
+    }
+    return config.withTokens(remaining);
+  }
+}

@@ -1,0 +1,57 @@
+package io.leglock.cli.trade;
+
+import io.leglock.cli.ClusterOption;
+import io.leglock.client.LeglockClient;
+import io.leglock.operations.ClusterException;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.runtime.config.ClusterDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options with which a command reaches a cluster as a trader. */
+final class ClientOptions {
+  @Mixin private ClusterOption cluster = new ClusterOption();
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "Default: the token in $LEGLOCK_TOKEN, or else DIRECTORY/admin.token.")
+  private @Nullable Path tokenFile;
+
+  Catalog readCatalog() {
+    return cluster.getDirectory().readConfig().toTopology().catalog();
+  }
+
+  /** Waits for the cluster, so that connecting uses none of a group's start timeout. */
+  LeglockClient connectClient() throws IOException {
+    ClusterDirectory directory = cluster.getDirectory();
+    String token = tokenFile == null ? System.getenv("LEGLOCK_TOKEN") : Files.readString(tokenFile);
+    LeglockClient client =
+        directory.connectClient(
+            directory.readConfig(),
+            Objects.requireNonNullElseGet(token, directory::readAdminToken));
+    try {
+      awaitReply(client.getTopology());
+      return client;
+    } catch (ClusterException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  static <T> T awaitReply(CompletableFuture<T> reply) {
+    try {
+      return reply.join();
+    } catch (CompletionException e) {
+      throw new ClusterException(
+          String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage()), e);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.leglock.cli.trade;
+
+import io.leglock.client.FeedBatch;
+import io.leglock.client.LeglockClient;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.runtime.config.AtomicFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Prints the outcome feed. */
+@Command(name = "feed", description = "Prints the outcomes of the token's accounts as JSON Lines.")
+public final class FeedCommand implements Callable<Integer> {
+  private static final int POLL_INTERVAL_MS = 100;
+
+  @Mixin private ClientOptions options = new ClientOptions();
+
+  @Option(
+      names = "--cursor-file",
+      paramLabel = "FILE",
+      description = "Resumes from this file if it exists, and updates it after each page.")
+  private @Nullable Path cursorFile;
+
+  @Option(names = "--follow", description = "Keeps waiting for new outcomes.")
+  private boolean follow;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    String cursor =
+        cursorFile == null || Files.notExists(cursorFile)
+            ? LeglockClient.FIRST_CURSOR
+            : Files.readString(cursorFile).strip();
+    ResultPrinter printer = new ResultPrinter();
+    try (LeglockClient client = options.connectClient()) {
+      while (true) {
+        FeedBatch batch = ClientOptions.awaitReply(client.readFeed(cursor));
+        for (FinalGroup entry : batch.groups()) {
+          printer.printGroup(entry.group(), entry.outcome());
+        }
+        // The cursor is saved after the output, so an interruption repeats a page but loses none.
+        printer.flushOutput();
+        if (cursorFile != null && !batch.cursor().equals(cursor)) {
+          AtomicFiles.writeText(cursorFile, batch.cursor() + "\n");
+        }
+        cursor = batch.cursor();
+        if (batch.atEnd()) {
+          if (!follow) {
+            return 0;
+          }
+          Thread.sleep(POLL_INTERVAL_MS);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.leglock.gateway.fix;
+
+import io.leglock.client.LeglockClient;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.tcp.TcpServer;
+import io.netty.handler.flush.FlushConsolidationHandler;
+
+/**
+ * A FIX 4.4 acceptor. QuickFIX/J provides the session layer, the parser and the dictionary. Netty
+ * provides the sockets, so that a connection is authenticated before it can reach a session, and
+ * every buffer has a limit.
+ */
+public final class FixGateway implements AutoCloseable {
+  /** The TargetCompID of every initiator. */
+  public static final String COMP_ID = "LEGLOCK";
+
+  private static final int MAX_CONNECTIONS = 4_096;
+  private static final int MAX_WRITES_PER_FLUSH = 64;
+
+  private final TcpServer server;
+
+  /** Starts listening. The token of {@code client} must cover all accounts. */
+  public FixGateway(FixSettings settings, LeglockClient client, Metrics metrics) {
+    FixEngines.getDictionary(); // Otherwise the first logon would wait for it.
+    SessionRegistry sessions = new SessionRegistry(settings, client, metrics);
+
+    server = new TcpServer("fix", TcpServer.TRADING_EVENT_LOOP_COUNT);
+    server.bindPort(
+        settings.listen(),
+        settings.serverTls(),
+        MAX_CONNECTIONS,
+        metrics,
+        (channel, usage) -> {
+          TlsVersionSelector.addToPipeline(channel.pipeline());
+          channel
+              .pipeline()
+              .addLast(
+                  new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
+                  new FixFrameDecoder(),
+                  new FixConnection(channel, usage, sessions, metrics));
+        });
+  }
+
+  public int getPort() {
+    return server.getPort();
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+}

@@ -1,0 +1,44 @@
+package io.leglock.gateway.http;
+
+import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.runtime.http.ProblemException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** Limits each token's open requests, so that one caller cannot fill the gateway's client. */
+final class TokenQuota {
+  private final Map<String, Semaphore> permitsByGrantName = new ConcurrentHashMap<>();
+  private final String requestKind;
+  private final int maxOpenCount;
+
+  TokenQuota(String requestKind, int maxOpenCount) {
+    this.requestKind = requestKind;
+    this.maxOpenCount = maxOpenCount;
+  }
+
+  <T> CompletableFuture<T> runRequest(Grant grant, Supplier<CompletableFuture<T>> request) {
+    Semaphore permits =
+        permitsByGrantName.computeIfAbsent(grant.name(), name -> new Semaphore(maxOpenCount));
+    if (!permits.tryAcquire()) {
+      throw new ProblemException(
+          ErrorCode.RATE_LIMITED,
+          "token \""
+              + grant.name()
+              + "\" has "
+              + maxOpenCount
+              + " open "
+              + requestKind
+              + " on this node");
+    }
+    try {
+      return request.get().whenComplete((result, failure) -> permits.release());
+    } catch (RuntimeException e) {
+      permits.release();
+      throw e;
+    }
+  }
+}

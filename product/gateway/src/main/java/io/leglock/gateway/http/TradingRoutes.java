@@ -1,0 +1,218 @@
+package io.leglock.gateway.http;
+
+import io.leglock.client.ClientSettings;
+import io.leglock.client.FeedBatch;
+import io.leglock.client.GroupResult;
+import io.leglock.client.LeglockClient;
+import io.leglock.gateway.json.GroupJson;
+import io.leglock.gateway.json.GroupRequest;
+import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.runtime.http.ApiRequest;
+import io.leglock.runtime.http.ApiResponse;
+import io.leglock.runtime.http.ProblemException;
+import io.leglock.runtime.http.Route;
+import io.leglock.runtime.http.Route.Access;
+import io.leglock.runtime.tcp.InputDelay;
+import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
+
+/**
+ * Submission, status, the outcome feed and the kill switch. The client's own token covers every
+ * account, so each handler checks the caller's grant.
+ */
+final class TradingRoutes {
+  private static final String GROUPS_PATH = "/v1/groups";
+  private static final String KILL_SWITCH_PATH = "/v1/kill-switch";
+
+  private final TokenQuota groupQuota = new TokenQuota("group requests", 8_192);
+  private final TokenQuota feedQuota = new TokenQuota("feed reads", 8);
+  private final LeglockClient client;
+  private final Catalog catalog;
+  private final Executor workers;
+  private final InputDelay inputDelay;
+
+  TradingRoutes(LeglockClient client, Catalog catalog, Executor workers, InputDelay inputDelay) {
+    this.inputDelay = inputDelay;
+    this.client = client;
+    this.catalog = catalog;
+    this.workers = workers;
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        new Route(
+            HttpMethod.POST,
+            GROUPS_PATH,
+            Access.TOKEN,
+            Route.MAX_BODY_BYTES,
+            true,
+            this::submitGroup),
+        new Route(HttpMethod.GET, GROUPS_PATH + "/{id}", Access.TOKEN, this::readStatusByPath),
+        new Route(HttpMethod.GET, GROUPS_PATH, Access.TOKEN, this::readStatusByQuery),
+        new Route(HttpMethod.GET, "/v1/outcomes", Access.TOKEN, this::readFeed),
+        new Route(
+            HttpMethod.PUT, KILL_SWITCH_PATH, Access.ADMIN, request -> setHalted(request, true)),
+        new Route(
+            HttpMethod.DELETE,
+            KILL_SWITCH_PATH,
+            Access.ADMIN,
+            request -> setHalted(request, false)));
+  }
+
+  private CompletableFuture<ApiResponse> submitGroup(ApiRequest request) {
+    request.validateParameters();
+    GroupRequest submission = GroupJson.readRequest(request.body);
+    if (submission.atMicros() != null) {
+      throw ProblemException.ofInvalid(
+          "atMicros " + submission.atMicros() + " is valid only in a trace file");
+    }
+    Group group = submission.group();
+    catalog.validateGroup(group);
+    authorizeAccount(request.grant, group.id().account());
+    Duration timeout =
+        Objects.requireNonNullElse(submission.timeout(), ClientSettings.DEFAULT_START_TIMEOUT);
+    return groupQuota
+        .runRequest(request.grant, () -> client.trySubmit(group, inputDelay.subtractFrom(timeout)))
+        .thenApply(TradingRoutes::toResponse);
+  }
+
+  private CompletableFuture<ApiResponse> readStatusByPath(ApiRequest request) {
+    request.validateParameters("account");
+    return readStatus(request, request.uri.path().substring(GROUPS_PATH.length() + 1));
+  }
+
+  /** For the IDs "." and "..", which HTTP clients remove from a path. */
+  private CompletableFuture<ApiResponse> readStatusByQuery(ApiRequest request) {
+    request.validateParameters("account", "id");
+    return readStatus(request, request.requireParameter("id"));
+  }
+
+  private CompletableFuture<ApiResponse> readStatus(ApiRequest request, String idText) {
+    GroupId id =
+        new GroupId(parseAccount(request.grant, request.requireParameter("account")), idText);
+    catalog.validateId(id);
+    return groupQuota
+        .runRequest(request.grant, () -> client.getStatus(id))
+        .thenApply(TradingRoutes::toResponse);
+  }
+
+  private CompletableFuture<ApiResponse> readFeed(ApiRequest request) {
+    request.validateParameters("account", "cursor");
+    int selectedAccount = parseOptionalAccount(request);
+    IntPredicate isVisible =
+        selectedAccount == LeglockClient.ALL_ACCOUNTS
+            ? request.grant::allowsAccount
+            : account -> account == selectedAccount;
+    String cursor = request.findParameter("cursor").orElse(LeglockClient.FIRST_CURSOR);
+    // A page can have thousands of groups, so neither the client nor an event loop encodes it.
+    return feedQuota.runRequest(
+        request.grant,
+        () ->
+            client.readFeed(cursor).thenApplyAsync(batch -> encodeFeed(batch, isVisible), workers));
+  }
+
+  private CompletableFuture<ApiResponse> setHalted(ApiRequest request, boolean halted) {
+    request.validateParameters("account", "issuedAt");
+    if (request.body.length > 0) {
+      throw ProblemException.ofInvalid("the body is not empty: pass account as a query parameter");
+    }
+    int account = parseOptionalAccount(request);
+    ApiResponse response =
+        ApiResponse.ofJson(
+            out -> {
+              out.writeStartObject();
+              out.writeStringField(
+                  "account",
+                  account == LeglockClient.ALL_ACCOUNTS
+                      ? null
+                      : NameFormat.ACCOUNT.format(account));
+              out.writeBooleanField("halted", halted);
+              out.writeEndObject();
+            });
+    return client
+        .setHalted(account, halted, halted ? Duration.ZERO : computeAge(request))
+        .thenApply(unused -> response);
+  }
+
+  /**
+   * {@code issuedAt} can only make a request older, so a fast clock at the caller weakens nothing.
+   */
+  private static Duration computeAge(ApiRequest request) {
+    Instant now = Instant.now();
+    Duration age = Duration.ofNanos(System.nanoTime() - request.arrivalNs);
+    try {
+      Instant issuedAt = request.findParameter("issuedAt").map(Instant::parse).orElse(now);
+      return Collections.max(List.of(age, Duration.between(issuedAt, now)));
+    } catch (DateTimeParseException e) {
+      throw ProblemException.ofInvalid(
+          "issuedAt \""
+              + e.getParsedString()
+              + "\" is invalid: expected a time such as 2027-01-08T15:04:05.123Z");
+    }
+  }
+
+  private int parseOptionalAccount(ApiRequest request) {
+    return request
+        .findParameter("account")
+        .map(name -> parseAccount(request.grant, name))
+        .orElse(LeglockClient.ALL_ACCOUNTS);
+  }
+
+  private int parseAccount(Grant grant, String name) {
+    int account = NameFormat.ACCOUNT.parse(name.toUpperCase(Locale.ROOT));
+    catalog.validateId(new GroupId(account, name));
+    authorizeAccount(grant, account);
+    return account;
+  }
+
+  private static void authorizeAccount(Grant grant, int account) {
+    if (!grant.allowsAccount(account)) {
+      throw new ProblemException(
+          ErrorCode.FORBIDDEN,
+          "token \""
+              + grant.name()
+              + "\" does not cover account "
+              + NameFormat.ACCOUNT.format(account));
+    }
+  }
+
+  private static ApiResponse toResponse(GroupResult result) {
+    if (result.errorCode() != null) {
+      return ProblemException.ofClusterError(result.errorCode(), result.detail()).toResponse();
+    }
+    Group group = Objects.requireNonNull(result.group());
+    return ApiResponse.ofDeferredJson(out -> GroupJson.writeStatus(out, group, result.outcome()));
+  }
+
+  private static ApiResponse encodeFeed(FeedBatch batch, IntPredicate isVisible) {
+    return ApiResponse.ofJson(
+        out -> {
+          out.writeStartObject();
+          out.writeStringField("cursor", batch.cursor());
+          out.writeBooleanField("atEnd", batch.atEnd());
+          out.writeArrayFieldStart("groups");
+          for (FinalGroup entry : batch.groups()) {
+            if (isVisible.test(entry.group().id().account())) {
+              GroupJson.writeStatus(out, entry.group(), entry.outcome());
+            }
+          }
+          out.writeEndArray();
+          out.writeEndObject();
+        });
+  }
+}

@@ -1,0 +1,148 @@
+package io.leglock.operations;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.runtime.ClusterHttpClient;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.config.YamlFiles;
+import io.leglock.runtime.fault.FaultRequest;
+import io.leglock.runtime.monitor.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+
+/** Reads and changes the state of processes over HTTP, from any host. It is thread-safe. */
+public final class AdminClient {
+  private static final int MAX_CONCURRENT_REQUESTS = 64;
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final ClusterDirectory directory;
+  private final ClusterConfig config;
+  private final ClusterHttpClient http;
+
+  public AdminClient(ClusterDirectory directory) {
+    this(directory, directory.readConfig());
+  }
+
+  AdminClient(ClusterDirectory directory, ClusterConfig config) {
+    this.directory = directory;
+    this.config = config;
+    http = new ClusterHttpClient(directory, config, this::readToken);
+  }
+
+  public boolean isListening(String name) {
+    return isAnswered(name, "/health");
+  }
+
+  public boolean isReady(String name) {
+    return isAnswered(name, "/ready");
+  }
+
+  /** Asks all of {@code processes} at once. The unreachable ones are part of the result. */
+  public ClusterHealth fetchHealth(List<ProcessConfig> processes) {
+    return ClusterHealth.assessReports(config, callConcurrently(processes, this::fetchReport));
+  }
+
+  /** Returns the node index of each shard's leader, or -1 where no reachable node leads. */
+  public int[] fetchLeaderNodes() {
+    return fetchHealth(config.coordinators()).shards().stream()
+        .mapToInt(
+            shard -> shard.leader() == null ? -1 : NameFormat.COORDINATOR.parse(shard.leader()))
+        .toArray();
+  }
+
+  /** Returns the value of each Prometheus series, keyed like {@code name{label="value"}}. */
+  public Map<String, Double> fetchMetrics(String name) throws IOException {
+    return http.fetchMetrics(config.getProcess(name));
+  }
+
+  public void injectFault(String name, FaultRequest request) throws IOException {
+    sendCommand(name, FaultRequest.PATH, YamlFiles.formatValue(request));
+  }
+
+  byte[] sendCommand(String name, String path, String body) throws IOException {
+    return http.sendCommand(config.getProcess(name), path, body);
+  }
+
+  /** Returns the committed config revision of each reachable process. It sends no token. */
+  Map<String, Long> fetchRevisions(List<ProcessConfig> processes) {
+    Map<String, Long> revisions = callConcurrently(processes, this::fetchRevision);
+    revisions.values().removeIf(revision -> revision < 0);
+    return revisions;
+  }
+
+  private long fetchRevision(String name) {
+    try {
+      return http.fetchConfigRevision(config.getProcess(name));
+    } catch (IOException e) {
+      return -1;
+    }
+  }
+
+  private ProcessReport fetchReport(String name) {
+    try {
+      NodeStatus status = fetchNodeStatus(name);
+      return new ProcessReport(
+          true,
+          status.waitReason(),
+          http.fetchConfigRevision(config.getProcess(name)),
+          status.shards(),
+          status.metrics().stream()
+              .anyMatch(sample -> sample.name().equals("kill_switches") && sample.value() > 0));
+    } catch (IOException e) {
+      return new ProcessReport(false, String.valueOf(e.getMessage()), 0, List.of(), false);
+    }
+  }
+
+  private NodeStatus fetchNodeStatus(String name) throws IOException {
+    return JSON.readValue(
+        http.sendQuery(config.getProcess(name), NodeStatus.PATH), NodeStatus.class);
+  }
+
+  private boolean isAnswered(String name, String path) {
+    try {
+      http.sendQuery(config.getProcess(name), path);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** A coordinator's host has no admin token, but its service token grants the same. */
+  private String readToken() {
+    if (!Files.exists(directory.getAdminTokenFile())) {
+      for (ProcessConfig node : config.coordinators()) {
+        if (!node.drained() && Files.exists(directory.getServiceTokenFile(node.name()))) {
+          return directory.readServiceToken(node.name());
+        }
+      }
+    }
+    return directory.readAdminToken();
+  }
+
+  private static <T> Map<String, T> callConcurrently(
+      List<ProcessConfig> processes, Function<String, T> call) {
+    ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_REQUESTS);
+    try {
+      Map<String, CompletableFuture<T>> futures = new LinkedHashMap<>();
+      for (ProcessConfig process : processes) {
+        futures.put(
+            process.name(),
+            CompletableFuture.supplyAsync(() -> call.apply(process.name()), executor));
+      }
+      Map<String, T> results = new LinkedHashMap<>();
+      futures.forEach((name, future) -> results.put(name, future.join()));
+      return results;
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.leglock.operations;
+
+import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.config.ShardConfig;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The reports of a cluster's processes by name, and what they say about each shard. */
+public record ClusterHealth(
+    ClusterConfig config, Map<String, ProcessReport> reports, List<ShardHealth> shards) {
+  static ClusterHealth assessReports(ClusterConfig config, Map<String, ProcessReport> reports) {
+    Map<Integer, Map<String, ShardStatus>> replicas = new HashMap<>();
+    reports.forEach(
+        (name, report) ->
+            report
+                .shards()
+                .forEach(
+                    status ->
+                        replicas
+                            .computeIfAbsent(status.shard(), shard -> new TreeMap<>())
+                            .put(name, status)));
+    Predicate<String> isReachable =
+        name -> Optional.ofNullable(reports.get(name)).filter(ProcessReport::reachable).isPresent();
+    List<ShardHealth> shards = new ArrayList<>();
+    for (ShardConfig shard : config.shards()) {
+      int index = shards.size();
+      shards.add(
+          ShardHealth.assessShard(
+              index, shard.nodes(), replicas.getOrDefault(index, Map.of()), isReachable));
+    }
+    return new ClusterHealth(config, reports, shards);
+  }
+
+  /** Describes the first shard or process that is not healthy, or returns null. */
+  public @Nullable String findProblem() {
+    String shardProblem = findShardBelow(ShardHealth.State.HEALTHY);
+    if (shardProblem != null) {
+      return shardProblem;
+    }
+    for (ProcessConfig process : config.listProcesses()) {
+      ProcessReport report = reports.get(process.name());
+      if (!process.drained() && report != null && report.waitReason() != null) {
+        return process.name() + ": " + report.waitReason();
+      }
+    }
+    return shards.stream()
+        .filter(shard -> !shard.problems().isEmpty())
+        .findFirst()
+        .map(ShardHealth::describeProblems)
+        .orElse(null);
+  }
+
+  /** Describes the worst shard whose state is worse than {@code minimum}, or returns null. */
+  @Nullable String findShardBelow(ShardHealth.State minimum) {
+    return shards.stream()
+        .filter(shard -> shard.state().compareTo(minimum) < 0)
+        .min(Comparator.comparing(ShardHealth::state))
+        .map(ShardHealth::describeProblems)
+        .orElse(null);
+  }
+}

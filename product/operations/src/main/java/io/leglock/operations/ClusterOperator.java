@@ -1,0 +1,131 @@
+package io.leglock.operations;
+
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.FileLocks;
+import io.leglock.runtime.config.ProcessConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes a running cluster. Each change is a new revision of the config, toward which the nodes
+ * converge by themselves, so an interrupted operation leaves nothing to repair.
+ */
+public final class ClusterOperator {
+  private final ClusterDirectory directory;
+  private final Duration timeout;
+  private final Consumer<String> progress;
+  private final ConfigClient configClient;
+
+  /** {@code timeout} bounds each wait for the cluster. */
+  public ClusterOperator(ClusterDirectory directory, Duration timeout, Consumer<String> progress) {
+    this.directory = directory;
+    this.timeout = timeout;
+    this.progress = progress;
+    configClient = new ConfigClient(directory, timeout, progress);
+  }
+
+  /** Adds a coordinator node with no replica to the config, and writes its credentials. */
+  public ProcessConfig registerNode(Host host) {
+    // Two commands would otherwise write different credentials under one node name.
+    ClusterConfig config =
+        FileLocks.callLocked(
+            directory.root().resolve(".provision.lock"),
+            () ->
+                configClient.changeConfig(
+                    current -> Provisioner.provisionNode(directory, current, host)));
+    return config.coordinators().get(config.coordinators().size() - 1);
+  }
+
+  public void awaitListening(String name) {
+    AdminClient admin = new AdminClient(directory);
+    waitWithProgress(() -> admin.isListening(name) ? null : name + " is not listening");
+  }
+
+  /** Spreads replicas and leaders over the nodes that are not drained, and waits for the moves. */
+  public void rebalanceNodes() {
+    movePlacement(ClusterConfig::coordinators);
+  }
+
+  /** Revokes a running or dead node's token, and waits until its replicas have moved. */
+  public void drainNode(String name) {
+    movePlacement(
+        config -> {
+          ProcessConfig node = config.getProcess(name).requireRole("coordinator");
+          List<ProcessConfig> nodes = new ArrayList<>(config.coordinators());
+          nodes.set(node.getIndex(), node.markDrained());
+          return nodes;
+        });
+  }
+
+  /** Restarts local processes one at a time, each only while every shard has all its replicas. */
+  public void restartProcesses(LocalCluster cluster, List<String> names) {
+    for (String name : names) {
+      awaitShards(ShardHealth.State.HEALTHY);
+      progress.accept("Restarting " + name + ".");
+      cluster.stop(name);
+      cluster.start(name);
+      cluster.awaitReady(List.of(name));
+    }
+    awaitShards(ShardHealth.State.HEALTHY);
+  }
+
+  public void awaitHealthy() {
+    awaitHealth(ClusterConfig::listProcesses, ClusterHealth::findProblem);
+  }
+
+  private void movePlacement(Function<ClusterConfig, List<ProcessConfig>> listNodes) {
+    // Only a leader can change a membership, so no move starts until every shard has one.
+    awaitShards(ShardHealth.State.MOVING);
+    Map<String, ProcessReport> reports = fetchHealth(ClusterConfig::coordinators).reports();
+    configClient.changeConfig(
+        current -> {
+          ClusterConfig next = PlacementPlanner.planRebalance(current, listNodes.apply(current));
+          requireReachableTargets(current, next, reports);
+          return next;
+        });
+    awaitShards(ShardHealth.State.DEGRADED);
+  }
+
+  private static void requireReachableTargets(
+      ClusterConfig current, ClusterConfig next, Map<String, ProcessReport> reports) {
+    for (int shard = 0; shard < next.shards().size(); shard++) {
+      for (String name : next.shards().get(shard).nodes()) {
+        ProcessReport report = reports.get(name);
+        if (!current.shards().get(shard).nodes().contains(name)
+            && (report == null || !report.reachable())) {
+          throw new ClusterException(
+              "%s would receive a replica of shard %d, but it is down: start it or drain it first"
+                  .formatted(name, shard));
+        }
+      }
+    }
+  }
+
+  private ClusterHealth fetchHealth(Function<ClusterConfig, List<ProcessConfig>> listProcesses) {
+    ClusterConfig config = directory.readConfig();
+    return new AdminClient(directory, config).fetchHealth(listProcesses.apply(config));
+  }
+
+  private void awaitShards(ShardHealth.State minimum) {
+    awaitHealth(ClusterConfig::coordinators, health -> health.findShardBelow(minimum));
+  }
+
+  private void awaitHealth(
+      Function<ClusterConfig, List<ProcessConfig>> listProcesses,
+      Function<ClusterHealth, @Nullable String> findProblem) {
+    ClusterConfig config = directory.readConfig();
+    AdminClient admin = new AdminClient(directory, config);
+    waitWithProgress(() -> findProblem.apply(admin.fetchHealth(listProcesses.apply(config))));
+  }
+
+  private void waitWithProgress(Supplier<@Nullable String> findWaitReason) {
+    Polling.waitUntilClear(timeout, findWaitReason, progress);
+  }
+}

@@ -1,0 +1,140 @@
+package io.leglock.operations;
+
+import static io.leglock.protocol.validation.FieldChecks.requireRange;
+
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ShardConfig;
+import io.leglock.runtime.config.VenueSettings;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The size and settings of a cluster to create. Setters return this object. */
+public final class ClusterSpec {
+  public static final int DEFAULT_NODE_COUNT = 3;
+
+  int venueCount = 4;
+  int nodeCount = DEFAULT_NODE_COUNT;
+  int laneCount = 2;
+  int lockTtlMs = 50;
+  int symbolCount = 1_000;
+  int accountCount = 3_000;
+  boolean faultControl;
+  boolean fix;
+  @Nullable Boolean tls;
+  @Nullable String secret;
+  private int replicaCount;
+  private int shardCount;
+  private IntFunction<VenueSettings> venueSettings = venue -> createDefaultSettings();
+
+  public ClusterSpec setVenueCount(int count) {
+    requireRange("venue count", count, 1, ClusterConfig.MAX_PROCESS_COUNT);
+    venueCount = count;
+    return this;
+  }
+
+  public ClusterSpec setNodeCount(int count) {
+    requireRange("node count", count, 1, ClusterConfig.MAX_PROCESS_COUNT);
+    nodeCount = count;
+    return this;
+  }
+
+  /** The default is 3, or the node count if that is lower. */
+  public ClusterSpec setReplicaCount(int count) {
+    requireRange("replica count", count, 1, ShardConfig.MAX_REPLICA_COUNT);
+    replicaCount = count;
+    return this;
+  }
+
+  public ClusterSpec setLaneCount(int count) {
+    requireRange("lane count", count, 1, ClusterConfig.MAX_LANE_COUNT);
+    laneCount = count;
+    return this;
+  }
+
+  /** The default gives each lane of each node one shard to lead. */
+  public ClusterSpec setShardCount(int count) {
+    requireRange("shard count", count, 1, ClusterConfig.MAX_SHARD_COUNT);
+    shardCount = count;
+    return this;
+  }
+
+  public ClusterSpec setLockTtlMs(int ttlMs) {
+    lockTtlMs = ttlMs;
+    return this;
+  }
+
+  public ClusterSpec setSymbolCount(int count) {
+    symbolCount = count;
+    return this;
+  }
+
+  public ClusterSpec setAccountCount(int count) {
+    accountCount = count;
+    return this;
+  }
+
+  public ClusterSpec setFaultControl(boolean enabled) {
+    faultControl = enabled;
+    return this;
+  }
+
+  /** Sets whether each coordinator node runs a FIX gateway. */
+  public ClusterSpec setFix(boolean enabled) {
+    fix = enabled;
+    return this;
+  }
+
+  /** By default, a cluster uses TLS unless all its hosts are loopback. */
+  public ClusterSpec setTls(boolean enabled) {
+    tls = enabled;
+    return this;
+  }
+
+  public ClusterSpec setVenueSettings(IntFunction<VenueSettings> settingsByVenue) {
+    venueSettings = settingsByVenue;
+    return this;
+  }
+
+  /** Derives the cluster ID and the tokens in the config from {@code newSecret}, not at random. */
+  public ClusterSpec setSecret(String newSecret) {
+    secret = newSecret;
+    return this;
+  }
+
+  String createClusterId() {
+    return UUID.nameUUIDFromBytes(createToken("cluster-id").getBytes(StandardCharsets.UTF_8))
+        .toString();
+  }
+
+  String createToken(String name) {
+    return secret == null
+        ? Tokens.generateToken()
+        : "llk_" + AccessPolicy.hashToken(name + ":" + secret);
+  }
+
+  public int getNodeCount() {
+    return nodeCount;
+  }
+
+  int getReplicaCount() {
+    return replicaCount == 0 ? Math.min(3, nodeCount) : replicaCount;
+  }
+
+  int getShardCount() {
+    return shardCount == 0 ? nodeCount * laneCount : shardCount;
+  }
+
+  VenueSettings getVenueSettings(int venue) {
+    return venueSettings.apply(venue);
+  }
+
+  private VenueSettings createDefaultSettings() {
+    VenueSettings.Throttle throttle = VenueSettings.DEFAULT.throttle();
+    int sessionCount = Math.max(throttle.sessionCount(), getShardCount());
+    return VenueSettings.DEFAULT.withThrottle(
+        new VenueSettings.Throttle(sessionCount, throttle.windowLimit(), throttle.overflow()));
+  }
+}

@@ -1,0 +1,246 @@
+package io.leglock.operations;
+
+import io.leglock.runtime.config.ProcessConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The JVM options of every Leglock process. The environment variables {@code
+ * LEGLOCK_COORDINATOR_OPTIONS}, {@code LEGLOCK_VENUE_OPTIONS}, {@code LEGLOCK_GATEWAY_OPTIONS} and,
+ * for other commands, {@code LEGLOCK_OPTIONS} append to them.
+ */
+public final class JvmOptions {
+  /** The JVM logs to stdout by default, which would corrupt a command's data. */
+  private static final String NO_STDOUT_LOG = "-Xlog:all=off:stdout";
+
+  private static final List<String> COMMON =
+      List.of(
+          NO_STDOUT_LOG,
+          "-Xlog:all=warning:stderr",
+          "-XX:+DisplayVMOutputToStderr",
+          "-XX:+ExitOnOutOfMemoryError",
+          // The JVM writes a memory-mapped file at safepoints, where a busy disk stalls it.
+          "-XX:+PerfDisableSharedMem",
+          "--enable-native-access=ALL-UNNAMED",
+          "-Dio.netty.leakDetection.level=disabled",
+          "-Dio.netty.jfr.enabled=false");
+
+  private static final String SERVER_LOGGING = "-Dorg.slf4j.simpleLogger.log.io.leglock=info";
+
+  /** On a virtual machine, a collection that touches fresh pages pauses for over 100 ms. */
+  private static final String PRE_TOUCH = "-XX:+AlwaysPreTouch";
+
+  /**
+   * C2 compiles every branch, and assumes no type from a profile. Otherwise a node's failure sends
+   * the hot code of all its peers back to the interpreter; see journal/jvm-options.md. With no trap
+   * limit, every implicit exception would count as frequent and lose its stack trace.
+   */
+  private static final List<String> NO_SPECULATION =
+      List.of(
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          "-XX:-UseTypeSpeculation",
+          "-XX:TypeProfileLevel=0",
+          "-XX:-OmitStackTraceInFastThrow");
+
+  private static final Set<String> LATENCY_SENSITIVE_COMMANDS =
+      Set.of("coordinator", "gateway", "venue", "run", "load", "benchmark");
+
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final String GC_THREADS = "-XX:ParallelGCThreads=" + Math.min(4, CORE_COUNT);
+
+  /**
+   * The metaspace size avoids a full collection when late classes load. With the default tenuring
+   * threshold, each of the first seven collections would copy all start-up data.
+   */
+  private static final List<String> PARALLEL_GC =
+      List.of(
+          "-XX:+UseParallelGC",
+          GC_THREADS,
+          "-XX:MetaspaceSize=128m",
+          "-XX:MaxTenuringThreshold=1",
+          PRE_TOUCH);
+
+  /** Nearly every group waits for this venue's pauses, so they must be rare and short. */
+  private static final List<String> BUSY_VENUE =
+      joinLists(
+          PARALLEL_GC,
+          "-Xms1g",
+          "-Xmx2g",
+          "-Xmn768m",
+          "-XX:SurvivorRatio=22",
+          // Otherwise the survivor spaces shrink, and each backlog overflows into the old
+          // generation.
+          "-XX:-UseAdaptiveSizePolicy",
+          SERVER_LOGGING);
+
+  /** One C2 thread, with a third of the default work; see journal/jvm-options.md. */
+  private static final List<String> CHEAP_COMPILATION =
+      List.of(
+          "-XX:CICompilerCount=2",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=600",
+          "-XX:MaxInlineLevel=6");
+
+  /**
+   * Dozens share a machine, so each keeps few JVM threads, and compiles before the load is high.
+   */
+  private static final List<String> QUIET_VENUE =
+      joinLists(
+          CHEAP_COMPILATION,
+          "-XX:+UseSerialGC",
+          "-Xms128m",
+          "-Xmx2g",
+          "-Xmn64m",
+          "-XX:MaxTenuringThreshold=1",
+          PRE_TOUCH,
+          SERVER_LOGGING,
+          "-XX:CompileThresholdScaling=0.2");
+
+  /** A restarted node must take few cores from its neighbors; see journal/node-return.md. */
+  private static final List<String> COORDINATOR =
+      joinLists(
+          CHEAP_COMPILATION,
+          "-XX:+UseG1GC",
+          "-Xms1g",
+          "-Xmx3g",
+          // G1 would grow the heap under overload, and pre-touch the new regions inside a pause.
+          "-XX:GCTimeRatio=1",
+          PRE_TOUCH,
+          // One chunk, so one thread touches the whole initial heap.
+          "-XX:PreTouchParallelChunkSize=1g",
+          "-Xmn512m",
+          "-XX:MaxTenuringThreshold=2",
+          GC_THREADS,
+          SERVER_LOGGING);
+
+  /** Every request waits for a gateway's pauses. ZGC starts too slowly: journal/interfaces.md. */
+  private static final List<String> GATEWAY =
+      List.of(
+          "-XX:+UseParallelGC",
+          GC_THREADS,
+          "-Xms1g",
+          "-Xmx3g",
+          "-Xmn768m",
+          PRE_TOUCH,
+          SERVER_LOGGING);
+
+  /** The load generator and the checker allocate quickly on several threads. */
+  private static final List<String> BULK_COMMAND = joinLists(PARALLEL_GC, "-Xmn1g", "-Xms1500m");
+
+  /**
+   * These mostly wait, often beside loaded servers, from which the C2 compiler would take cores.
+   */
+  private static final List<String> OPERATOR_COMMAND =
+      List.of("-XX:+UseSerialGC", "-Xmn64m", "-XX:TieredStopAtLevel=1");
+
+  private static final List<String> OTHER_COMMAND = List.of("-XX:+UseSerialGC", "-Xmn64m");
+
+  private JvmOptions() {}
+
+  /** Returns the options for a {@code leglock} command, such as {@code venue} or {@code run}. */
+  public static List<String> listOptions(String command) {
+    return listOptions(command, QUIET_VENUE);
+  }
+
+  private static List<String> listOptions(String command, List<String> venueOptions) {
+    List<String> options = listCommandOptions(command, venueOptions);
+    if (LATENCY_SENSITIVE_COMMANDS.contains(command)) {
+      options.addAll(0, NO_SPECULATION);
+    }
+    return options;
+  }
+
+  private static List<String> listCommandOptions(String command, List<String> venueOptions) {
+    return switch (command) {
+      case "gateway" -> mergeOptions(GATEWAY, "LEGLOCK_GATEWAY_OPTIONS");
+      case "coordinator" -> mergeOptions(COORDINATOR, "LEGLOCK_COORDINATOR_OPTIONS");
+      case "venue" -> mergeOptions(venueOptions, "LEGLOCK_VENUE_OPTIONS");
+      case "run", "load", "benchmark", "check", "simulate" ->
+          mergeOptions(BULK_COMMAND, "LEGLOCK_OPTIONS");
+      case "demo", "cluster", "node", "token", "limit", "kill-switch" ->
+          mergeOptions(OPERATOR_COMMAND, "LEGLOCK_OPTIONS");
+      default -> mergeOptions(OTHER_COMMAND, "LEGLOCK_OPTIONS");
+    };
+  }
+
+  static List<String> listProcessOptions(ProcessConfig process) {
+    boolean isBusyVenue =
+        !process.isCoordinator() && process.getVenueSettings().books().expectsHeavyLoad();
+    return listOptions(process.getRole(), isBusyVenue ? BUSY_VENUE : QUIET_VENUE);
+  }
+
+  /** Returns the options for a process that {@link LocalCluster} starts beside the others. */
+  static List<String> listLocalClusterOptions(ProcessConfig process) {
+    List<String> options = listProcessOptions(process);
+    // With a whole cluster on two cores, the C2 compilers would delay groups past their TTL.
+    boolean lacksCores = ProcessConfig.isLoopback(process.host()) && CORE_COUNT <= 2;
+    if (lacksCores) {
+      options.add(0, "-XX:TieredStopAtLevel=1");
+    }
+    return options;
+  }
+
+  private static List<String> mergeOptions(List<String> defaults, String variable) {
+    List<String> options = new ArrayList<>(COMMON);
+    options.addAll(defaults);
+    if (System.getProperty("os.name").equals("Linux")) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    if (Runtime.version().feature() >= 25) {
+      options.add("-XX:+UseCompactObjectHeaders");
+    }
+    if (Runtime.version().feature() >= 23) {
+      options.add("--sun-misc-unsafe-memory-access=allow");
+    }
+    // The launcher script deletes no build that is named in a command line.
+    String home = System.getProperty("leglock.home");
+    if (home != null) {
+      options.add("-Dleglock.home=".concat(home));
+    }
+    String extra = System.getenv(variable);
+    if (extra != null && !extra.isBlank()) {
+      applyOverrides(options, List.of(extra.strip().split("\\s+")));
+      options.add(NO_STDOUT_LOG);
+    }
+    return options;
+  }
+
+  /** The last of two equal options wins, but two collectors or -Xms above -Xmx are an error. */
+  static void applyOverrides(List<String> options, List<String> overrides) {
+    if (overrides.stream().anyMatch(JvmOptions::selectsCollector)) {
+      options.removeIf(JvmOptions::selectsCollector);
+    }
+    if (findSmallestHeapBytes(overrides) < findSmallestHeapBytes(options)) {
+      options.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
+    }
+    options.addAll(overrides);
+  }
+
+  /** Returns the smallest -Xms or -Xmx in {@code options}, or infinity if there is none. */
+  private static double findSmallestHeapBytes(List<String> options) {
+    Pattern heapOption = Pattern.compile("-xm[sx](\\d+)([kmgt]?)");
+    return options.stream()
+        .map(option -> heapOption.matcher(option.toLowerCase(Locale.ROOT)))
+        .filter(Matcher::matches)
+        .mapToDouble(
+            size ->
+                Double.parseDouble(size.group(1)) * Math.pow(1024, " kmgt".indexOf(size.group(2))))
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  private static List<String> joinLists(List<String> first, String... others) {
+    List<String> options = new ArrayList<>(first);
+    options.addAll(List.of(others));
+    return options;
+  }
+
+  private static boolean selectsCollector(String option) {
+    return option.matches("-XX:\\+Use\\w+GC");
+  }
+}

@@ -1,0 +1,270 @@
+package io.leglock.operations;
+
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ProcessConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.agrona.IoUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts and controls the processes of a cluster on this machine, by name ({@code C0}, {@code
+ * V03}). It is thread-safe.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
+
+  private final ClusterDirectory directory;
+  private final boolean ownsProcesses;
+  private final Watchdog watchdog;
+  private final Map<String, ServerProcess> processes = new ConcurrentHashMap<>();
+  private final ClusterConfig config;
+  private @Nullable AdminClient adminClient;
+
+  private LocalCluster(ClusterDirectory directory, boolean ownsProcesses) {
+    this.directory = directory;
+    this.ownsProcesses = ownsProcesses;
+    config = directory.readConfig();
+    watchdog = new Watchdog();
+  }
+
+  /** Provisions a loopback cluster in {@code root} and opens it, with no process started. */
+  public static LocalCluster create(Path root, ClusterSpec spec) {
+    ClusterDirectory directory = new ClusterDirectory(root);
+    Provisioner.provisionLocal(directory, spec);
+    return open(directory);
+  }
+
+  /** The processes that the result starts end with {@link #close}, or with this JVM. */
+  public static LocalCluster open(ClusterDirectory directory) {
+    return new LocalCluster(directory, true);
+  }
+
+  /** The processes that the result starts outlive this JVM. */
+  public static LocalCluster openDetached(ClusterDirectory directory) {
+    return new LocalCluster(directory, false);
+  }
+
+  public ClusterDirectory getDirectory() {
+    return directory;
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public String getAdminToken() {
+    return directory.readAdminToken();
+  }
+
+  public synchronized AdminClient getAdminClient() {
+    if (adminClient == null) {
+      adminClient = new AdminClient(directory, config);
+    }
+    return adminClient;
+  }
+
+  public Path getDataDirectory(String name) {
+    return directory.getDataDirectory(config.getProcess(name));
+  }
+
+  /** Returns the names of all processes, coordinator nodes first. */
+  public List<String> listNames() {
+    return config.listProcesses().stream().map(ProcessConfig::name).toList();
+  }
+
+  /** Starts the processes that are down, except drained nodes, and waits until all are ready. */
+  public void startAll() {
+    List<String> names =
+        config.listProcesses().stream()
+            .filter(process -> !process.drained())
+            .map(ProcessConfig::name)
+            .toList();
+    names.forEach(this::start);
+    awaitReady(names);
+  }
+
+  /** Starts a process unless it runs. It does not wait for readiness. */
+  public void start(String name) {
+    getProcess(name).start(ownsProcesses ? watchdog : null);
+  }
+
+  /**
+   * Waits until the processes can serve groups. Throws at once if one exits unexpectedly, or
+   * reports a stopped shard.
+   */
+  public void awaitReady(Collection<String> names) {
+    awaitCondition(
+        names,
+        "ready",
+        name -> {
+          boolean isReady = getAdminClient().isReady(name);
+          if (!isReady) {
+            requireNoStoppedShard(names);
+          }
+          return isReady;
+        });
+  }
+
+  private void requireNoStoppedShard(Collection<String> names) {
+    List<ProcessConfig> nodes =
+        names.stream().map(config::getProcess).filter(ProcessConfig::isCoordinator).toList();
+    String problem = getAdminClient().fetchHealth(nodes).findShardBelow(ShardHealth.State.WAITING);
+    if (problem != null) {
+      throw new ClusterException(problem);
+    }
+  }
+
+  /** Waits until the processes listen, which does not depend on other hosts. */
+  public void awaitListening(Collection<String> names) {
+    awaitCondition(names, "listening", getAdminClient()::isListening);
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  public void kill(String name) {
+    killAll(List.of(name));
+  }
+
+  /** Sends SIGKILL to all of {@code names} before it waits for their exits. */
+  public void killAll(Collection<String> names) {
+    names.forEach(name -> getProcess(name).requestExit(true));
+    awaitExit(names, KILL_TIMEOUT);
+  }
+
+  /** Sends SIGTERM, on which a node hands its leaderships away, and waits for the exit. */
+  public void stop(String name) {
+    stopAll(List.of(name));
+  }
+
+  public void stopAll() {
+    stopAll(listNames());
+  }
+
+  /** Stops the coordinator nodes of {@code names} first, so that venues can finish open groups. */
+  public void stopAll(Collection<String> names) {
+    terminateAll(names.stream().filter(name -> config.getProcess(name).isCoordinator()).toList());
+    terminateAll(names);
+  }
+
+  /** Kills a process and starts it on its data. It does not wait for readiness. */
+  public void restart(String name) {
+    kill(name);
+    start(name);
+  }
+
+  public void pause(String name) {
+    findPid(name).ifPresent(pid -> watchdog.sendSignal("STOP", pid));
+  }
+
+  public void resume(String name) {
+    findPid(name).ifPresent(pid -> watchdog.sendSignal("CONT", pid));
+  }
+
+  /** Kills a process and deletes its data directory, as a disk failure would. */
+  public void killAndEraseDisk(String name) {
+    kill(name);
+    IoUtil.delete(getDataDirectory(name).toFile(), false);
+  }
+
+  public boolean isRunning(String name) {
+    return findPid(name).isPresent();
+  }
+
+  public OptionalLong findPid(String name) {
+    return getProcess(name).findHandle().stream().mapToLong(ProcessHandle::pid).findFirst();
+  }
+
+  /** Returns user plus system time, summed over the restarts that this object made. */
+  public Duration getCpuTime(String name) {
+    return getProcess(name).getCpuTime();
+  }
+
+  /** Describes each process that this object started and that is down without its request. */
+  public List<String> listUnexpectedExits() {
+    return listUnexpectedExits(listNames());
+  }
+
+  private List<String> listUnexpectedExits(Collection<String> names) {
+    return names.stream()
+        .map(name -> getProcess(name).findUnexpectedExit())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    // An interrupted caller still waits, since it may delete the directory next.
+    boolean interrupted = Thread.interrupted();
+    try (watchdog) {
+      if (ownsProcesses) {
+        killAll(listNames());
+      }
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private ServerProcess getProcess(String name) {
+    return processes.computeIfAbsent(
+        name.toUpperCase(Locale.ROOT), key -> new ServerProcess(directory, config.getProcess(key)));
+  }
+
+  private void terminateAll(Collection<String> names) {
+    for (String name : names) {
+      getProcess(name).requestExit(false);
+      resume(name);
+    }
+    try {
+      awaitExit(names, STOP_TIMEOUT);
+    } catch (ClusterException timeout) {
+      killAll(names);
+    }
+  }
+
+  private void awaitExit(Collection<String> names, Duration timeout) {
+    Polling.waitUntilClear(
+        timeout,
+        () ->
+            names.stream()
+                .filter(this::isRunning)
+                .findFirst()
+                .map(name -> name + " still runs")
+                .orElse(null));
+  }
+
+  private void awaitCondition(
+      Collection<String> names, String description, Predicate<String> condition) {
+    Deque<String> pending = new ArrayDeque<>(names);
+    Polling.waitUntilClear(
+        READY_TIMEOUT,
+        () -> {
+          while (!pending.isEmpty() && condition.test(pending.getFirst())) {
+            pending.removeFirst();
+          }
+          List<String> exits = listUnexpectedExits(names);
+          if (!exits.isEmpty()) {
+            throw new ClusterException(exits.get(0));
+          }
+          return pending.isEmpty()
+              ? null
+              : "%s is not %s: see `leglock cluster status` and %s"
+                  .formatted(
+                      pending.getFirst(), description, directory.getLogFile(pending.getFirst()));
+        });
+  }
+}

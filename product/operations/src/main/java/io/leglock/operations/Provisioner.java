@@ -1,0 +1,224 @@
+package io.leglock.operations;
+
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.config.ShardConfig;
+import io.leglock.runtime.config.TokenConfig;
+import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.YamlFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** Writes the config and the credentials of a new cluster. */
+public final class Provisioner {
+  private Provisioner() {}
+
+  /** Provisions a cluster on free loopback ports. */
+  public static ClusterConfig provisionLocal(ClusterDirectory directory, ClusterSpec spec) {
+    int portCount = spec.nodeCount * (spec.laneCount + 2) + spec.venueCount * 2;
+    return provisionHosts(
+        directory, spec, List.of(Host.LOOPBACK), PortAllocator.findFreePorts(portCount, Set.of()));
+  }
+
+  /** Provisions a cluster on {@code hosts}, each of which uses ports from {@code basePort} up. */
+  public static ClusterConfig provisionHosts(
+      ClusterDirectory directory, ClusterSpec spec, List<Host> hosts, int basePort) {
+    for (Path path : List.of(directory.configFile(), directory.root().resolve("data"))) {
+      if (Files.exists(path)) {
+        throw new IllegalArgumentException(
+            path + " already exists: a new cluster needs a new directory");
+      }
+    }
+    PortAllocator ports = new PortAllocator(basePort);
+    List<ProcessConfig> nodes = new ArrayList<>();
+    for (Host host : assignEvenly(hosts, Host.Role.COORDINATOR, spec.nodeCount)) {
+      nodes.add(createNode(nodes.size(), host, ports, spec.laneCount, spec.fix));
+    }
+    List<ProcessConfig> venues = new ArrayList<>();
+    for (Host host : assignVenues(hosts, spec.venueCount)) {
+      venues.add(createVenue(venues.size(), host, ports, spec.getVenueSettings(venues.size())));
+    }
+    List<ShardConfig> shards =
+        PlacementPlanner.planNewCluster(
+            nodes, spec.laneCount, spec.getShardCount(), spec.getReplicaCount());
+    List<TokenConfig> tokens = new ArrayList<>();
+    tokens.add(Tokens.issueAdminToken("admin", directory.getAdminTokenFile(), spec::createToken));
+    nodes.forEach(node -> tokens.add(Tokens.issueServiceToken(directory, node, spec::createToken)));
+    ClusterConfig config =
+        new ClusterConfig(
+            ClusterConfig.FORMAT_VERSION,
+            spec.createClusterId(),
+            ClusterConfig.FIRST_REVISION,
+            spec.laneCount,
+            spec.lockTtlMs,
+            spec.symbolCount,
+            spec.accountCount,
+            spec.faultControl,
+            spec.tls,
+            nodes,
+            venues,
+            shards,
+            tokens,
+            List.of());
+    issueMissingCredentials(directory, config);
+    // The config comes last, so a directory that has one is complete.
+    directory.writeConfig(config);
+    return config;
+  }
+
+  /**
+   * Writes the venue tokens, the audit token and the CAs, where they are missing, and the fallback
+   * config. Returns whether it created the CAs, and with them new certificates.
+   */
+  public static boolean issueMissingCredentials(ClusterDirectory directory, ClusterConfig config) {
+    boolean needsAuthorities =
+        config.usesTls() && !Files.exists(directory.getAuthorityFiles().venueCaFile());
+    if (needsAuthorities) {
+      Path caKeyFile = directory.getCaKeyFile(/* isCoordinator= */ true);
+      if (Files.exists(directory.getCaFile()) && !Files.exists(caKeyFile)) {
+        throw new IllegalArgumentException(
+            caKeyFile + " is missing: run `leglock cluster renew` on the operator's host");
+      }
+      // A single CA has signed the venues' certificates, which cannot be revoked, so it is
+      // replaced.
+      CertificateAuthority.createAuthority(
+          directory, config.clusterId(), /* isCoordinator= */ true);
+      CertificateAuthority.createAuthority(
+          directory, config.clusterId(), /* isCoordinator= */ false);
+      issueCertificates(directory, config);
+    }
+    Tokens.issueIfMissing(directory.getAuditTokenFile());
+    config
+        .venues()
+        .forEach(venue -> Tokens.issueIfMissing(directory.getVenueTokenFile(venue.name())));
+    directory.writeFallbackConfig(config);
+    return needsAuthorities;
+  }
+
+  /**
+   * Provisions one host's part of a cluster under the CAs of {@code source}. Every host that has a
+   * copy of {@code source} gets the same config.
+   */
+  public static void provisionOwnHost(
+      ClusterDirectory directory,
+      ClusterSpec spec,
+      List<Host> hosts,
+      int basePort,
+      String hostName,
+      ClusterDirectory source)
+      throws IOException {
+    Files.createDirectories(directory.root());
+    for (boolean isCoordinator : List.of(true, false)) {
+      Files.copy(
+          source.getAuthorityFiles().getCaFile(isCoordinator),
+          directory.getAuthorityFiles().getCaFile(isCoordinator));
+      Files.createSymbolicLink(
+          directory.getCaKeyFile(isCoordinator), source.getCaKeyFile(isCoordinator));
+    }
+    provisionHosts(directory, spec.setSecret(source.readAdminToken()), hosts, basePort)
+        .listProcesses()
+        .parallelStream()
+        .filter(process -> process.host().equals(hostName))
+        .forEach(process -> CertificateAuthority.issueCertificate(directory, process));
+  }
+
+  /** Writes a new key and certificate for every process that is not drained. */
+  public static void issueCertificates(ClusterDirectory directory, ClusterConfig config) {
+    config.listProcesses().parallelStream()
+        .filter(process -> !process.drained())
+        .forEach(process -> CertificateAuthority.issueCertificate(directory, process));
+  }
+
+  /** Writes the credentials of a new node, and returns the revision that includes it. */
+  static ClusterConfig provisionNode(ClusterDirectory directory, ClusterConfig config, Host host) {
+    if (ProcessConfig.isLoopback(host.name()) != config.isLoopback()) {
+      throw new IllegalArgumentException(
+          "host %s cannot join a cluster on %s: either every host is loopback or none is"
+              .formatted(host.name(), config.coordinators().get(0).host()));
+    }
+    List<ProcessConfig> nodes = new ArrayList<>(config.coordinators());
+    PortAllocator ports = new PortAllocator(findNextPort(config, host));
+    ProcessConfig node =
+        createNode(nodes.size(), host, ports, config.laneCount(), nodes.get(0).fixPort() != 0);
+    nodes.add(node);
+    if (config.usesTls()) {
+      CertificateAuthority.issueCertificate(directory, node);
+    }
+    List<TokenConfig> tokens = new ArrayList<>(config.tokens());
+    tokens.add(Tokens.issueServiceToken(directory, node, name -> Tokens.generateToken()));
+    return config.withTokens(tokens).withPlacement(nodes, config.shards());
+  }
+
+  private static int findNextPort(ClusterConfig config, Host host) {
+    TreeSet<Integer> assignedPorts = new TreeSet<>();
+    for (ProcessConfig process : config.listProcesses()) {
+      if (process.host().equals(host.name())) {
+        assignedPorts.addAll(process.listPorts(config.laneCount()));
+      }
+    }
+    if (config.isLoopback()) {
+      return PortAllocator.findFreePorts(config.laneCount() + 2, assignedPorts);
+    }
+    return assignedPorts.isEmpty() ? config.coordinators().get(0).port() : assignedPorts.last() + 1;
+  }
+
+  private static ProcessConfig createNode(
+      int node, Host host, PortAllocator ports, int laneCount, boolean fix) {
+    return new ProcessConfig(
+        NameFormat.COORDINATOR.format(node),
+        host.name(),
+        ports.allocatePorts(host.name(), laneCount),
+        ports.allocatePorts(host.name(), 1),
+        fix ? ports.allocatePorts(host.name(), 1) : 0,
+        host.zone(),
+        false,
+        null,
+        Map.of());
+  }
+
+  private static ProcessConfig createVenue(
+      int venue, Host host, PortAllocator ports, VenueSettings settings) {
+    int port = ports.allocatePorts(host.name(), 2);
+    Map<String, Object> overrides = YamlFiles.findOverrides(VenueSettings.DEFAULT, settings);
+    String name = NameFormat.VENUE.format(venue);
+    return new ProcessConfig(
+        name, host.name(), port, port + 1, 0, host.zone(), false, null, overrides);
+  }
+
+  /** Hosts with a fixed venue count get the lowest venue indexes, in list order. */
+  private static List<Host> assignVenues(List<Host> hosts, int venueCount) {
+    List<Host> assigned = new ArrayList<>();
+    hosts.forEach(host -> assigned.addAll(Collections.nCopies(host.venueCount(), host)));
+    if (assigned.size() > venueCount) {
+      throw new IllegalArgumentException(
+          "the host list assigns %d venues, but the venue count is %d"
+              .formatted(assigned.size(), venueCount));
+    }
+    List<Host> others = hosts.stream().filter(host -> host.venueCount() == 0).toList();
+    assigned.addAll(assignEvenly(others, Host.Role.VENUE, venueCount - assigned.size()));
+    return assigned;
+  }
+
+  private static List<Host> assignEvenly(List<Host> hosts, Host.Role role, int processCount) {
+    List<Host> eligible = hosts.stream().filter(host -> host.roles().contains(role)).toList();
+    if (eligible.isEmpty() && processCount > 0) {
+      throw new IllegalArgumentException(
+          "the host list has no host for %d processes of the role %s"
+              .formatted(processCount, role.name().toLowerCase(Locale.ROOT)));
+    }
+    return IntStream.range(0, processCount)
+        .mapToObj(index -> eligible.get(index % eligible.size()))
+        .toList();
+  }
+}

@@ -1,0 +1,170 @@
+package io.leglock.operations;
+
+import io.leglock.runtime.ServerRunner;
+import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.FileLocks;
+import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.server.ServerMain;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The operating-system process of one coordinator node or venue, across its restarts. */
+public final class ServerProcess {
+  /** A test tool, so this module cannot refer to the class. */
+  private static final String SIMULATOR_MAIN_CLASS = "io.leglock.venue.VenueServer";
+
+  private final ClusterDirectory directory;
+  private final ProcessConfig config;
+  private @Nullable Process child;
+  private boolean exitExpected;
+  private Duration earlierCpuTime = Duration.ZERO;
+  private Duration currentCpuTime = Duration.ZERO;
+
+  ServerProcess(ClusterDirectory directory, ProcessConfig config) {
+    this.directory = directory;
+    this.config = config;
+  }
+
+  /**
+   * Starts the process unless it runs.
+   *
+   * @param owner kills it when this JVM ends; if null, it runs on in its own session
+   */
+  synchronized void start(@Nullable Watchdog owner) {
+    Path lockFile = directory.getPidFile(config.name()).resolveSibling(".lock");
+    FileLocks.callLocked(lockFile, () -> findHandle().orElseGet(() -> launchProcess(owner)));
+  }
+
+  private ProcessHandle launchProcess(@Nullable Watchdog owner) {
+    List<String> command = new ArrayList<>();
+    if (owner == null) {
+      command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "setsid" : "nohup");
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(JvmOptions.listLocalClusterOptions(config));
+    if (owner != null) {
+      // Covers a parent that dies before the watchdog has this PID.
+      command.add("-D" + ServerRunner.OWNER_PID_PROPERTY + "=" + ProcessHandle.current().pid());
+    }
+    command.add(config.isCoordinator() ? ServerMain.class.getName() : SIMULATOR_MAIN_CLASS);
+    command.addAll(List.of(directory.configFile().toString(), config.name()));
+    Path logFile = directory.getLogFile(config.name());
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(directory.root().toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    try {
+      Path pidFile = directory.getPidFile(config.name());
+      Files.createDirectories(logFile.getParent());
+
+      child = builder.start();
+      if (owner != null) {
+        owner.ownProcess(child);
+      }
+      Files.writeString(pidFile, child.pid() + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    exitExpected = false;
+    earlierCpuTime = earlierCpuTime.plus(currentCpuTime);
+    currentCpuTime = Duration.ZERO;
+    return child.toHandle();
+  }
+
+  /** Sends SIGKILL or SIGTERM if the process runs, without waiting. */
+  synchronized void requestExit(boolean force) {
+    sampleCpuTime();
+    findHandle()
+        .ifPresent(
+            handle -> {
+              exitExpected = true;
+              if (force) {
+                handle.destroyForcibly();
+              } else {
+                handle.destroy();
+              }
+            });
+  }
+
+  synchronized Optional<ProcessHandle> findHandle() {
+    if (child != null && child.isAlive()) {
+      return Optional.of(child.toHandle());
+    }
+    try {
+      long pid = Long.parseLong(Files.readString(directory.getPidFile(config.name())).strip());
+      return ProcessHandle.of(pid).filter(this::runsThisServer);
+    } catch (NoSuchFileException | NumberFormatException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  synchronized Duration getCpuTime() {
+    sampleCpuTime();
+    return earlierCpuTime.plus(currentCpuTime);
+  }
+
+  /** Describes an exit that this object did not request, or returns null if there was none. */
+  synchronized @Nullable String findUnexpectedExit() {
+    if (child == null || child.isAlive() || exitExpected) {
+      return null;
+    }
+    Path logFile = directory.getLogFile(config.name());
+    try (Stream<String> lines = Files.lines(logFile, StandardCharsets.ISO_8859_1)) {
+      String lastLine =
+          lines
+              .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+              .reduce("", (first, second) -> second);
+      return "%s exited with code %d; %s ends with: %s"
+          .formatted(config.name(), child.exitValue(), logFile, lastLine);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void sampleCpuTime() {
+    currentCpuTime =
+        findHandle().flatMap(handle -> handle.info().totalCpuDuration()).orElse(currentCpuTime);
+  }
+
+  /** A stale PID file may name an unrelated process, so the command line must match too. */
+  private boolean runsThisServer(ProcessHandle handle) {
+    List<String> arguments = handle.info().arguments().map(List::of).orElse(List.of());
+    int index = arguments.size() - 2;
+    try {
+      return index >= 0
+          && arguments.get(index).startsWith(File.separator)
+          && arguments.get(index + 1).equals(config.name())
+          && Files.isSameFile(Path.of(arguments.get(index)).resolveSibling(""), directory.root());
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** A coordinator node gets none of the JAR files in lib/testing. */
+  private String getAbsoluteClassPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath())
+        .filter(
+            entry -> !config.isCoordinator() || !entry.resolveSibling("").endsWith("lib/testing"))
+        .map(Path::toString)
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

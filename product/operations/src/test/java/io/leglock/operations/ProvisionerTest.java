@@ -1,0 +1,96 @@
+package io.leglock.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ProcessConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProvisionerTest {
+  @TempDir Path root;
+
+  @Test
+  void readsHostListAsUsersSaveIt() throws IOException {
+    assertThat(
+            readHosts(
+                "\uFEFF# Production\r\n\r\nAlpha;Coordinator;ZONE=a\r\n beta,\tvenues=2 # hot\r\n,,\r\n"))
+        .isEqualTo(readHosts("alpha coordinator zone=a\nbeta venue venues=2"));
+  }
+
+  @Test
+  void namesInvalidLine() {
+    assertThatThrownBy(() -> readHosts("alpha\nbeta coordinater"))
+        .hasMessageContaining("line 2: \"coordinater\" is invalid");
+    assertThatThrownBy(() -> readHosts("alpha\nALPHA"))
+        .hasMessageContaining("line 2: host alpha appears more than once");
+    assertThatThrownBy(() -> readHosts("../alpha"))
+        .hasMessageContaining("line 1: host \"../alpha\"");
+    assertThatThrownBy(() -> readHosts("Hostname\nalpha")).hasMessageContaining("header");
+    assertThatThrownBy(() -> readHosts("# none")).hasMessageContaining("lists no host");
+  }
+
+  @Test
+  void givesEachHostOnlyItsOwnSecrets() throws IOException {
+    List<Host> hosts =
+        readHosts("a coordinator\nb coordinator\nc\nhot venues=1\ndesk client\nops operator");
+    ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
+    ClusterConfig config =
+        Provisioner.provisionHosts(directory, new ClusterSpec().setVenueCount(3), hosts, 7400);
+    hosts.forEach(host -> HostBundles.writeBundle(directory, config, host));
+
+    assertThat(config.usesTls()).isTrue();
+    assertThat(config.venues()).extracting(ProcessConfig::host).containsExactly("hot", "c", "c");
+    assertThat(listSecrets(directory, "a"))
+        .containsOnly(
+            "credentials/C0/key.pem",
+            "credentials/C0/service.token",
+            "audit.token",
+            "credentials/V00/venue.token",
+            "credentials/V01/venue.token",
+            "credentials/V02/venue.token");
+    assertThat(listSecrets(directory, "hot"))
+        .containsOnly("credentials/V00/key.pem", "credentials/V00/venue.token", "audit.token");
+    assertThat(listSecrets(directory, "desk")).isEmpty();
+    assertThat(listSecrets(directory, "ops"))
+        .containsOnly(
+            "admin.token",
+            "audit.token",
+            "credentials/V00/venue.token",
+            "credentials/V01/venue.token",
+            "credentials/V02/venue.token");
+    assertThat(directory.configFile()).content().doesNotContain(directory.readAdminToken());
+    assertThatThrownBy(() -> Provisioner.provisionLocal(directory, new ClusterSpec()))
+        .hasMessageContaining("already exists");
+  }
+
+  private List<Host> readHosts(String text) throws IOException {
+    return HostList.readFile(Files.writeString(root.resolve("hosts.txt"), text));
+  }
+
+  /** Also asserts that only the owner can read them. */
+  private static List<String> listSecrets(ClusterDirectory directory, String host)
+      throws IOException {
+    Path bundle = HostBundles.getBundlePath(directory, host);
+    List<String> secrets = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(bundle)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file).matches("(?s).*(PRIVATE KEY|llk_).*")) {
+          assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+              .isEqualTo("rw-------");
+          secrets.add(bundle.relativize(file).toString());
+        }
+      }
+    }
+    return secrets;
+  }
+}

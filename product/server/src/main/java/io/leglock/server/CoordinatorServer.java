@@ -1,0 +1,188 @@
+package io.leglock.server;
+
+import io.leglock.client.LeglockClient;
+import io.leglock.coordinator.CoordinatorLane;
+import io.leglock.coordinator.ShardSettings;
+import io.leglock.gateway.http.HttpGateway;
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.cluster.Topology;
+import io.leglock.runtime.Server;
+import io.leglock.runtime.ServerContext;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ShardConfig;
+import io.leglock.runtime.fault.FaultRequest;
+import io.leglock.runtime.http.NodeInfo;
+import io.leglock.server.warmup.FollowerWarmUp;
+import io.leglock.storage.archive.ArchiveStore;
+import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.log.FileLog;
+import io.leglock.transport.ActorHost;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Assembles a coordinator node: its lanes and their logs, the outcome archive and the gateways. */
+final class CoordinatorServer implements Server {
+  private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long HANDOVER_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final ServerContext context;
+  private final int node;
+  private final List<ServerContext.HostedActor<CoordinatorLane>> lanes = new ArrayList<>();
+  private volatile boolean stopping;
+
+  private CoordinatorServer(ServerContext context) throws IOException {
+    this.context = context;
+    node = context.self.getIndex();
+    ClusterConfig config = context.configStore.getConfig();
+    Topology topology = config.toTopology();
+    ArchiveStore store =
+        context.addResource(
+            ArchiveStore.open(context.dataPath.resolve("archive"), context.diskFaults));
+    store.reportRunCount(context.metrics.getGauge("max_index_runs"));
+    for (int lane = 0; lane < config.laneCount(); lane++) {
+      Address address = Address.ofCoordinator(node, lane);
+      // A shard that leaves this node and returns gets the archive that is still open.
+      Map<Integer, OutcomeArchive> archives = new HashMap<>();
+      ActorHost host = context.createHost(address);
+      if (ServerContext.hasSpareCores()) {
+        host.offloadPeers(Address.Role.VENUE);
+      }
+      host.setStandbyPeers(context.listStandbyVenues());
+      FileLog log = context.openLog("log-" + lane, host);
+      lanes.add(
+          ServerContext.HostedActor.start(
+              host,
+              nowNs -> {
+                CoordinatorLane actor =
+                    new CoordinatorLane(
+                        address,
+                        topology,
+                        context.configStore.getPolicy(),
+                        new ShardSettings(config.lockTtlMs()),
+                        host,
+                        log,
+                        shard -> archives.computeIfAbsent(shard, store::openArchive),
+                        ServerContext.createRandom(),
+                        context.metrics,
+                        nowNs);
+                actor.setPolicyExpiry(0);
+                return actor;
+              }));
+    }
+  }
+
+  static Server start(ServerContext context) throws IOException {
+    String serviceToken = context.readServiceToken();
+    CoordinatorServer server = new CoordinatorServer(context);
+    ActorHost socketHost = server.lanes.get(0).host();
+    ActorHost configHost = socketHost.createSibling("config");
+    Map<String, NodeInfo.AdminHandler> configRoutes =
+        context
+            .createConfigService(socketHost, configHost)
+            .startNode(server.node, context.openLog("config-log", configHost));
+    LeglockClient client =
+        context.addResource(
+            context.directory.connectClient(context.configStore.getConfig(), serviceToken));
+    if (context.self.fixPort() != 0) {
+      GatewayServer.startFix(context, context.self.fixPort());
+    }
+    context.addResource(
+        HttpGateway.startCoordinator(
+            context.createHttpSettings(context.self.httpPort()),
+            context.registerServer(server, configRoutes),
+            client,
+            server::listShardStatuses));
+
+    context.addResource(
+        FollowerWarmUp.start(server.lanes.stream().map(ServerContext.HostedActor::actor).toList()));
+    return server;
+  }
+
+  @Override
+  public Optional<String> findWaitReason() {
+    if (stopping) {
+      return Optional.of("the node is shutting down");
+    }
+    Map<Integer, ShardStatus> statuses = new HashMap<>();
+    for (ShardStatus status : listShardStatuses()) {
+      if (status.stop() != null) {
+        return Optional.of(status.stop().describeShard(status.shard()));
+      }
+      statuses.put(status.shard(), status);
+    }
+    List<ShardConfig> shards = context.configStore.getConfig().shards();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      if (shards.get(shard).nodes().contains(context.self.name())) {
+        ShardStatus status = statuses.get(shard);
+        String reason = status == null ? "the replica is opening" : status.waitReason();
+        if (reason != null) {
+          return Optional.of("shard " + shard + ": " + reason);
+        }
+      }
+    }
+    return context.configStore.findWaitReason();
+  }
+
+  @Override
+  public void applyConfig(ClusterConfig config) {
+    Topology topology = config.toTopology();
+    AccessPolicy policy = config.toAccessPolicy();
+    for (ServerContext.HostedActor<CoordinatorLane> lane : lanes) {
+      lane.runOnActor(
+          actor -> {
+            lane.host().updateTopology(topology);
+            actor.updateConfiguration(topology, policy);
+          });
+    }
+  }
+
+  @Override
+  public void extendLease(long expiryNs) {
+    lanes.forEach(lane -> lane.runOnActor(actor -> actor.setPolicyExpiry(expiryNs)));
+  }
+
+  @Override
+  public void injectVenueFault(FaultRequest request) {
+    throw new IllegalArgumentException(
+        "clockStepMs and venueSettings apply to venues, not to " + context.self.name());
+  }
+
+  @Override
+  public void prepareShutdown() {
+    stopping = true;
+    lanes.forEach(lane -> lane.runOnActor(CoordinatorLane::beginShutdown));
+    // The successor may need this node's vote, so stepping down is not enough.
+    Set<Integer> pendingShards = new HashSet<>();
+    long startNs = System.nanoTime();
+    do {
+      LockSupport.parkNanos(HANDOVER_POLL_INTERVAL_NS);
+      for (ShardStatus status : listShardStatuses()) {
+        if (status.leaderNode() == node
+            && status.votingNodes().size() > 1
+            && status.stop() == null) {
+          pendingShards.add(status.shard());
+        } else if (status.leaderNode() >= 0) {
+          pendingShards.remove(status.shard());
+        }
+      }
+    } while (!pendingShards.isEmpty() && System.nanoTime() - startNs < HANDOVER_TIMEOUT_NS);
+  }
+
+  private List<ShardStatus> listShardStatuses() {
+    return lanes.stream()
+        .flatMap(lane -> lane.actor().getShardStatuses().stream())
+        .sorted(Comparator.comparingInt(ShardStatus::shard))
+        .toList();
+  }
+}

@@ -1,0 +1,21 @@
+package io.leglock.server;
+
+import io.leglock.runtime.ServerRunner;
+import io.leglock.server.warmup.CoordinatorWarmUp;
+import java.nio.file.Path;
+
+/** Runs one coordinator node as the JVM's only job. */
+public final class ServerMain {
+  private ServerMain() {}
+
+  /** Takes the config file and the process name. */
+  public static void main(String[] arguments) {
+    runServer(Path.of(arguments[0]), arguments[1]);
+  }
+
+  /** Returns after a signal has stopped the node. A failure halts the JVM. */
+  public static void runServer(Path configFile, String name) {
+    ServerRunner.runServer(
+        configFile, name, CoordinatorWarmUp::loadClasses, CoordinatorServer::start);
+  }
+}

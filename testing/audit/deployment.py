@@ -1,0 +1,138 @@
+"""Finds a cluster's processes and credentials through the command line."""
+
+import json
+import os
+import re
+import socket
+import ssl
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from records import Json
+
+COMMAND_TIMEOUT_S = 120
+GATEWAY_NAME = "G0"
+SCENARIO_FILE = Path(__file__).with_name("scenario.yaml")
+
+
+@dataclass(frozen=True)
+class Process:
+    """`port` is the first binary protocol port, or the HTTP port of a gateway, which has none."""
+
+    name: str
+    host: str
+    port: int
+    http_port: int
+    fix_port: int | None
+
+
+def build_home() -> Path:
+    """Builds this source tree with its launcher, and returns the directory of that distribution."""
+    launcher = Path(__file__).resolve().parents[2] / "leglock"
+    environment = os.environ | {"LEGLOCK_OPTIONS": "-XshowSettings:properties"}
+    result = subprocess.run([launcher, "--help"], env=environment, capture_output=True, text=True)
+    if result.returncode != 0:
+        raise RuntimeError(f"{launcher} exited with code {result.returncode}: {result.stderr}")
+    return Path(re.findall(r"leglock\.home = (.+)", result.stderr)[0])
+
+
+def run_command(home: Path, cluster_directory: Path, *arguments: str) -> str:
+    command = [str(home / "bin/leglock"), *arguments, "--dir", str(cluster_directory)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
+    if result.returncode != 0:
+        raise RuntimeError(f"{command} exited with code {result.returncode}: {result.stdout[-2000:]}{result.stderr}")
+    return result.stdout
+
+
+def parse_process(document: Json) -> Process:
+    host, _, port = document["endpoint"].rpartition(":")
+    return Process(document["name"], host, int(port), urlsplit(document["httpUrl"]).port, document.get("fixPort"))
+
+
+def parse_gateway(address: str) -> Process:
+    host, http_port, fix_port = address.rsplit(":", 2)
+    return Process(GATEWAY_NAME, host, int(http_port), int(http_port), int(fix_port))
+
+
+class Deployment:
+    """A healthy cluster, its separate `gateway` process, and the distribution in `home` that controls them."""
+
+    def __init__(self, home: Path, directory: Path, gateway: Process) -> None:
+        self.home = home
+        self.directory = directory
+        self.gateway = gateway
+        self.ca_file = directory / "ca.pem"
+        self.admin_token = (directory / "admin.token").read_text().strip()
+        documents = json.loads(self.run_command("cluster", "status", "--json", "--wait"))["processes"]
+        self.processes = [parse_process(document) for document in documents] + [gateway]
+        self.coordinators = [process for process in self.processes if process.name.startswith("C")]
+        self.api_processes = [*self.coordinators, gateway]
+        self.venue_names = [process.name for process in self.processes if process.name.startswith("V")]
+        if any(node.fix_port is None for node in self.coordinators):
+            raise ValueError(f"the cluster in {directory} was created without --fix")
+        has_tls = documents[0]["httpUrl"].startswith("https")
+        self.tls = ssl.create_default_context(cafile=self.ca_file) if has_tls else None
+        self.metrics_tls = ssl.create_default_context(cafile=self.ca_file) if has_tls else None
+        if self.metrics_tls:
+            self.metrics_tls.load_verify_locations(directory / "venue-ca.pem")
+
+    def run_command(self, *arguments: str) -> str:
+        return run_command(self.home, self.directory, *arguments)
+
+
+class LocalGateway:
+    """Runs `leglock gateway` on two free loopback ports."""
+
+    def __init__(self, home: Path, directory: Path) -> None:
+        host = "127.0.0.1"
+        # A bound socket that does not listen keeps its port from outgoing connections while the gateway is down.
+        self._port_reservations = [socket.socket(), socket.socket()]
+        for reservation in self._port_reservations:
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind((host, 0))
+        http_port, fix_port = (reservation.getsockname()[1] for reservation in self._port_reservations)
+        self.process = Process(GATEWAY_NAME, host, http_port, http_port, fix_port)
+        self._directory = directory
+        self._command = [str(home / "bin/leglock"), "gateway", f"--http-port={http_port}", f"--fix-port={fix_port}"]
+        self._child: subprocess.Popen[bytes] | None = None
+
+    def start_process(self) -> None:
+        """Returns once the HTTP port listens. The log and the PID file are beside those of `cluster up`."""
+        self._kill_process()
+        log_path = self._directory / f"logs/{GATEWAY_NAME}.log"
+        with log_path.open("a") as log:
+            self._child = subprocess.Popen([*self._command, f"--dir={self._directory}"], stdout=log, stderr=log)
+        (self._directory / f"run/{GATEWAY_NAME}.pid").write_text(str(self._child.pid))
+        deadline_s = time.monotonic() + COMMAND_TIMEOUT_S
+        while self._child.poll() is None and time.monotonic() < deadline_s:
+            with socket.socket() as probe:
+                if probe.connect_ex((self.process.host, self.process.http_port)) == 0:
+                    return
+            time.sleep(0.05)
+        raise RuntimeError(f"the gateway does not listen on port {self.process.http_port}: see {log_path}")
+
+    def close(self) -> None:
+        self._kill_process()
+        for reservation in self._port_reservations:
+            reservation.close()
+
+    def _kill_process(self) -> None:
+        if self._child:
+            self._child.kill()
+            self._child.wait()
+
+
+@contextmanager
+def start_local_cluster(home: Path, directory: Path, *options: str) -> Iterator[tuple[Deployment, LocalGateway]]:
+    try:
+        run_command(home, directory, "cluster", "up", "--fix", "--scenario", str(SCENARIO_FILE), *options)
+        with closing(LocalGateway(home, directory)) as gateway:
+            gateway.start_process()
+            yield Deployment(home, directory, gateway.process), gateway
+    finally:
+        run_command(home, directory, "cluster", "down")

@@ -1,0 +1,106 @@
+package io.leglock.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.client.GroupResult;
+import io.leglock.client.LeglockClient;
+import io.leglock.operations.Polling;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Side;
+import io.leglock.runtime.config.ClusterDirectory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Submits groups from a few threads, and remembers every outcome that the cluster reported. */
+final class BackgroundLoad implements AutoCloseable {
+  private static final int THREAD_COUNT = 8;
+
+  private final ClusterDirectory directory;
+  private final LeglockClient client;
+  private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
+  private final List<CompletableFuture<Void>> workers = new ArrayList<>();
+  private final AtomicInteger nextIndex = new AtomicInteger();
+  private final Map<Group, Outcome> outcomes = new ConcurrentHashMap<>();
+  private volatile boolean stopping;
+
+  BackgroundLoad(ClusterDirectory directory) {
+    this.directory = directory;
+    client = connectClient();
+    for (int thread = 0; thread < THREAD_COUNT; thread++) {
+      workers.add(CompletableFuture.runAsync(this::submitGroups, executor));
+    }
+  }
+
+  /** Waits for 50 more commits. */
+  void awaitCommits() {
+    long expectedCount = countCommits() + 50;
+    Polling.waitUntilClear(
+        CliCluster.TIMEOUT, () -> countCommits() >= expectedCount ? null : "groups do not commit");
+  }
+
+  void stopLoad() {
+    stopping = true;
+    workers.forEach(CompletableFuture::join);
+    assertThat((double) countCommits() / outcomes.size()).isGreaterThanOrEqualTo(0.99);
+  }
+
+  /** Asserts that a new client reads every reported outcome back from each of {@code nodes}. */
+  void assertOutcomesUnchanged(int... nodes) {
+    try (LeglockClient reader = connectClient()) {
+      for (int node : nodes) {
+        outcomes.forEach(
+            (group, expected) -> {
+              GroupResult result = reader.getStatus(group.id(), node).join();
+              assertThat(result.outcome()).as("%s", result).isEqualTo(expected);
+            });
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    stopping = true;
+    executor.shutdownNow();
+    client.close();
+  }
+
+  private LeglockClient connectClient() {
+    return directory.connectClient(directory.readConfig(), directory.readAdminToken());
+  }
+
+  private long countCommits() {
+    return outcomes.values().stream().filter(Outcome::isCommitted).count();
+  }
+
+  private void submitGroups() {
+    while (!stopping) {
+      int index = nextIndex.getAndIncrement();
+      Group group =
+          new Group(
+              new GroupId(index % 3_000, "group-" + index),
+              List.of(
+                  new Leg(0, index % 1_000, Side.BUY, 1, 10_025),
+                  new Leg(1, index % 1_000, Side.SELL, 1, 9_975)));
+      Polling.waitUntilClear(CliCluster.TIMEOUT, () -> submitGroup(group));
+    }
+  }
+
+  /** Returns null once {@code group} has an outcome, and otherwise the result. */
+  private String submitGroup(Group group) {
+    GroupResult result = client.submit(group, CliCluster.TIMEOUT).join();
+    if (result.outcome() == null) {
+      return result.toString();
+    }
+    outcomes.put(group, result.outcome());
+    return null;
+  }
+}

@@ -1,0 +1,120 @@
+package io.leglock.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.leglock.operations.LocalCluster;
+import io.leglock.operations.Polling;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ClusterDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A cluster of real processes that a test drives through the command line and HTTP. */
+final class CliCluster implements AutoCloseable {
+  static final ObjectMapper JSON = new ObjectMapper();
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  /** With this TTL, no outcome depends on the speed of the machine. */
+  static final String SIZE_OPTIONS = "--venues 2 --lock-ttl-ms 10000";
+
+  final ClusterDirectory directory;
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  record Response(int statusCode, String contentType, JsonNode body) {}
+
+  CliCluster(Path root) {
+    directory = new ClusterDirectory(root);
+  }
+
+  /** Runs the space-separated {@code command} with this cluster's {@code --dir}. */
+  CliProcess.Result tryCommand(String command, String... extraArguments) {
+    List<String> arguments = new ArrayList<>(List.of(command.split(" ")));
+    Collections.addAll(arguments, extraArguments);
+    Collections.addAll(arguments, "--dir", directory.root().toString());
+    return CliProcess.runCommand(arguments);
+  }
+
+  /** Like {@link #tryCommand}, but asserts success and returns stdout. */
+  String runCommand(String command, String... extraArguments) {
+    CliProcess.Result result = tryCommand(command, extraArguments);
+    assertThat(result.exitCode()).as("%s: %s", command, result.stderr()).isZero();
+    return result.stdout();
+  }
+
+  void assertCommandError(String command, String expectedMessage) {
+    CliProcess.Result result = tryCommand(command);
+    assertThat(result.stderr()).startsWith("leglock: ").contains(expectedMessage).hasLineCount(1);
+    assertThat(result.exitCode()).isEqualTo(2);
+  }
+
+  JsonNode fetchStatus() throws IOException {
+    return JSON.readTree(runCommand("cluster status --json"));
+  }
+
+  void killProcesses(String... names) {
+    try (LocalCluster cluster = LocalCluster.openDetached(directory)) {
+      cluster.killAll(List.of(names));
+    }
+  }
+
+  /** Sends a POST, or a GET if {@code body} is null. A null {@code token} sends no header. */
+  Response sendRequest(String node, String token, String path, String body) {
+    ClusterConfig config = directory.readConfig();
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(config.getHttpUrl(config.getProcess(node)) + path))
+            .timeout(TIMEOUT);
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    if (body != null) {
+      request
+          .header("Content-Type", "application/json")
+          .POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+    HttpResponse<String> response =
+        http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+    try {
+      return new Response(
+          response.statusCode(),
+          response.headers().firstValue("Content-Type").orElse(""),
+          JSON.readTree(response.body()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Repeats a request while it is refused or its result is unknown, as a client must. */
+  Response sendUntilAnswered(String node, String token, String path, String body) {
+    AtomicReference<Response> response = new AtomicReference<>();
+    Polling.waitUntilClear(
+        TIMEOUT,
+        () -> {
+          response.set(sendRequest(node, token, path, body));
+          return Set.of(429, 503, 504).contains(response.get().statusCode())
+              ? response.toString()
+              : null;
+        });
+    return response.get();
+  }
+
+  @Override
+  public void close() {
+    if (directory.hasConfig()) {
+      LocalCluster.open(directory).close();
+    }
+  }
+}

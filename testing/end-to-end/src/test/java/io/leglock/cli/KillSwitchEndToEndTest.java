@@ -1,0 +1,161 @@
+package io.leglock.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leglock.client.ClientSettings;
+import io.leglock.client.LeglockClient;
+import io.leglock.operations.AdminClient;
+import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.fault.FaultRequest;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The kill switch fails closed. */
+class KillSwitchEndToEndTest {
+  private static final String PATH = "/v1/kill-switch";
+  private static final String GROUP =
+      """
+    {"id": "%s", "account": "A0001", "timeoutMs": 30000, "legs": [
+      {"venue": "V00", "symbol": "S0001", "side": "BUY", "quantity": 10, "limitPrice": "100.25"},
+      {"venue": "V01", "symbol": "S0002", "side": "SELL", "quantity": 10, "limitPrice": "99.75"}]}
+    """;
+
+  private static CliCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path root) {
+    cluster = new CliCluster(root);
+    cluster.runCommand("cluster up --fault-control --shards 1 " + CliCluster.SIZE_OPTIONS);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void resumeTrading() {
+    cluster.runCommand("cluster status --wait");
+    cluster.runCommand("kill-switch off");
+  }
+
+  @Test
+  void libraryRetryOfAnEarlierOffDoesNotUndoALaterOn() throws Exception {
+    // The client's only seed, a follower, drops its messages until the later "on" is confirmed.
+    AdminClient admin = new AdminClient(cluster.directory);
+    List<Endpoint> seeds = List.of(cluster.directory.readConfig().getProcess("C2").getEndpoint());
+    admin.injectFault("C2", FaultRequest.blockLinks(List.of(), List.of(FaultRequest.CLIENTS)));
+    try (LeglockClient client =
+        LeglockClient.connect(
+            seeds,
+            ClientSettings.of(cluster.directory.readAdminToken())
+                .withResultTimeout(CliCluster.TIMEOUT),
+            null)) {
+      CompletableFuture<Void> earlierOff = client.setHalted(LeglockClient.ALL_ACCOUNTS, false);
+      cluster.runCommand("kill-switch on");
+      admin.injectFault("C2", FaultRequest.blockLinks(List.of(), List.of()));
+      assertThatThrownBy(earlierOff::join).hasMessageContaining("CONFLICT");
+    }
+    assertHalted("library");
+  }
+
+  @Test
+  void deleteAtAPausedGatewayDoesNotUndoALaterOn() throws Exception {
+    String pid = cluster.fetchStatus().at("/processes/2/pid").asText();
+    sendSignal("STOP", pid);
+    try (Socket earlierOff = sendText("C2", formatRequest("DELETE", PATH, ""))) {
+      cluster.runCommand("kill-switch on");
+      sendSignal("CONT", pid);
+      assertThat(readToEnd(earlierOff)).contains("CONFLICT");
+    } finally {
+      sendSignal("CONT", pid);
+    }
+    assertHalted("paused");
+  }
+
+  @Test
+  void callerRetryWithIssuedAtDoesNotUndoALaterOn() throws IOException {
+    String put = formatRequest("PUT", PATH, "");
+    assertThat(exchangeText(put)).startsWith("HTTP/1.1 200");
+    String delete = formatRequest("DELETE", PATH + "?issuedAt=" + Instant.now(), "");
+    assertThat(exchangeText(put)).startsWith("HTTP/1.1 200");
+    assertThat(exchangeText(delete)).contains("CONFLICT");
+    assertThat(exchangeText(formatRequest("DELETE", PATH + "?issuedAt=noon", "")))
+        .contains("INVALID", "noon");
+    assertHalted("retried");
+  }
+
+  @Test
+  void submissionPipelinedBehindPutIsRefused() throws IOException {
+    assertThat(exchangeText(formatRequest("PUT", PATH, "") + formatSubmission("pipelined")))
+        .startsWith("HTTP/1.1 200")
+        .contains("HALTED");
+  }
+
+  @Test
+  void turnsOnDespiteAnInvalidConfig() throws IOException {
+    Path configFile = cluster.directory.configFile();
+    String validText = Files.readString(configFile);
+    try {
+      for (String typo : List.of("limts: []", "\t[")) {
+        Files.writeString(configFile, validText + typo);
+        cluster.runCommand("kill-switch on");
+      }
+    } finally {
+      Files.writeString(configFile, validText);
+    }
+    assertHalted("typo");
+  }
+
+  private static void assertHalted(String id) throws IOException {
+    assertThat(exchangeText(formatSubmission(id))).contains("HALTED");
+  }
+
+  private static void sendSignal(String signal, String pid) {
+    assertThat(
+            CliProcess.runProcess(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid))
+                .exitCode())
+        .isZero();
+  }
+
+  private static String formatSubmission(String id) {
+    return formatRequest("POST", "/v1/groups", GROUP.formatted(id));
+  }
+
+  private static String formatRequest(String method, String path, String body) {
+    return "%s %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(method, path, cluster.directory.readAdminToken(), body.length(), body);
+  }
+
+  private static String exchangeText(String requests) throws IOException {
+    try (Socket socket = sendText("C0", requests)) {
+      return readToEnd(socket);
+    }
+  }
+
+  private static Socket sendText(String name, String requests) throws IOException {
+    ProcessConfig node = cluster.directory.readConfig().getProcess(name);
+    Socket socket = new Socket(node.host(), node.httpPort());
+    socket.setSoTimeout((int) CliCluster.TIMEOUT.toMillis());
+    socket.getOutputStream().write(requests.getBytes(UTF_8));
+    socket.shutdownOutput();
+    return socket;
+  }
+
+  private static String readToEnd(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+}

@@ -1,0 +1,55 @@
+package io.leglock.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LauncherScriptTest {
+  @ParameterizedTest
+  @CsvSource({
+    "LEGLOCK_OPTIONS,   -Xmx64m -Xmn128m,                   [warning]",
+    "JDK_JAVA_OPTIONS,  -Xmx64m -Xmn128m,                   [warning]",
+    "JAVA_TOOL_OPTIONS, -verbose:gc,                        Using Serial",
+    "LEGLOCK_OPTIONS,   -Xlog:gc -Xlog:gc:stderr,           Using Serial",
+    "LEGLOCK_OPTIONS,   -XX:+PrintFlagsFinal,               MaxHeapSize"
+  })
+  void keepsJvmOutputOffStdout(
+      String variable, String options, String expectedStderr, @TempDir Path home)
+      throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder("bash", createDistribution(home).toString(), "--version");
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put(variable, options);
+
+    CliProcess.Result result = CliProcess.runProcess(builder);
+
+    assertThat(result.stdout()).as(result.stderr()).matches("leglock \\S+");
+    assertThat(result.stderr()).contains(expectedStderr);
+  }
+
+  /** Returns the script of a distribution whose only JAR refers to this JVM's class path. */
+  private static Path createDistribution(Path home) throws IOException {
+    Manifest manifest = new Manifest();
+    Attributes attributes = manifest.getMainAttributes();
+    attributes.put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    attributes.put(
+        Attributes.Name.CLASS_PATH,
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(entry -> Path.of(entry).toUri().toString())
+            .collect(Collectors.joining(" ")));
+    Path jar = Files.createDirectory(home.resolve("lib")).resolve("leglock-operations-test.jar");
+    new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+    return Files.copy(Path.of("../../leglock"), home.resolve("leglock"));
+  }
+}

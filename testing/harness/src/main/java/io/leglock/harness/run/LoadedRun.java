@@ -1,0 +1,200 @@
+package io.leglock.harness.run;
+
+import io.leglock.checker.format.FaultFile;
+import io.leglock.checker.remote.HostGroup;
+import io.leglock.harness.fault.FaultContext;
+import io.leglock.harness.fault.FaultSchedule;
+import io.leglock.harness.load.LoadGenerator;
+import io.leglock.harness.load.LoadPlan;
+import io.leglock.harness.load.LoadProgress;
+import io.leglock.harness.load.RunClock;
+import io.leglock.harness.load.Trace;
+import io.leglock.harness.scenario.Scenario;
+import io.leglock.operations.ClusterException;
+import io.leglock.operations.LocalCluster;
+import io.leglock.operations.Polling;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one host's part of a ready cluster through warm-up, the measured period, healing,
+ * quiescence and shutdown.
+ */
+final class LoadedRun {
+  /** The counters are read this long before the measured period, while no fault is active yet. */
+  private static final long BASELINE_LEAD_NS = 500_000_000L;
+
+  /**
+   * Added to the lock TTL. It is well above the 2 s of P3, so a lock that is left is a violation.
+   */
+  private static final Duration QUIESCENCE_TIMEOUT = Duration.ofSeconds(15);
+
+  private final RunContext context;
+  private final Scenario scenario;
+  private final LocalCluster cluster;
+  private final HostGroup group;
+  private final PrintStream progress;
+  private final ClockProbe.Reading clockReading;
+  private final boolean isGenerator;
+  private final LoadPlan plan;
+  private final CounterCollector counters;
+  private final ResourceMonitor resources;
+  private final StealTimeline steal = new StealTimeline();
+  private final RunClock clock;
+
+  LoadedRun(RunContext context, @Nullable Trace trace, ClockProbe.Reading clockReading) {
+    this.context = context;
+    this.clockReading = clockReading;
+    scenario = context.scenario();
+    cluster = context.cluster();
+    group = context.group();
+    progress = context.progress();
+    List<String> generators = context.hosts().listGenerators();
+    int shareIndex = generators.indexOf(context.hosts().getName());
+    isGenerator = shareIndex >= 0;
+    plan = new LoadPlan(scenario, trace, Math.max(0, shareIndex), generators.size());
+    counters = new CounterCollector(cluster, context.listLocalNames());
+    resources =
+        new ResourceMonitor(cluster, context.listLocalNames(), scenario.workload().hotVenue());
+    // The first read loads classes in every process, which should not happen under load.
+    counters.readAllProcesses();
+    clock = agreeOnClock();
+  }
+
+  RunClock getClock() {
+    return clock;
+  }
+
+  /** Leaves the processes stopped, and this host's histories and fault record on disk. */
+  HostResult executeRun() throws IOException, InterruptedException {
+    Path historyDirectory = Files.createDirectories(context.directory().getHistoryDirectory());
+    FaultSchedule faults;
+    MachineCounters.Usage machine;
+    LoadGenerator.SendLagMs sendLag;
+    try (LoadGenerator generator = new LoadGenerator(cluster.getDirectory(), plan, clock)) {
+      if (isGenerator) {
+        generator.startThreads(historyDirectory);
+      }
+      faults =
+          new FaultSchedule(
+              scenario,
+              new FaultContext(
+                  cluster,
+                  context.listLocalNames(),
+                  group,
+                  generator,
+                  clock,
+                  counters::readProcess,
+                  progress));
+      machine = runLoadAndFaults(generator, faults);
+      progress.println("Resolving open groups and reading old outcomes again");
+      sendLag = generator.finishLoad(Set.of(), this::checkProcesses);
+      counters.readLoadGenerator(generator.getMetrics());
+    }
+    group.awaitHosts("load finished");
+    String quiescenceError = awaitQuiescence();
+    counters.readAllProcesses();
+    checkProcesses();
+    group.awaitHosts("quiescent");
+    cluster.stopAll(context.hosts().selectLocalNames(cluster.getConfig().coordinators()));
+    group.awaitHosts("coordinators stopped");
+    cluster.stopAll(context.listLocalNames());
+    return new HostResult(
+        context.hosts().getName(),
+        clockReading,
+        machine,
+        resources.computeUsage(scenario.durationSeconds(), historyDirectory),
+        resources.getCoordinatorCpuMicros(),
+        resources.listMemorySteps(),
+        steal.listSteps(),
+        counters.getIncreasesByProcess(),
+        counters.getLoadIncreases(),
+        sendLag,
+        faults.listRoundRecoveryMs(),
+        quiescenceError);
+  }
+
+  /** The warm-up starts shortly after the last host is ready. Unix times are the first host's. */
+  private RunClock agreeOnClock() {
+    long offsetMicros = clockReading.offsetMicros();
+    long readyMicros =
+        Collections.max(
+            group.shareValues("ready", ClockProbe.getUnixMicros() + offsetMicros, Long.class));
+    RunClock local =
+        plan.createClock(
+            Instant.EPOCH
+                .plus(readyMicros - offsetMicros, ChronoUnit.MICROS)
+                .plus(LoadGenerator.START_DELAY));
+    return new RunClock(local.originNs(), local.originMicros() + offsetMicros);
+  }
+
+  private MachineCounters.Usage runLoadAndFaults(LoadGenerator generator, FaultSchedule faults)
+      throws IOException, InterruptedException {
+    LoadProgress load =
+        new LoadProgress(
+            generator,
+            clock,
+            isGenerator ? progress : new PrintStream(OutputStream.nullOutputStream()));
+    Runnable healthCheck =
+        () -> {
+          checkProcesses();
+          faults.checkFaults();
+          resources.sampleMemory(clock.getOffsetNs());
+          steal.sampleSteal(clock.getOffsetNs());
+        };
+    try {
+      load.waitUntil(-BASELINE_LEAD_NS, healthCheck);
+      counters.readAllProcesses();
+      counters.readLoadGenerator(generator.getMetrics());
+      counters.resetSums();
+      faults.startFaults();
+      load.waitUntil(0, healthCheck);
+      resources.beginMeasuredPeriod();
+      MachineCounters start = MachineCounters.readCounters();
+      load.waitUntil(RunClock.toNanos(scenario.durationSeconds()), healthCheck);
+      MachineCounters end = MachineCounters.readCounters();
+      resources.endMeasuredPeriod();
+      faults.awaitHealed();
+      return end.computeUsageSince(start, scenario.durationSeconds());
+    } finally {
+      FaultFile.write(context.directory().getFaultFile(), faults.stopFaults());
+    }
+  }
+
+  /** Returns what stayed open, or an empty string. */
+  private String awaitQuiescence() {
+    try {
+      Polling.waitUntilClear(
+          QUIESCENCE_TIMEOUT.plusMillis(scenario.cluster().lockTtlMs()),
+          () -> {
+            long groupCount = (long) counters.fetchGaugeSum("leglock_open_groups");
+            long lockCount = (long) counters.fetchGaugeSum("leglock_locks_open");
+            return groupCount + lockCount == 0
+                ? null
+                : groupCount + " groups and " + lockCount + " locks are still open";
+          });
+      return "";
+    } catch (ClusterException timeout) {
+      // The audit decides what this means for the promises.
+      progress.println("The cluster did not quiesce: " + timeout.getMessage());
+      return String.valueOf(timeout.getMessage());
+    }
+  }
+
+  private void checkProcesses() {
+    List<String> exits = cluster.listUnexpectedExits();
+    if (!exits.isEmpty()) {
+      throw new ClusterException(String.join("; ", exits));
+    }
+  }
+}

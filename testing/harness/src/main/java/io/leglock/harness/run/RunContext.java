@@ -1,0 +1,20 @@
+package io.leglock.harness.run;
+
+import io.leglock.checker.remote.HostGroup;
+import io.leglock.harness.scenario.Scenario;
+import io.leglock.operations.LocalCluster;
+import java.io.PrintStream;
+import java.util.List;
+
+/** One host's view of a run. {@code cluster} has the config of all hosts. */
+record RunContext(
+    Scenario scenario,
+    RunHosts hosts,
+    HostGroup group,
+    LocalCluster cluster,
+    RunDirectory directory,
+    PrintStream progress) {
+  List<String> listLocalNames() {
+    return hosts.selectLocalNames(cluster.getConfig().listProcesses());
+  }
+}

@@ -1,0 +1,22 @@
+package io.leglock.harness.scenario;
+
+import static io.leglock.protocol.validation.FieldChecks.requireRange;
+import static io.leglock.runtime.config.ClusterConfig.MAX_PROCESS_COUNT;
+
+import org.jspecify.annotations.Nullable;
+
+/** The processes of a scenario. The launcher chooses a count that is absent. */
+public record ClusterSize(
+    int venueCount,
+    int nodeCount,
+    int replicaCount,
+    @Nullable Integer laneCount,
+    @Nullable Integer shardCount,
+    int lockTtlMs,
+    boolean tls) {
+  public ClusterSize {
+    requireRange("venueCount", venueCount, 2, MAX_PROCESS_COUNT);
+    requireRange("nodeCount", nodeCount, 1, MAX_PROCESS_COUNT);
+    requireRange("replicaCount", replicaCount, 1, nodeCount);
+  }
+}

@@ -1,0 +1,38 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.leglock.testing</groupId>
+    <artifactId>leglock-testing</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>leglock-simulation</artifactId>
+  <description>Deterministic simulation of a whole cluster</description>
+
+  <properties>
+    <!-- A seed's objects die together, so a large young generation copies almost none. -->
+    <argLine>-XX:+UseParallelGC -Xmn768m -Xmx2g</argLine>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.leglock.product</groupId>
+      <artifactId>leglock-coordinator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leglock.testing</groupId>
+      <artifactId>leglock-venue-simulator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leglock</groupId>
+      <artifactId>leglock-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,143 @@
+package io.leglock.simulation.cluster;
+
+import io.leglock.participant.ParticipantSettings;
+import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.LedgerReader;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.runtime.config.VenueSettings;
+import io.leglock.simulation.runtime.DiskFiles;
+import io.leglock.simulation.runtime.EventLoop;
+import io.leglock.simulation.runtime.Scheduler;
+import io.leglock.simulation.runtime.SeededRandom;
+import io.leglock.storage.log.CorruptLogException;
+import io.leglock.storage.log.LogReader;
+import io.leglock.storage.log.MemoryLog;
+import io.leglock.venue.SimulatedVenue;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A production {@link SimulatedVenue}, whose ledger is checked as it becomes durable. */
+public final class VenueProcess extends NodeProcess {
+  /** No injected latency or clock error, and enough liquidity for every group. */
+  public static final VenueSettings HEALTHY_SETTINGS =
+      VenueSettings.DEFAULT
+          .withLatency(VenueSettings.Latency.NONE)
+          .withBooks(new VenueSettings.Books(2_000, 30, 100, 5, 0.1));
+
+  private static final String LEDGER_DIRECTORY = "ledger";
+
+  private final ParticipantSettings participantSettings;
+  private final List<LedgerEvent> durableEvents = new ArrayList<>();
+  private VenueSettings settings = HEALTHY_SETTINGS;
+  private @Nullable SimulatedVenue venue;
+
+  VenueProcess(Cluster cluster, int index) {
+    super(cluster, NameFormat.VENUE, index);
+    SeededRandom random = context.random();
+    participantSettings =
+        new ParticipantSettings(
+            (int) random.nextLogUniform(8, 1_000), random.nextLogUniform(200, 20_000));
+  }
+
+  public VenueSettings getSettings() {
+    return settings;
+  }
+
+  public void updateSettings(VenueSettings newSettings) {
+    settings = newSettings;
+    submitToVenue(running -> running.updateSettings(newSettings));
+  }
+
+  /** Steps the venue's wall clock in either direction. */
+  public void stepClock(long deltaNs) {
+    submitToVenue(running -> running.getEngine().stepClock(deltaNs));
+  }
+
+  public Optional<String> findWaitReason() {
+    return (venue == null ? Optional.of("is stopped") : venue.getEngine().findWaitReason())
+        .map(reason -> this + " " + reason);
+  }
+
+  @Override
+  public void restoreBackup() {
+    super.restoreBackup();
+    onLedgerChanged();
+  }
+
+  public List<Path> listLedgerSegments() {
+    return DiskFiles.listFiles(getPath(LEDGER_DIRECTORY), ".log");
+  }
+
+  /** Rewinds the recorded ledger to what the next start will find. */
+  public void onLedgerChanged() {
+    durableEvents.clear();
+    try {
+      durableEvents.addAll(readLedger());
+    } catch (CorruptLogException e) {
+      context.trace().recordEvent(this + " has lost its ledger");
+    }
+    cluster.getLedgerInvariants().onDiskReplaced(getIndex(), durableEvents);
+  }
+
+  @Override
+  void reloadTopology() {
+    submitToVenue(running -> running.getEngine().updateTopology(cluster.getTopology()));
+  }
+
+  @Override
+  List<EventLoop> openActors() {
+    Address address = Address.ofVenue(getIndex());
+    MemoryLog log = openLog(LEDGER_DIRECTORY);
+    // Each start writes a checkpoint first, so a new reader needs none of the earlier records.
+    log.setDurableRecordListener(new LedgerReader(this::onDurableEvent)::readRecord);
+    venue =
+        new SimulatedVenue(
+            getIndex(),
+            cluster.getTopology(),
+            settings,
+            participantSettings,
+            cluster.getNetwork().createLink(address),
+            log,
+            new Random(context.random().nextLong()),
+            context.metrics(),
+            () -> context.scheduler().getNowNs() / Scheduler.MICROSECOND_NS,
+            getClock().getNowNs());
+    return List.of(new EventLoop(this, address, venue, log::startSync));
+  }
+
+  @Override
+  void onStopped() {
+    venue = null;
+    // A torn write can survive whole, without its sync having completed.
+    List<LedgerEvent> recovered = readLedger();
+    recovered.subList(durableEvents.size(), recovered.size()).forEach(this::onDurableEvent);
+    cluster.getLedgerInvariants().onVenueStopped(getIndex());
+  }
+
+  private List<LedgerEvent> readLedger() {
+    List<LedgerEvent> events = new ArrayList<>();
+    Path directory = getPath(LEDGER_DIRECTORY);
+    if (Files.exists(directory)) {
+      LogReader.readRecords(directory, new LedgerReader(events::add)::readRecord);
+    }
+    return events;
+  }
+
+  private void onDurableEvent(LedgerEvent event) {
+    context.trace().printLine(() -> this + " syncs " + event);
+    durableEvents.add(event);
+    cluster.getLedgerInvariants().onDurableEvent(event);
+  }
+
+  private void submitToVenue(Consumer<SimulatedVenue> action) {
+    submitTask(0, nowNs -> action.accept(Objects.requireNonNull(venue)));
+  }
+}

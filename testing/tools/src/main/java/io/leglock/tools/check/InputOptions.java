@@ -1,0 +1,51 @@
+package io.leglock.tools.check;
+
+import io.leglock.checker.input.InputFiles;
+import io.leglock.checker.partition.AuditInput;
+import io.leglock.harness.audit.ClusterAudit;
+import io.leglock.runtime.config.ClusterDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The ledgers and histories that a command reads. */
+final class InputOptions {
+  @Option(
+      names = "--ledger",
+      paramLabel = "PATH",
+      arity = "1..*",
+      description = "Exported ledgers: JSON Lines files, or directories of *.jsonl files.")
+  private List<Path> ledgers = new ArrayList<>();
+
+  @Option(
+      names = "--history",
+      paramLabel = "PATH",
+      arity = "1..*",
+      description =
+          "Client histories: binary or JSON Lines files, or directories of *.history and *.jsonl files.")
+  private List<Path> histories = new ArrayList<>();
+
+  void requireBothKinds(@Nullable ClusterDirectory cluster) {
+    if (histories.isEmpty() || (ledgers.isEmpty() && cluster == null)) {
+      throw new IllegalArgumentException("check needs --history, and either --ledger or --dir");
+    }
+  }
+
+  /** Reads {@code ledgerDirectories} unless {@code --ledger} was given. */
+  List<AuditInput> openInputs(List<Path> ledgerDirectories) throws IOException {
+    List<AuditInput> inputs = new ArrayList<>();
+    for (Path history : histories) {
+      inputs.addAll(InputFiles.openHistories(history));
+    }
+    for (Path ledger : ledgers) {
+      inputs.addAll(InputFiles.openLedgers(ledger));
+    }
+    if (ledgers.isEmpty()) {
+      inputs.addAll(ClusterAudit.openLedgers(ledgerDirectories, 0));
+    }
+    return inputs;
+  }
+}

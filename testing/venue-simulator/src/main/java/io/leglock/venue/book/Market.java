@@ -1,0 +1,108 @@
+package io.leglock.venue.book;
+
+import io.leglock.participant.Liquidity;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.VenueOrder;
+import io.leglock.runtime.config.VenueSettings;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Order books in which makers and outside takers trade. It has no timer: each call first runs, in
+ * time order, the events that fell due since the previous call.
+ */
+public final class Market implements Liquidity {
+  /** Bounds the work after an idle period. Makers would have replaced any older trade. */
+  private static final long MAX_CATCH_UP_NS = 100_000_000;
+
+  private static final double MID_MOVES_PER_SYMBOL_SECOND = 1;
+  private static final double MAX_MID_MOVES_PER_SECOND = 1_000;
+
+  private final int symbolCount;
+  private final DemandModel demand;
+  private final OrderBooks books;
+  private final SplittableRandom random;
+  private final double midMovesPerSecond;
+  private double takersPerSecond;
+  private long replenishNs;
+  private long nextEventNs;
+
+  public Market(
+      int symbolCount, VenueSettings.Books settings, SplittableRandom random, long nowNs) {
+    this.symbolCount = symbolCount;
+    this.demand = new DemandModel(symbolCount);
+    this.books = new OrderBooks(symbolCount, createDepthFunction(demand, settings));
+    this.random = random;
+    this.midMovesPerSecond =
+        Math.min(MID_MOVES_PER_SYMBOL_SECOND * symbolCount, MAX_MID_MOVES_PER_SECOND);
+    this.nextEventNs = Long.MAX_VALUE;
+    updateSettings(settings, nowNs);
+  }
+
+  public void updateSettings(VenueSettings.Books settings, long nowNs) {
+    advanceTime(nowNs);
+    books.setDepth(createDepthFunction(demand, settings));
+    takersPerSecond = settings.takerRatio() * settings.expectedLegsPerSecond();
+    replenishNs = Math.round(settings.replenishMs() * 1e6);
+    nextEventNs = nowNs + sampleEventGapNs();
+  }
+
+  public long getLockedLots() {
+    return books.getLockedLots();
+  }
+
+  @Override
+  public LockResult lock(VenueOrder order, long nowNs) {
+    advanceTime(nowNs);
+    return books.lockOrder(order);
+  }
+
+  @Override
+  public Hold restore(VenueOrder order, List<Fill> fills, long nowNs) {
+    return books.restoreHold(order, fills);
+  }
+
+  @Override
+  public void execute(Hold hold, long nowNs) {
+    advanceTime(nowNs);
+    books.executeHold(hold, nowNs);
+  }
+
+  @Override
+  public void release(Hold hold, long nowNs) {
+    advanceTime(nowNs);
+    books.releaseHold(hold);
+  }
+
+  private void advanceTime(long nowNs) {
+    nextEventNs = Math.max(nextEventNs, nowNs - replenishNs - MAX_CATCH_UP_NS);
+    for (; nextEventNs <= nowNs; nextEventNs += sampleEventGapNs()) {
+      books.replaceTrades(nextEventNs - replenishNs);
+      runEvent(nextEventNs);
+    }
+    books.replaceTrades(nowNs - replenishNs);
+  }
+
+  /** Takers and mid moves are two Poisson processes, sampled as one. */
+  private void runEvent(long eventNs) {
+    if (random.nextDouble(takersPerSecond + midMovesPerSecond) < takersPerSecond) {
+      Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
+      books.takeLots(demand.sampleSymbol(random), side, DemandModel.sampleLots(random), eventNs);
+    } else {
+      books.moveMid(random.nextInt(symbolCount), random.nextBoolean() ? 1 : -1);
+    }
+  }
+
+  private long sampleEventGapNs() {
+    return 1 + (long) (random.nextExponential() * 1e9 / (takersPerSecond + midMovesPerSecond));
+  }
+
+  private static IntToLongFunction createDepthFunction(
+      DemandModel demand, VenueSettings.Books settings) {
+    double sideLotsPerMs = settings.expectedLegsPerSecond() / 2 * DemandModel.MEAN_LOTS / 1_000;
+    double demandLots = sideLotsPerMs * settings.demandMs();
+    return symbol -> settings.baseLots() + Math.round(demandLots * demand.getSymbolShare(symbol));
+  }
+}

@@ -1,0 +1,111 @@
+package io.leglock.venue.link;
+
+import io.leglock.protocol.actor.Actor;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.config.VenueSettings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Holds each message until the tick that its {@link DeliverySchedule} chooses.
+ *
+ * <p>Messages wait as bytes. They leave the cache meanwhile, and reading a buffer in order costs
+ * far fewer misses than following the references of each message.
+ */
+final class DelayLine<T> {
+  /** Beyond this many messages in flight, the line drops new ones, as a full network queue does. */
+  static final int CAPACITY = 1 << 20;
+
+  private static final int MAX_SPARE_BUFFER_COUNT = 32;
+
+  /** The messages of one tick. Only buckets are sorted, so adding a message takes constant time. */
+  private record Bucket(long dueNs, List<Address> peers, Encoder messages) {}
+
+  /** Converts a message to bytes and back. */
+  record Codec<T>(BiConsumer<T, Encoder> encoder, Function<Decoder, T> decoder) {}
+
+  private final Long2ObjectHashMap<Bucket> bucketsByDueNs = new Long2ObjectHashMap<>();
+  private final PriorityQueue<Bucket> buckets =
+      new PriorityQueue<>(Comparator.comparingLong(Bucket::dueNs));
+  private final ArrayDeque<Encoder> spareBuffers = new ArrayDeque<>();
+  private final Codec<T> codec;
+  private final DeliverySchedule schedule;
+  private final Metrics metrics;
+  private final BiConsumer<Address, T> receiver;
+  private int messageCount;
+
+  DelayLine(
+      VenueSettings.Latency settings,
+      TickGrid ticks,
+      SplittableRandom random,
+      Metrics metrics,
+      Codec<T> codec,
+      BiConsumer<Address, T> receiver) {
+    this.schedule = new DeliverySchedule(settings, ticks, random);
+    this.codec = codec;
+    this.metrics = metrics;
+    this.receiver = receiver;
+  }
+
+  /** Applies to later messages. Those in flight keep their delay. */
+  void updateSettings(VenueSettings.Latency settings) {
+    schedule.updateSettings(settings);
+  }
+
+  /** Returns the delay that {@code message} got. */
+  long addMessage(Address peer, T message, long nowNs) {
+    if (!schedule.hasDelay()) {
+      receiver.accept(peer, message);
+    } else if (messageCount == CAPACITY) {
+      metrics.countEvent("delay_line_overflow");
+    } else {
+      Bucket bucket = getBucket(schedule.computeDueNs(nowNs));
+      bucket.peers().add(peer);
+      codec.encoder().accept(message, bucket.messages());
+      messageCount++;
+      return Math.max(0, bucket.dueNs() - nowNs);
+    }
+    return 0;
+  }
+
+  void deliverDueMessages(long nowNs) {
+    while (getDeadlineNs() <= nowNs) {
+      Bucket bucket = buckets.remove();
+      bucketsByDueNs.remove(bucket.dueNs());
+      messageCount -= bucket.peers().size();
+      Decoder in = new Decoder(bucket.messages().getBuffer(), 0, bucket.messages().getLength());
+      for (Address peer : bucket.peers()) {
+        receiver.accept(peer, codec.decoder().apply(in));
+      }
+      if (spareBuffers.size() < MAX_SPARE_BUFFER_COUNT) {
+        spareBuffers.push(bucket.messages().clear());
+      }
+    }
+  }
+
+  long getDeadlineNs() {
+    Bucket first = buckets.peek();
+    return first == null ? Actor.NO_DEADLINE : first.dueNs();
+  }
+
+  private Bucket getBucket(long dueNs) {
+    Bucket bucket = bucketsByDueNs.get(dueNs);
+    if (bucket == null) {
+      Encoder buffer = spareBuffers.isEmpty() ? new Encoder() : spareBuffers.pop();
+      bucket = new Bucket(dueNs, new ArrayList<>(), buffer);
+      bucketsByDueNs.put(dueNs, bucket);
+      buckets.add(bucket);
+    }
+    return bucket;
+  }
+}

@@ -1,0 +1,54 @@
+package io.leglock.venue.link;
+
+import io.leglock.runtime.config.VenueSettings;
+import java.util.SplittableRandom;
+
+/**
+ * Chooses the tick on which each message of one direction is delivered: one of the two around its
+ * sampled time, in a way that leaves the mean delay unchanged.
+ */
+final class DeliverySchedule {
+  private final TickGrid ticks;
+  private final SplittableRandom random;
+  private final SplittableRandom roundingRandom;
+  private VenueSettings.Latency settings;
+  private LatencyDistribution distribution;
+  private long episodeEndNs = Long.MIN_VALUE;
+  private long episodeDelayNs;
+  private long lastDueNs = Long.MIN_VALUE;
+
+  DeliverySchedule(VenueSettings.Latency settings, TickGrid ticks, SplittableRandom random) {
+    this.settings = settings;
+    this.distribution = new LatencyDistribution(settings);
+    this.ticks = ticks;
+    this.random = random;
+    this.roundingRandom = random.split();
+  }
+
+  void updateSettings(VenueSettings.Latency newSettings) {
+    settings = newSettings;
+    distribution = new LatencyDistribution(newSettings);
+    episodeEndNs = Long.MIN_VALUE;
+  }
+
+  boolean hasDelay() {
+    return settings.medianMs() > 0;
+  }
+
+  long computeDueNs(long sentNs) {
+    if (settings.episodeMs() == 0) {
+      return ticks.roundUp(sentNs + sampleDelayNs());
+    }
+    if (sentNs >= episodeEndNs) {
+      episodeEndNs = sentNs + (long) (settings.episodeMs() * 1e6 * random.nextDouble(0.5, 1.5));
+      episodeDelayNs = sampleDelayNs();
+    }
+    lastDueNs = Math.max(lastDueNs, ticks.roundUp(sentNs + episodeDelayNs));
+    return lastDueNs;
+  }
+
+  /** Subtracts a random part of a tick, which rounding up adds back on average. */
+  private long sampleDelayNs() {
+    return distribution.sampleNs(random) - roundingRandom.nextInt(ticks.tickNs());
+  }
+}

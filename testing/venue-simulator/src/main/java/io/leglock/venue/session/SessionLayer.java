@@ -1,0 +1,168 @@
+package io.leglock.venue.session;
+
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.ShardMessage;
+import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.commit.Throttled;
+import io.leglock.protocol.message.session.Logon;
+import io.leglock.protocol.message.session.LogonReply;
+import io.leglock.protocol.message.session.PeerHeartbeat;
+import io.leglock.protocol.message.session.ReplayPage;
+import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.config.VenueSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Answers logons, and passes each arriving group message through the throttle of its session. A
+ * shard's sessions belong to the highest term that has logged on. Each peer venue has one session.
+ */
+public final class SessionLayer {
+  private static final long WINDOWS_PER_SECOND = 1_000_000_000 / LogonReply.WINDOW_NS;
+
+  private final int[] termsByShard;
+  private final List<List<Session>> sessionsByShard = new ArrayList<>();
+  private final Int2ObjectHashMap<Session> sessionsByPeer = new Int2ObjectHashMap<>();
+  private final SessionThrottle throttle;
+  private final BiConsumer<Address, Message> receiver;
+  private final IntPredicate isAccepting;
+  private final Function<Logon, ShardProgress> progressSource;
+  private final Network network;
+  private final Metrics metrics;
+  private final AtomicLong messageCounter;
+  private long unpublishedMessageCount;
+
+  /**
+   * Creates the sessions of {@code shardCount} shards.
+   *
+   * @param receiver gets the admitted messages, without their session envelope
+   * @param isAccepting whether the venue takes new locks from a shard
+   * @param progressSource what the venue has seen of a shard
+   */
+  public SessionLayer(
+      int shardCount,
+      VenueSettings.Throttle settings,
+      BiConsumer<Address, Message> receiver,
+      IntPredicate isAccepting,
+      Function<Logon, ShardProgress> progressSource,
+      Network network,
+      Metrics metrics) {
+    this.termsByShard = new int[shardCount];
+    this.throttle = new SessionThrottle(settings, receiver, network, metrics);
+    this.receiver = receiver;
+    this.isAccepting = isAccepting;
+    this.progressSource = progressSource;
+    this.network = network;
+    this.metrics = metrics;
+    this.messageCounter = metrics.getCounter("session_messages");
+    for (int shard = 0; shard < shardCount; shard++) {
+      sessionsByShard.add(new ArrayList<>());
+    }
+    updateSettings(settings);
+  }
+
+  /** Sessions that remain keep their windows. Leaders learn the change from their next logon. */
+  public void updateSettings(VenueSettings.Throttle settings) {
+    int shardCount = termsByShard.length;
+    settings.validateShardCount(shardCount);
+    throttle.updateSettings(settings);
+    for (int shard = 0; shard < shardCount; shard++) {
+      int sessionCount = (settings.sessionCount() + shardCount - 1 - shard) / shardCount;
+      List<Session> sessions = sessionsByShard.get(shard);
+      while (sessions.size() < sessionCount) {
+        sessions.add(new Session());
+      }
+      sessions.subList(sessionCount, sessions.size()).clear();
+    }
+    metrics
+        .getGauge("session_capacity_per_second")
+        .set(WINDOWS_PER_SECOND * settings.sessionCount() * settings.windowLimit());
+  }
+
+  public void onArrival(Address sender, Message message, long nowNs) {
+    ShardMessage shardMessage = message.asShardMessage();
+    boolean knownShard =
+        shardMessage != null
+            && shardMessage.shard() >= 0
+            && shardMessage.shard() < termsByShard.length;
+    boolean fromShard = knownShard && sender.role() == Address.Role.COORDINATOR;
+    boolean fromPeer = knownShard && sender.role() == Address.Role.VENUE;
+    if (fromShard && message instanceof SessionMessage sessionMessage) {
+      onSessionMessage(sender, sessionMessage, nowNs);
+    } else if (fromShard && message instanceof Logon logon) {
+      onLogon(sender, logon, nowNs);
+    } else if ((fromShard && message instanceof ReplayPage)
+        || (fromPeer && message instanceof Throttled)
+        || (sender.role() == Address.Role.VENUE && message instanceof PeerHeartbeat)) {
+      // Session administration is not counted, so two venues never reject each other's rejects.
+      receiver.accept(sender, message);
+    } else if (fromPeer && message instanceof GroupMessage body) {
+      Session session = sessionsByPeer.computeIfAbsent(sender.index(), unused -> new Session());
+      throttle.admitMessage(session, sender, 0, body, nowNs);
+    } else {
+      metrics.countEvent("venue_unexpected_message");
+    }
+  }
+
+  /** Delivers queued messages, publishes metrics and returns the next deadline. */
+  public long poll(long nowNs) {
+    messageCounter.addAndGet(unpublishedMessageCount);
+    unpublishedMessageCount = 0;
+    return throttle.drainBacklogs(nowNs);
+  }
+
+  private void onSessionMessage(Address sender, SessionMessage message, long nowNs) {
+    int shard = message.shard();
+    if (message.term() < termsByShard[shard]) {
+      metrics.countEvent("session_stale_term");
+      return;
+    }
+    unpublishedMessageCount++;
+    List<Session> sessions = sessionsByShard.get(shard);
+    if (message.session() < 0 || message.session() >= sessions.size()) {
+      throttle.rejectMessage(sender, message.body());
+    } else {
+      Session session = sessions.get(message.session());
+      throttle.admitMessage(session, sender, message.term(), message.body(), nowNs);
+    }
+  }
+
+  private void onLogon(Address sender, Logon logon, long nowNs) {
+    int shard = logon.shard();
+    List<Session> sessions = sessionsByShard.get(shard);
+    int windowUsage = 0;
+    for (Session session : sessions) {
+      if (logon.term() > termsByShard[shard]) {
+        session.transferToTerm(logon.term());
+      }
+      windowUsage += session.getWindowUsage(nowNs);
+    }
+    if (logon.term() < termsByShard[shard]) {
+      // It is still answered, because a shard that was rolled back has lost its terms too.
+      metrics.countEvent("session_stale_term");
+    } else {
+      termsByShard[shard] = logon.term();
+      receiver.accept(sender, logon);
+    }
+    network.send(
+        sender,
+        new LogonReply(
+            shard,
+            termsByShard[shard],
+            logon.sentNs(),
+            isAccepting.test(shard),
+            sessions.size(),
+            throttle.getSettings().windowLimit(),
+            windowUsage,
+            progressSource.apply(logon)));
+  }
+}

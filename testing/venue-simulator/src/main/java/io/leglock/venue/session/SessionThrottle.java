@@ -1,0 +1,101 @@
+package io.leglock.venue.session;
+
+import io.leglock.protocol.actor.Actor;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.commit.Throttled;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueSettings.Overflow;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+
+/** Applies the window limit and the overflow policy to the messages of any session. */
+final class SessionThrottle {
+  /** A session queues one second of messages at its limit, and rejects the rest. */
+  private static final int MAX_BACKLOG_WINDOWS = 10;
+
+  private static final long DISCONNECT_NS = 1_000_000_000;
+
+  private final Set<Session> backloggedSessions = new LinkedHashSet<>();
+  private final BiConsumer<Address, Message> receiver;
+  private final Network network;
+  private final Metrics metrics;
+  private final AtomicLong coordinatorRejects;
+  private final AtomicLong peerRejects;
+  private VenueSettings.Throttle settings;
+
+  SessionThrottle(
+      VenueSettings.Throttle settings,
+      BiConsumer<Address, Message> receiver,
+      Network network,
+      Metrics metrics) {
+    this.settings = settings;
+    this.receiver = receiver;
+    this.network = network;
+    this.metrics = metrics;
+    this.coordinatorRejects = metrics.getCounter("throttle_rejects", "sender", "coordinator");
+    this.peerRejects = metrics.getCounter("throttle_rejects", "sender", "peer");
+  }
+
+  VenueSettings.Throttle getSettings() {
+    return settings;
+  }
+
+  void updateSettings(VenueSettings.Throttle newSettings) {
+    settings = newSettings;
+  }
+
+  void admitMessage(Session session, Address sender, int term, GroupMessage body, long nowNs) {
+    Queue<Session.QueuedMessage> backlog = session.getBacklog();
+    if (session.isClosed(nowNs)) {
+      countReject(sender);
+    } else if (backlog.isEmpty() && session.tryAcquire(settings.windowLimit(), nowNs)) {
+      receiver.accept(sender, body);
+    } else if (settings.overflow() == Overflow.QUEUE
+        && backlog.size() < MAX_BACKLOG_WINDOWS * settings.windowLimit()) {
+      backlog.add(new Session.QueuedMessage(sender, term, body));
+      backloggedSessions.add(session);
+    } else {
+      rejectMessage(sender, body);
+      if (settings.overflow() == Overflow.DISCONNECT) {
+        session.closeUntil(nowNs + DISCONNECT_NS);
+        metrics.countEvent("session_disconnected_by_throttle");
+      }
+    }
+  }
+
+  void rejectMessage(Address sender, GroupMessage body) {
+    countReject(sender);
+    network.send(sender, new Throttled(body.shard(), body.sequence()));
+  }
+
+  /** Delivers the queued messages that fit their windows, and returns when the next one will. */
+  long drainBacklogs(long nowNs) {
+    long deadlineNs = Actor.NO_DEADLINE;
+    for (Iterator<Session> sessions = backloggedSessions.iterator(); sessions.hasNext(); ) {
+      Session session = sessions.next();
+      Queue<Session.QueuedMessage> backlog = session.getBacklog();
+      while (!backlog.isEmpty() && session.tryAcquire(settings.windowLimit(), nowNs)) {
+        Session.QueuedMessage message = backlog.remove();
+        receiver.accept(message.sender(), message.body());
+      }
+      if (backlog.isEmpty()) {
+        sessions.remove();
+      } else {
+        deadlineNs = Math.min(deadlineNs, session.getNextExpiryNs());
+      }
+    }
+    return deadlineNs;
+  }
+
+  private void countReject(Address sender) {
+    (sender.role() == Address.Role.VENUE ? peerRejects : coordinatorRejects).incrementAndGet();
+  }
+}

@@ -1,0 +1,131 @@
+package io.leglock.venue.warmup;
+
+import io.leglock.participant.Participant;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.ShardPlacement;
+import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Prices;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.message.Message;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.warmup.ClassPreloader;
+import io.leglock.runtime.warmup.MemoryCluster;
+import io.leglock.storage.log.DurableLog;
+import io.leglock.transport.ActorHost;
+import io.leglock.venue.SimulatedVenue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Runs groups and coordinator outages on throwaway venues before a venue listens. A real outage
+ * puts every open lock into recovery at once. Otherwise that code would be interpreted, and its
+ * branches would deoptimize the normal path too. The actors share no state, file or socket with the
+ * real one.
+ */
+public final class VenueWarmUp {
+  static final int VENUE_COUNT = 3;
+
+  private static final int OUTAGE_COUNT = 4;
+  private static final int STEPS_PER_TERM = 20;
+  private static final int GROUPS_PER_STEP = 8;
+  private static final Address LEADER = Address.ofCoordinator(0, 0);
+  private static final List<Integer> NODES = List.of(0);
+  private static final Topology TOPOLOGY =
+      new Topology(
+          1,
+          new Catalog(VENUE_COUNT, 2, 1),
+          1,
+          List.of(),
+          List.of(),
+          List.of(new ShardPlacement(NODES, NODES)));
+
+  private final MemoryCluster cluster = new MemoryCluster();
+  private final WarmUpShard shard = cluster.addActor(LEADER, WarmUpShard::new);
+  private final List<SimulatedVenue> venues = new ArrayList<>();
+  private final List<Metrics> venueMetrics = new ArrayList<>();
+  private final Random random = new Random(0);
+  private int nextSequence;
+
+  private VenueWarmUp() {}
+
+  /** Returns whether every lock ended, some by CONFIRM and some by a ballot. */
+  public static boolean warmUpVenue() {
+    ClassPreloader.preloadModules(
+        Message.class, ActorHost.class, DurableLog.class, Participant.class, SimulatedVenue.class);
+    return new VenueWarmUp().runTerms();
+  }
+
+  private boolean runTerms() {
+    for (int venue = 0; venue < VENUE_COUNT; venue++) {
+      venueMetrics.add(new Metrics());
+      venues.add(addVenue(venue, venueMetrics.get(venue)));
+    }
+    return cluster.runUntil(
+            () -> venues.stream().allMatch(venue -> venue.getEngine().findWaitReason().isEmpty()))
+        && IntStream.range(0, OUTAGE_COUNT).allMatch(unused -> runTerm())
+        && shard.getExecutionCount() > 0
+        && shard.getRefusalCount() > 0
+        && venueMetrics.get(0).getCounter("events", "event", "ballot_chose_abort").get() > 0;
+  }
+
+  private SimulatedVenue addVenue(int venue, Metrics metrics) {
+    return cluster.addActor(
+        Address.ofVenue(venue),
+        network ->
+            new SimulatedVenue(
+                venue,
+                TOPOLOGY,
+                VenueSettings.DEFAULT,
+                network,
+                cluster.createLog(),
+                new Random(venue),
+                metrics,
+                () -> TimeUnit.NANOSECONDS.toMicros(cluster.getNowNs()),
+                cluster.getNowNs()));
+  }
+
+  /** Offers groups, stops the leader while many are open, and returns whether all locks ended. */
+  private boolean runTerm() {
+    shard.startNextTerm();
+    for (int step = 0; step < STEPS_PER_TERM; step++) {
+      for (int count = 0; count < GROUPS_PER_STEP; count++) {
+        shard.sendReserves(createGroup(), nextSequence++);
+      }
+      // A wait for locked lots can outlast the term, so only a low limit ensures a no vote.
+      shard.sendReserves(
+          createContendedGroup(step % 4 == 0 ? 1 : Prices.MAX_TICKS), nextSequence++);
+      long stepStartNs = cluster.getNowNs();
+      cluster.runUntil(() -> cluster.getNowNs() > stepStartNs);
+    }
+    shard.stopLeader();
+    venues.forEach(venue -> venue.onDisconnect(LEADER, cluster.getNowNs()));
+    return cluster.runUntil(
+        () -> venueMetrics.stream().allMatch(metrics -> metrics.getGauge("locks_open").get() == 0));
+  }
+
+  private Group createGroup() {
+    return new Group(
+        new GroupId(
+            0,
+            nextSequence % 8 == 0 ? "group-" + nextSequence : new UUID(0, nextSequence).toString()),
+        List.of(
+            new Leg(random.nextInt(VENUE_COUNT), 0, Side.BUY, 1, Prices.MAX_TICKS),
+            new Leg(random.nextInt(VENUE_COUNT), 0, Side.SELL, 1, 1),
+            new Leg(random.nextInt(VENUE_COUNT), 0, Side.SELL, 1, 1)));
+  }
+
+  /** On one venue and its own symbol, because the shard confirms each yes vote by itself. */
+  private Group createContendedGroup(long limitTicks) {
+    Leg leg = new Leg(0, 1, Side.BUY, 500, limitTicks);
+    return new Group(new GroupId(0, "group-" + nextSequence), List.of(leg, leg));
+  }
+}

@@ -1,0 +1,98 @@
+package io.leglock.venue.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.leglock.participant.Liquidity;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.IndexedLeg;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.VenueOrder;
+import io.leglock.runtime.config.VenueSettings.Books;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class MarketTest {
+  private static final long MS = 1_000_000;
+  private static final Books WITHOUT_TAKERS = new Books(100, 0, 0, 5, 0);
+
+  @Test
+  void depthIsTheBasePlusTheExpectedDemandOfTheSymbol() {
+    Market market = createMarket(1_000, new Books(2_000, 30, 360_000, 5, 0));
+    // 180,000 legs/s on one side * 28 lots * 0.03 s / H(1000), where H(1000) = 7.48547.
+    assertThat(measureFreeLots(market, 0)).isEqualTo(2_000 + 20_199);
+  }
+
+  @Test
+  void makersReplaceTradedLotsAfterTheirDelay() {
+    Market market = createMarket(1, WITHOUT_TAKERS);
+    market.execute((Liquidity.Hold) market.lock(createOrder(70), 0), 10 * MS);
+    assertThat(measureFreeLots(market, 15 * MS - 1)).isEqualTo(30);
+    assertThat(measureFreeLots(market, 15 * MS)).isEqualTo(100);
+  }
+
+  @Test
+  void restoredLockCountsTowardTheDepthUntilItIsReleased() {
+    Market market = createMarket(1, WITHOUT_TAKERS);
+    List<Fill> fills = List.of(new Fill(1, 50, 9_997), new Fill(1, 20, 10_003));
+    Liquidity.Hold hold = market.restore(createOrder(70), fills, 0);
+
+    assertThat(hold.fills()).isEqualTo(fills);
+    assertThat(market.getLockedLots()).isEqualTo(70);
+    assertThat(market.lock(createOrder(31), 0))
+        .isEqualTo(new Liquidity.Refusal(new AbortReason(AbortCode.LIQUIDITY_LOCKED, 1, 0)));
+    market.release(hold, 0);
+    assertThat(measureFreeLots(market, 0)).isEqualTo(100);
+  }
+
+  @Test
+  void takersAddTheirShareOfDemand() {
+    Market market = createMarket(1, new Books(10_000, 0, 100_000, 5, 0.1));
+    double meanTakenLots =
+        LongStream.rangeClosed(1, 1_000)
+            .map(step -> 10_000 - measureFreeLots(market, step * 5 * MS))
+            .average()
+            .orElseThrow();
+    assertThat(meanTakenLots).isCloseTo(0.1 * 50_000 * 28 * 0.005, withinPercentage(5));
+  }
+
+  @Test
+  void midVisitsEveryTickOfItsRangeAndNoOther() {
+    Market market = createMarket(1, WITHOUT_TAKERS);
+    TreeSet<Long> bestAsks = new TreeSet<>();
+    for (long nowNs = 0; nowNs < 2_000_000 * MS; nowNs += 100 * MS) {
+      Liquidity.Hold hold = (Liquidity.Hold) market.lock(createOrder(1), nowNs);
+      bestAsks.add(hold.fills().get(0).priceTicks());
+      market.release(hold, nowNs);
+    }
+    assertThat(bestAsks).hasSize(11).startsWith(9_996L).endsWith(10_006L);
+  }
+
+  private static Market createMarket(int symbolCount, Books settings) {
+    return new Market(symbolCount, settings, new SplittableRandom(1), 0);
+  }
+
+  private static VenueOrder createOrder(long quantity) {
+    Leg leg = new Leg(0, 0, Side.BUY, quantity, 10_025);
+    return new VenueOrder(new GroupId(0, "id"), List.of(new IndexedLeg(1, leg)));
+  }
+
+  /** Finds the largest quantity that can be locked, by binary search. */
+  private static long measureFreeLots(Market market, long nowNs) {
+    long lots = 0;
+    for (long increment = 1 << 15; increment > 0; increment /= 2) {
+      if (market.lock(createOrder(lots + increment), nowNs) instanceof Liquidity.Hold hold) {
+        market.release(hold, nowNs);
+        lots += increment;
+      }
+    }
+    return lots;
+  }
+}

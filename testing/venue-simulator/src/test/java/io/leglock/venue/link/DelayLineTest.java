@@ -1,0 +1,140 @@
+package io.leglock.venue.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.leglock.protocol.actor.Actor;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.config.VenueSettings.Latency;
+import io.leglock.venue.SimulatedVenue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DelayLineTest {
+  private static final int SAMPLE_COUNT = 200_000;
+  private static final Address PEER = Address.ofVenue(1);
+
+  private final List<Long> delivered = new ArrayList<>();
+  private final Metrics metrics = new Metrics();
+
+  @ParameterizedTest
+  @ValueSource(doubles = {2, 4, 8})
+  void samplesFollowTheShiftedLogNormalDistribution(double medianMs) {
+    double[] delaysMs = sampleDelaysMs(new Latency(1, medianMs, 40));
+    double sigma = Math.log(39 / (medianMs - 1)) / 3.0902;
+    double[][] normalCdf = {
+      {-2.3263, 0.01}, {-1.2816, 0.1}, {0, 0.5}, {1.2816, 0.9}, {2.3263, 0.99}
+    };
+    for (double[] point : normalCdf) {
+      double quantileMs = 1 + (medianMs - 1) * Math.exp(sigma * point[0]);
+      assertThat(getShareBelow(delaysMs, quantileMs)).isCloseTo(point[1], within(0.003));
+    }
+    assertThat(getShareBelow(delaysMs, 1)).isZero();
+    assertThat(getShareBelow(delaysMs, 40)).isCloseTo(0.999, within(0.0002));
+    assertThat(Arrays.stream(delaysMs).max()).hasValue(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {2, 4, 8})
+  void roundingToTicksIsUnbiasedAndWithinOneTick(double medianMs) {
+    Latency latency = new Latency(1, medianMs, 40);
+    double[] sampledMs = sampleDelaysMs(latency);
+    DelayLine<Long> line = createLine(latency);
+    long sendIntervalNs = 7_919;
+    for (long index = 0; index < SAMPLE_COUNT; index++) {
+      line.addMessage(PEER, index, index * sendIntervalNs);
+    }
+    double[] delaysMs = deliverAllMessages(line, sendIntervalNs);
+    double[] errorsMs = new double[SAMPLE_COUNT];
+    Arrays.setAll(errorsMs, index -> delaysMs[index] - sampledMs[index]);
+    assertThat(delivered.stream().distinct().count()).isEqualTo(SAMPLE_COUNT);
+    assertThat(delivered).isNotEqualTo(delivered.stream().sorted().toList());
+    assertThat(Arrays.stream(errorsMs).average().orElseThrow()).isCloseTo(0, within(0.006));
+    assertThat(Arrays.stream(errorsMs).map(Math::abs).max().orElseThrow()).isLessThan(2);
+  }
+
+  @Test
+  void episodesKeepTheOrderAndTheDistribution() {
+    DelayLine<Long> line = createLine(new Latency(1, 4, 40, 100));
+    long sendIntervalNs = 3_000_017;
+    for (long index = 0; index < SAMPLE_COUNT; index++) {
+      line.addMessage(PEER, index, index * sendIntervalNs);
+    }
+    double[] delaysMs = deliverAllMessages(line, sendIntervalNs);
+    assertThat(delivered).hasSize(SAMPLE_COUNT).isSorted();
+    double[] independentDelaysMs = sampleDelaysMs(new Latency(1, 4, 40));
+    assertThat(Arrays.stream(delaysMs).average().orElseThrow())
+        .isCloseTo(Arrays.stream(independentDelaysMs).average().orElseThrow(), within(0.25));
+    assertThat(getShareBelow(delaysMs, 20))
+        .isCloseTo(getShareBelow(independentDelaysMs, 20), within(0.005));
+  }
+
+  @Test
+  void newSettingsApplyOnlyToLaterMessages() {
+    DelayLine<Long> line = createLine(new Latency(10, 10, 10));
+    line.addMessage(PEER, 1L, 0);
+    line.updateSettings(Latency.NONE);
+    line.addMessage(PEER, 2L, 0);
+    line.deliverDueMessages(9_999_999);
+    assertThat(delivered).containsExactly(2L);
+    line.deliverDueMessages(10_000_000);
+    assertThat(delivered).containsExactly(2L, 1L);
+    assertThat(line.getDeadlineNs()).isEqualTo(Actor.NO_DEADLINE);
+  }
+
+  @Test
+  void dropsMessagesBeyondItsCapacity() {
+    DelayLine<Long> line = createLine(new Latency(2, 2, 2));
+    for (int index = 0; index <= DelayLine.CAPACITY; index++) {
+      line.addMessage(PEER, 0L, 0);
+    }
+    line.deliverDueMessages(2_000_000);
+    assertThat(delivered.size()).isEqualTo(DelayLine.CAPACITY);
+    assertThat(metrics.getCounter("events", "event", "delay_line_overflow")).hasValue(1);
+  }
+
+  /** Returns the delay in ms of each message, whose value is its index. */
+  private double[] deliverAllMessages(DelayLine<Long> line, long sendIntervalNs) {
+    double[] delaysMs = new double[SAMPLE_COUNT];
+    while (line.getDeadlineNs() != Actor.NO_DEADLINE) {
+      long nowNs = line.getDeadlineNs();
+      int previousCount = delivered.size();
+      line.deliverDueMessages(nowNs);
+      for (long index : delivered.subList(previousCount, delivered.size())) {
+        delaysMs[(int) index] = (nowNs - index * sendIntervalNs) / 1e6;
+      }
+    }
+    return delaysMs;
+  }
+
+  private DelayLine<Long> createLine(Latency latency) {
+    return new DelayLine<>(
+        latency,
+        new TickGrid(SimulatedVenue.TICK_NS, 0),
+        new SplittableRandom(1),
+        metrics,
+        new DelayLine.Codec<>((value, out) -> out.writeLong(value), Decoder::readLong),
+        (peer, message) -> delivered.add(message));
+  }
+
+  private static double[] sampleDelaysMs(Latency latency) {
+    LatencyDistribution distribution = new LatencyDistribution(latency);
+    SplittableRandom random = new SplittableRandom(1);
+    SplittableRandom unusedRoundingRandom = random.split();
+    return DoubleStream.generate(() -> distribution.sampleNs(random) / 1e6)
+        .limit(SAMPLE_COUNT)
+        .toArray();
+  }
+
+  private static double getShareBelow(double[] values, double bound) {
+    return Arrays.stream(values).filter(value -> value < bound).count() / (double) values.length;
+  }
+}
