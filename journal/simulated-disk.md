@@ -55,5 +55,6 @@ second 29.
 | 1 | One fetched page filled 32 index batches of a few keys, which stops a node. | The smallest simulated batch went from 8 keys to 16. A production batch is larger than a page. |
 
 A replica that waits for outcomes reports its whole log, not just its snapshot. Reporting less would let its peers
-go on when its uncommitted tail is the longest, but would lose committed entries if a second disk were old. So that
-case still stalls the shard.
+go on when its uncommitted tail is the longest, but would lose committed entries if a second disk were old. That
+case stalled the shard in 1 of the next 20,000 seeds (3482 at 674bfc1). So the reply also gives its commit position,
+up to which the peers apply their own logs without a leader, and can then supply the outcomes.

@@ -119,18 +119,23 @@ sealed interface PeerMessage extends Encodable {
    *
    * @param isRecovered whether the sender's log is known to lack nothing because of an old disk
    * @param leaderCommit the commit position if the sender leads, and otherwise null
+   * @param storedCommit the commit position of a sender that is still opening, else the origin
    */
   record ProbeReply(
       long nonce,
       LogSummary summary,
       boolean isRecovered,
       boolean isLogLost,
-      @Nullable LogPosition leaderCommit)
+      @Nullable LogPosition leaderCommit,
+      LogPosition storedCommit)
       implements PeerMessage {
     @Override
     public void encode(Encoder out) {
       out.writeEnum(Type.PROBE_REPLY).writeFixedLong(nonce).write(summary);
-      out.writeBoolean(isRecovered).writeBoolean(isLogLost).writeNullable(leaderCommit);
+      out.writeBoolean(isRecovered)
+          .writeBoolean(isLogLost)
+          .writeNullable(leaderCommit)
+          .write(storedCommit);
     }
   }
 
@@ -159,7 +164,8 @@ sealed interface PeerMessage extends Encodable {
               LogSummary.decode(in),
               in.readBoolean(),
               in.readBoolean(),
-              in.readNullable(LogPosition::decode));
+              in.readNullable(LogPosition::decode),
+              LogPosition.decode(in));
     };
   }
 }

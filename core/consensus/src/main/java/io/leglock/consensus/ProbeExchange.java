@@ -57,7 +57,12 @@ final class ProbeExchange {
     sender.send(
         node,
         new ProbeReply(
-            request.nonce(), summarizeLog(), probe.isRecovered(), probe.isLogLost(), leaderCommit));
+            request.nonce(),
+            summarizeLog(),
+            probe.isRecovered(),
+            probe.isLogLost(),
+            leaderCommit,
+            LogPosition.ORIGIN));
   }
 
   /**

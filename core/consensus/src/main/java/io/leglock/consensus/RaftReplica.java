@@ -383,6 +383,8 @@ final class RaftReplica implements Replica {
     if (core.getLeaderNode() >= 0 || applier.getAnnouncedTerm() != 0) {
       return;
     }
+    // The sender may have the only log that can win, and need what these entries produce to open.
+    core.acceptCommit(reply.storedCommit());
     LogSummary tombstone = exchange.detectRemoval(reply, desiredNodes);
     if (tombstone != null) {
       isStopped = true;

@@ -182,11 +182,21 @@ public final class RaftReplicaHost implements ReplicaHost {
     LogSummary openingSummary = summariesOfOpeningShards.get(shard);
     if (openingSummary != null) {
       boolean isLogLost = stored.isLogLost(/* hasJoined= */ true);
-      new Envelope(0, 0, new ProbeReply(probe.nonce(), openingSummary, false, isLogLost, null))
+      new Envelope(
+              0,
+              0,
+              new ProbeReply(
+                  probe.nonce(),
+                  openingSummary,
+                  false,
+                  isLogLost,
+                  null,
+                  stored.getCommitPosition()))
           .send(context, shard, node);
     } else if (!stored.hasReplica()) {
       LogSummary summary = Objects.requireNonNullElse(stored.getTombstone(), LogSummary.EMPTY);
-      new Envelope(0, 0, new ProbeReply(probe.nonce(), summary, false, false, null))
+      new Envelope(
+              0, 0, new ProbeReply(probe.nonce(), summary, false, false, null, LogPosition.ORIGIN))
           .send(context, shard, node);
     }
   }

@@ -66,6 +66,12 @@ final class StoredShard {
     return Math.max(commitIndex, getBase().index());
   }
 
+  LogPosition getCommitPosition() {
+    return commitIndex <= getBase().index()
+        ? getBase()
+        : entries.get((int) (commitIndex - getFirstIndex())).getPosition();
+  }
+
   /** Returns the position that the first entry follows. */
   LogPosition getBase() {
     return snapshot == null ? LogPosition.ORIGIN : snapshot.position();

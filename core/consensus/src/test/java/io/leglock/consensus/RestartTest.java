@@ -172,9 +172,23 @@ class RestartTest {
     LogPosition position = new LogPosition(6, 40);
     RestartProbe probe = new RestartProbe(0, 1, false);
     probe.addReply(
-        1, new ProbeReply(1, new LogSummary(7, position, members, members), true, false, null));
+        1,
+        new ProbeReply(
+            1,
+            new LogSummary(7, position, members, members),
+            true,
+            false,
+            null,
+            LogPosition.ORIGIN));
     probe.addReply(
-        2, new ProbeReply(1, new LogSummary(6, position, members, members), true, false, null));
+        2,
+        new ProbeReply(
+            1,
+            new LogSummary(6, position, members, members),
+            true,
+            false,
+            null,
+            LogPosition.ORIGIN));
     probe.evaluateReplies(
         new LogSummary(0, LogPosition.ORIGIN, members, members), members.voters());
 
