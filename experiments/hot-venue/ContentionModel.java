@@ -1,3 +1,5 @@
+import io.leglock.storage.archive.ArchiveStore;
+import io.leglock.storage.archive.ShardArchive;
 import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
@@ -123,9 +125,10 @@ public final class ContentionModel {
                   new ShardSettings(scenario.cluster().lockTtlMs()),
                   network,
                   log,
-                  shard -> new CountingArchive(),
+                  shard -> new ShardArchive(ArchiveStore.createInMemory(), shard, unused -> new CountingArchive()),
                   random,
                   metrics,
+                  System::currentTimeMillis,
                   cluster.getNowNs()));
     }
     List<VenueSettings> settings =

@@ -1,11 +1,12 @@
-import io.leglock.protocol.codec.Decoder;
+import io.leglock.storage.archive.ArchivedGroup;
+import java.util.function.Predicate;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.storage.archive.OutcomeArchive;
 import java.util.List;
-import java.util.function.Consumer;
+
 
 /** Stores no group, which suffices because the model repeats no ID and restarts no process. */
 final class CountingArchive implements OutcomeArchive {
@@ -22,14 +23,12 @@ final class CountingArchive implements OutcomeArchive {
   }
 
   @Override
-  public List<FinalGroup> read(long position, int maxCount) {
+  public List<ArchivedGroup> readGroups(Predicate<ArchivedGroup> startCondition, long endPosition, int maxCount) {
     return List.of();
   }
 
   @Override
-  public int scanGroups(long position, int maxCount, Consumer<Decoder> visitor) {
-    return 0;
-  }
+  public void releaseMemory() {}
 
   @Override
   public long getSize() {

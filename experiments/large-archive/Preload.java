@@ -1,5 +1,6 @@
 package io.leglock.consensus;
 
+import io.leglock.protocol.group.Submitter;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
@@ -12,7 +13,7 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.archive.ArchiveStore;
-import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.archive.ShardArchive;
 import io.leglock.storage.log.FileLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ public final class Preload {
       List<Callable<Void>> tasks = new ArrayList<>();
       for (int index = 0; index < shardCount; index++) {
         int shard = index;
-        OutcomeArchive archive = store.openArchive(shard);
+        ShardArchive archive = store.openArchive(shard);
         tasks.add(() -> {
           byte[] snapshot = fillArchive(archive, shard, shardCount, outcomeCount / shardCount);
           writeLog(dataDirectory.resolve("log-" + shard), shard, snapshot);
@@ -64,17 +65,17 @@ public final class Preload {
     }
   }
 
-  private static byte[] fillArchive(OutcomeArchive archive, int shard, int shardCount, long groupCount) throws InterruptedException {
+  private static byte[] fillArchive(ShardArchive archive, int shard, int shardCount, long groupCount) throws InterruptedException {
     ShardState state = new ShardState(archive, new Metrics());
     SplittableRandom random = new SplittableRandom(-1L - shard);
     long startMs = System.currentTimeMillis();
     for (long sequence = 0; sequence < groupCount; ) {
       List<Command> commands = new ArrayList<>();
       for (int index = 0; index < BATCH_GROUP_COUNT; index++) {
-        commands.add(new Command.Begin(Encoded.of(new Group(drawId(random, shard, shardCount), LEGS))));
+        commands.add(new Command.Begin(Encoded.of(new Group(drawId(random, shard, shardCount), LEGS)), Encoded.of(Submitter.UNKNOWN)));
         commands.add(new Command.DecideAbort(sequence++, AbortReason.of(AbortCode.NO_LIQUIDITY)));
       }
-      state.applyBatch(new CommandBatch(TERM, commands));
+      state.applyBatch(new CommandBatch(TERM, System.currentTimeMillis(), commands));
       long dueMs = startMs + 1_000 * sequence * shardCount / GROUPS_PER_SECOND;
       while (archive.isBacklogged() || System.currentTimeMillis() < dueMs) {
         Thread.sleep(5);

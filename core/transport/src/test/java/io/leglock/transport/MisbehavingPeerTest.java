@@ -92,7 +92,7 @@ class MisbehavingPeerTest {
         List.of(
             new ConsensusMessage(0, new byte[1]),
             new Relay(0, false, new Inquiry(0, 1)),
-            new ArchiveRequest(0, 0),
+            new ArchiveRequest(0, 0, 0),
             new Confirm(0, 1),
             new LeaderNotice(0, 1));
     for (Address sender : List.of(CLIENT, V00)) {
@@ -224,7 +224,7 @@ class MisbehavingPeerTest {
     CompletableFuture<Void> inputWritten = new CompletableFuture<>();
     coordinator.host.execute(inputWritten::join);
     for (int index = clients.size() - 1; index >= 0; index--) {
-      List<Message> queries = Collections.nCopies(50, new FeedQuery(index, 0, 0));
+      List<Message> queries = Collections.nCopies(50, new FeedQuery(index, 0, 0, 0, 0));
       clients
           .get(index)
           .writeBytes(
@@ -237,7 +237,7 @@ class MisbehavingPeerTest {
     while (firstMessages.size() < 200) {
       firstMessages.add(takeNext(coordinator.deliveries).message());
     }
-    assertThat(Collections.frequency(firstMessages, new FeedQuery(0, 0, 0))).isEqualTo(50);
+    assertThat(Collections.frequency(firstMessages, new FeedQuery(0, 0, 0, 0, 0))).isEqualTo(50);
     for (RawPeer client : clients) {
       client.close();
     }

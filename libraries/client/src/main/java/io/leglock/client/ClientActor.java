@@ -6,6 +6,7 @@ import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -15,6 +16,7 @@ import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ public final class ClientActor implements Actor {
   private final Consumer<Topology> topologyListener;
   private final NodeLinks links;
   private final Dispatcher dispatcher;
+  private final AtomicLong callCounter;
   private final OpenStatusReads statusReads = new OpenStatusReads();
 
   /**
@@ -48,6 +51,7 @@ public final class ClientActor implements Actor {
       Random random,
       Metrics metrics) {
     this.topologyListener = topologyListener;
+    callCounter = new AtomicLong(random.nextInt(Submitter.MAX_CALL_ID));
     maxInFlight = settings.maxInFlight();
     resultTimeoutNs = settings.resultTimeout().toNanos();
     links = new NodeLinks(seeds, settings.token(), network, random);
@@ -58,7 +62,7 @@ public final class ClientActor implements Actor {
 
   /** Starts {@code group} within {@code startTimeoutNs}, or waits for it if its ID is known. */
   public void submit(Group group, long startTimeoutNs, ResultCallback callback, long nowNs) {
-    startIfWithinLimit(createSubmitRequest(group, startTimeoutNs, callback, nowNs), nowNs);
+    startIfWithinLimit(createSubmitRequest(group, "", startTimeoutNs, callback, nowNs), nowNs);
   }
 
   /**
@@ -119,10 +123,18 @@ public final class ClientActor implements Actor {
     return Math.min(dispatcher.runTimers(nowNs), links.sendDueHellos(nowNs));
   }
 
-  /** Thread-safe, like {@link #createStatusRequest}: it reads only final fields. */
+  /** Thread-safe, like {@link #createStatusRequest}: it uses only final, thread-safe fields. */
   Request createSubmitRequest(
-      Group group, long startTimeoutNs, ResultCallback callback, long nowNs) {
-    return new SubmitRequest(group, startTimeoutNs, resultTimeoutNs, statusReads, callback, nowNs);
+      Group group, String tokenName, long startTimeoutNs, ResultCallback callback, long nowNs) {
+    int callId = 1 + (int) (callCounter.getAndIncrement() % Submitter.MAX_CALL_ID);
+    return new SubmitRequest(
+        group,
+        new Submitter(tokenName, callId),
+        startTimeoutNs,
+        resultTimeoutNs,
+        statusReads,
+        callback,
+        nowNs);
   }
 
   Request createStatusRequest(GroupId id, int node, ResultCallback callback, long nowNs) {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param outcome present if and only if the status is COMMITTED or ABORTED
  * @param errorCode present unless the status is COMMITTED, ABORTED or PENDING
  * @param detail explains {@code errorCode}, and is otherwise empty
+ * @param replayed whether {@code outcome} is that of an earlier submission, so that this one placed
+ *     no order. The client's own retries are one submission, and a status read is none.
  */
 public record GroupResult(
     GroupId id,
@@ -20,18 +22,19 @@ public record GroupResult(
     @Nullable Group group,
     @Nullable Outcome outcome,
     @Nullable ErrorCode errorCode,
-    String detail) {
+    String detail,
+    boolean replayed) {
 
-  static GroupResult ofKnownGroup(Group group, @Nullable Outcome outcome) {
+  static GroupResult ofKnownGroup(Group group, @Nullable Outcome outcome, boolean replayed) {
     GroupStatus status = GroupStatus.PENDING;
     if (outcome != null) {
       status = outcome.isCommitted() ? GroupStatus.COMMITTED : GroupStatus.ABORTED;
     }
-    return new GroupResult(group.id(), status, group, outcome, null, "");
+    return new GroupResult(group.id(), status, group, outcome, null, "", replayed);
   }
 
   public static GroupResult ofError(
       GroupId id, @Nullable Group group, ErrorCode code, String detail) {
-    return new GroupResult(id, GroupStatus.ofError(code), group, null, code, detail);
+    return new GroupResult(id, GroupStatus.ofError(code), group, null, code, detail, false);
   }
 }

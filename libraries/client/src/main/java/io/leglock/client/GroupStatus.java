@@ -14,7 +14,10 @@ public enum GroupStatus {
   NOT_FOUND,
   /** This request started nothing, and can be repeated under the same ID. */
   REFUSED,
-  /** This request started nothing, because it is invalid, unauthorized or reuses an ID. */
+  /**
+   * This request started nothing, because it is invalid or unauthorized, reuses an ID, or names a
+   * closed or dropped trade date.
+   */
   REJECTED,
   /** The group may have started. Ask again with the same ID. */
   UNKNOWN;

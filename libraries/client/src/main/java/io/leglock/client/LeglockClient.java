@@ -2,19 +2,25 @@ package io.leglock.client;
 
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.cluster.TradeDateChange;
+import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
 import io.leglock.transport.TlsSettings;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +29,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,12 +90,21 @@ public final class LeglockClient implements AutoCloseable {
    * On the client's own thread it acts as {@link #trySubmit}.
    */
   public CompletableFuture<GroupResult> submit(Group group, Duration startTimeout) {
-    return submitGroup(group, startTimeout, true);
+    return submitGroup(group, "", startTimeout, true);
   }
 
   /** Never blocks: while {@code maxInFlight} requests are open, it refuses with OVERLOADED. */
   public CompletableFuture<GroupResult> trySubmit(Group group, Duration startTimeout) {
-    return submitGroup(group, startTimeout, false);
+    return trySubmitOnBehalfOf("", group, startTimeout);
+  }
+
+  /**
+   * Like {@link #trySubmit}, for a gateway with an admin token: the outcome names {@code tokenName}
+   * as its submitter, unless that is empty.
+   */
+  public CompletableFuture<GroupResult> trySubmitOnBehalfOf(
+      String tokenName, Group group, Duration startTimeout) {
+    return submitGroup(group, Objects.requireNonNull(tokenName, "tokenName"), startTimeout, false);
   }
 
   /** Reads a group's status. It never blocks: at {@code maxInFlight} the status is UNKNOWN. */
@@ -111,6 +127,23 @@ public final class LeglockClient implements AutoCloseable {
 
   /** Reads one page of each shard's outcomes after {@code cursor}, for the token's accounts. */
   public CompletableFuture<FeedBatch> readFeed(String cursor) {
+    return readFeed(cursor, null, null);
+  }
+
+  /**
+   * Like {@link #readFeed(String)}, without reading what the filters exclude. A cursor does not
+   * hold them, so pass them with every page.
+   *
+   * @param since null, or the earliest decision time to return
+   * @param tradeDate null, or the only trade date to return
+   */
+  public CompletableFuture<FeedBatch> readFeed(
+      String cursor, @Nullable Instant since, @Nullable LocalDate tradeDate) {
+    long sinceMs =
+        since == null
+            ? 0
+            : Math.max(1, TimeUnit.MILLISECONDS.convert(Duration.between(Instant.EPOCH, since)));
+    int epochDay = TradeDates.toEpochDay(tradeDate);
     return getTopology()
         .thenCompose(
             topology -> {
@@ -120,7 +153,8 @@ public final class LeglockClient implements AutoCloseable {
                   (shard, deadlineNs) ->
                       new ClusterRequest(
                           shard,
-                          (attemptId, link) -> new FeedQuery(attemptId, shard, positions[shard]),
+                          (attemptId, link) ->
+                              new FeedQuery(attemptId, shard, positions[shard], sinceMs, epochDay),
                           deadlineNs));
             })
         .thenApply(LeglockClient::mergeFeedPages);
@@ -159,6 +193,39 @@ public final class LeglockClient implements AutoCloseable {
         .thenAccept(replies -> {});
   }
 
+  /** Reads the state and the outcome count of every trade date. */
+  public CompletableFuture<TradeDateList> listTradeDates() {
+    return changeTradeDate(shard -> null);
+  }
+
+  /**
+   * Closes or reopens {@code tradeDate} on every shard, unless it is dropped. It needs an admin
+   * token. After a failure only some shards may have changed, so call it again.
+   */
+  public CompletableFuture<TradeDateList> setTradeDateClosed(LocalDate tradeDate, boolean closed) {
+    TradeDateChange change =
+        new TradeDateChange(
+            TradeDates.toEpochDay(tradeDate),
+            closed ? TradeDateStatus.State.CLOSED : TradeDateStatus.State.OPEN,
+            0);
+    return changeTradeDate(shard -> change);
+  }
+
+  /**
+   * Deletes the outcomes of {@code tradeDate} for ever, on each shard where it is closed, has no
+   * open group and has the outcome count of {@code exported}. The result shows its state.
+   */
+  public CompletableFuture<TradeDateList> dropTradeDate(
+      LocalDate tradeDate, TradeDateList exported) {
+    int epochDay = TradeDates.toEpochDay(tradeDate);
+    return changeTradeDate(
+        shard ->
+            new TradeDateChange(
+                epochDay,
+                TradeDateStatus.State.DROPPED,
+                exported.getShardStatus(shard, epochDay).outcomeCount()));
+  }
+
   /** Completes the open requests at once, as UNKNOWN if they may have started, and disconnects. */
   @Override
   public void close() {
@@ -166,7 +233,7 @@ public final class LeglockClient implements AutoCloseable {
   }
 
   private CompletableFuture<GroupResult> submitGroup(
-      Group group, Duration startTimeout, boolean mayBlock) {
+      Group group, String tokenName, Duration startTimeout, boolean mayBlock) {
     // A null must fail on the caller's thread, and a retry must send the same legs.
     Objects.requireNonNull(group.id().text(), "id");
     Group snapshot = new Group(group.id(), List.copyOf(group.legs()));
@@ -175,7 +242,8 @@ public final class LeglockClient implements AutoCloseable {
     long nowNs = ActorHost.getNowNs();
     return startGroupRequest(
         mayBlock ? startTimeoutNs : 0,
-        callback -> thread.actor.createSubmitRequest(snapshot, startTimeoutNs, callback, nowNs));
+        callback ->
+            thread.actor.createSubmitRequest(snapshot, tokenName, startTimeoutNs, callback, nowNs));
   }
 
   private CompletableFuture<GroupResult> startGroupRequest(
@@ -192,6 +260,22 @@ public final class LeglockClient implements AutoCloseable {
             });
     startOrRefuse(request, hasPermit);
     return future;
+  }
+
+  private CompletableFuture<TradeDateList> changeTradeDate(
+      IntFunction<@Nullable TradeDateChange> changeByShard) {
+    return getTopology()
+        .thenCompose(
+            topology ->
+                askAllShards(
+                    topology,
+                    (shard, deadlineNs) ->
+                        new ClusterRequest(
+                            shard,
+                            (attemptId, link) ->
+                                new TradeDateRequest(attemptId, shard, changeByShard.apply(shard)),
+                            deadlineNs)))
+        .thenApply(TradeDateList::new);
   }
 
   private boolean acquireGroupPermit(long timeoutNs) {

@@ -52,7 +52,7 @@ final class StatusRequest extends Request {
   @Override
   void reportReply(ClientReply reply, long nowNs) {
     StatusReply status = (StatusReply) reply;
-    reportResult(GroupResult.ofKnownGroup(status.group(), status.outcome()), nowNs);
+    reportResult(GroupResult.ofKnownGroup(status.group(), status.outcome(), false), nowNs);
   }
 
   /** A read that fails says nothing about the group, so it is never reported as REFUSED. */

@@ -3,6 +3,9 @@ package io.leglock.client;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -18,6 +21,7 @@ final class SubmitRequest extends Request {
   private static final long MAX_REFUSAL_RETRY_NS = ClientSettings.DEFAULT_START_TIMEOUT.toNanos();
 
   private final Group group;
+  private final Submitter submitter;
   private final long startTimeoutNs;
   private final long createdNs;
   private final OpenStatusReads statusReads;
@@ -25,6 +29,7 @@ final class SubmitRequest extends Request {
 
   SubmitRequest(
       Group group,
+      Submitter submitter,
       long startTimeoutNs,
       long resultTimeoutNs,
       OpenStatusReads statusReads,
@@ -32,6 +37,7 @@ final class SubmitRequest extends Request {
       long nowNs) {
     super(nowNs + replaceInvalidTimeout(startTimeoutNs) + resultTimeoutNs);
     this.group = group;
+    this.submitter = submitter;
     this.startTimeoutNs = startTimeoutNs;
     this.createdNs = nowNs;
     this.statusReads = statusReads;
@@ -56,14 +62,20 @@ final class SubmitRequest extends Request {
     boolean needsOutcome =
         mayHaveStarted() && nowNs - createdNs >= Math.min(startTimeoutNs, MAX_REFUSAL_RETRY_NS);
     return new Submit(
-        attemptId, group, link.clock.toNodeDeadlineNs(getStartDeadlineNs()), needsOutcome);
+        attemptId,
+        group,
+        link.clock.toNodeDeadlineNs(getStartDeadlineNs()),
+        needsOutcome,
+        submitter);
   }
 
   @Override
   void reportReply(ClientReply reply, long nowNs) {
-    GroupResult result = GroupResult.ofKnownGroup(group, ((SubmitReply) reply).outcome());
-    statusReads.shareResult(result);
-    callback.onResult(result, nowNs);
+    Outcome outcome = ((SubmitReply) reply).outcome();
+    Provenance provenance = outcome.provenance();
+    boolean replayed = provenance == null || provenance.submitter().callId() != submitter.callId();
+    statusReads.shareResult(GroupResult.ofKnownGroup(group, outcome, false));
+    callback.onResult(GroupResult.ofKnownGroup(group, outcome, replayed), nowNs);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.leglock.client;
 
-import static io.leglock.client.ClientFixture.COMMIT;
 import static io.leglock.client.ClientFixture.MILLISECOND_NS;
 import static io.leglock.client.ClientFixture.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.client.ClientFixture.Attempt;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.StatusReply;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitReply;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -33,8 +34,27 @@ class ClientActorTest {
     assertThat(retry.node()).isEqualTo(2);
     assertThat(fixture.results)
         .containsExactly(
-            new GroupResult(GROUP.id(), GroupStatus.COMMITTED, GROUP, COMMIT, null, ""));
+            new GroupResult(
+                GROUP.id(),
+                GroupStatus.COMMITTED,
+                GROUP,
+                ClientFixture.createOutcome(retry),
+                null,
+                "",
+                false));
     assertThat(submitAndWait().node()).isEqualTo(2);
+  }
+
+  @Test
+  void marksOnlyTheOutcomeOfAnotherCallAsReplayed() {
+    Attempt unanswered = submitAndWait();
+    Outcome stored = ClientFixture.createOutcome(unanswered);
+    fixture.disconnectNode(unanswered.node());
+
+    fixture.answerAttempt(fixture.waitForAttempt(), id -> new SubmitReply(id, stored));
+    fixture.answerAttempt(submitAndWait(), id -> new SubmitReply(id, stored));
+
+    assertThat(fixture.results).extracting(GroupResult::replayed).containsExactly(false, true);
   }
 
   @Test

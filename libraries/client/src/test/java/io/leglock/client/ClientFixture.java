@@ -10,6 +10,7 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
@@ -18,6 +19,7 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Rejection;
+import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.metrics.Metrics;
@@ -120,7 +122,12 @@ final class ClientFixture {
   }
 
   void commitAttempt(Attempt attempt) {
-    answerAttempt(attempt, id -> new SubmitReply(id, COMMIT));
+    answerAttempt(attempt, id -> new SubmitReply(id, createOutcome(attempt)));
+  }
+
+  /** Returns the outcome of a group that {@code attempt} began. */
+  static Outcome createOutcome(Attempt attempt) {
+    return COMMIT.withProvenance(new Provenance(1, ((Submit) attempt.request()).submitter()));
   }
 
   void disconnectNode(int node) {

@@ -43,9 +43,10 @@ class LeglockClientTest {
                       CompletableFuture.completedFuture(createGroup("basket-" + index))
                           .thenComposeAsync(group -> client.submit(group, TIMEOUT), threads))
               .toList();
+      // An outcome without provenance is of release 0.1.0, and so of an earlier submission.
       for (int index = 0; index < results.size(); index++) {
         assertThat(results.get(index).get())
-            .isEqualTo(GroupResult.ofKnownGroup(createGroup("basket-" + index), COMMIT));
+            .isEqualTo(GroupResult.ofKnownGroup(createGroup("basket-" + index), COMMIT, true));
       }
     } finally {
       threads.shutdown();

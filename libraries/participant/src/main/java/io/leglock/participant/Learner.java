@@ -64,17 +64,24 @@ final class Learner {
       for (Execution execution : page.executions()) {
         adoptExecution(shard, execution, nowNs);
       }
+      if (!page.droppedEpochDays().isEmpty()) {
+        for (Lock lock : shard.openLocks.values()) {
+          lock.isTradeDateDropped |=
+              page.droppedEpochDays().contains(lockTable.decodeTerms(lock).order().id().epochDay());
+        }
+      }
       shard.replay.advancePast(sender, page, nowNs);
     }
   }
 
   /**
    * FORGOTTEN means aborted, or executed at every venue. Before the replay is complete, that may
-   * refer to an execution that this venue's disk has lost.
+   * refer to an execution that this venue's disk has lost. The same holds for a dropped trade date,
+   * which no replay covers.
    */
   void onForgotten(Shard shard, long sequence, long nowNs) {
     Lock lock = shard.openLocks.get(sequence);
-    if (lock == null) {
+    if (lock == null || lock.isTradeDateDropped) {
       return;
     }
     if (shard.replay.isComplete()) {

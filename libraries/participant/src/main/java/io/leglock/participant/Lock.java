@@ -30,6 +30,9 @@ final class Lock {
   LockEvent state = LockEvent.RESERVED;
   Acceptor acceptor = Acceptor.INITIAL;
 
+  /** Whether the shard has deleted the group's outcome, so that an old disk cannot learn it. */
+  boolean isTradeDateDropped;
+
   /** Set by {@link WitnessLink}. It need not be durable, because a restart fences CONFIRM too. */
   boolean hasAbortIntent;
 

@@ -80,13 +80,8 @@ final class LockTable {
 
   /** Executes or releases {@code lock}. {@code verdict} must be the group's chosen value. */
   void finishLock(Lock lock, Verdict verdict, long nowNs) {
-    if (lock.shard.openLocks.remove(lock.sequence) == null) {
-      throw new IllegalStateException(
-          "lock of " + decodeTerms(lock).order().id() + " is already " + lock.state);
-    }
-    lockMetrics.openLocks.lazySet(--openLockCount);
+    unregisterLock(lock);
     lock.shard.finishedGroups.addVerdict(lock.sequence, verdict);
-    lock.proposer = null;
     if (verdict == Verdict.COMMIT) {
       changeState(lock, LockEvent.EXECUTED, EntryType.EXECUTED, nowNs);
       liquidity.execute(lock.hold, nowNs);
@@ -134,7 +129,7 @@ final class LockTable {
   /**
    * Forgets the groups below {@code watermark}. The shard's replay must be complete: every
    * committed group below the watermark has then executed here, so a lock that is still open has
-   * aborted.
+   * aborted, unless its trade date is dropped.
    */
   void advanceWatermark(Shard shard, long watermark, List<Long> unsettledSequences, long nowNs) {
     if (watermark <= shard.finishedGroups.getWatermark() || nowNs < shard.nextWatermarkNs) {
@@ -142,13 +137,35 @@ final class LockTable {
     }
     shard.nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
     for (Lock lock : new ArrayList<>(shard.openLocks.values())) {
-      if (lock.sequence < watermark) {
+      if (lock.sequence < watermark && lock.isTradeDateDropped) {
+        discardLock(lock, nowNs);
+      } else if (lock.sequence < watermark) {
         metrics.countEvent("lock_released_by_watermark");
         finishLock(lock, Verdict.ABORT, nowNs);
       }
     }
     shard.finishedGroups.advanceWatermark(watermark, unsettledSequences);
     ledger.appendWatermark(shard.index, watermark, unsettledSequences);
+  }
+
+  /**
+   * Frees a lock whose outcome no node stores any more. The ledger gets no event that claims one.
+   */
+  private void discardLock(Lock lock, long nowNs) {
+    unregisterLock(lock);
+    lock.state = LockEvent.EXPIRED;
+    ledger.appendKey(EntryType.TOMBSTONE, lock.shard.index, lock.sequence);
+    liquidity.release(lock.hold, nowNs);
+    metrics.countEvent("lock_of_dropped_date_discarded");
+  }
+
+  private void unregisterLock(Lock lock) {
+    if (lock.shard.openLocks.remove(lock.sequence) == null) {
+      throw new IllegalStateException(
+          "lock of " + decodeTerms(lock).order().id() + " is already " + lock.state);
+    }
+    lockMetrics.openLocks.lazySet(--openLockCount);
+    lock.proposer = null;
   }
 
   private void registerLock(Lock lock) {

@@ -127,7 +127,8 @@ final class ScriptedVenue {
         endPosition,
         boundarySequence,
         0,
-        List.of(executions));
+        List.of(executions),
+        List.of());
   }
 
   /** Delivers {@code message}, and returns what the venue then sends to {@code sender}. */

@@ -9,9 +9,12 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.protocol.message.replica.ArchiveRequest;
+import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.archive.ShardArchive;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
@@ -26,28 +29,32 @@ import org.jspecify.annotations.Nullable;
  * never has a gap.
  *
  * <p>It always asks for the lowest offset that it needs, and moves to the next source when one
- * lacks that record or is silent. So a record is repaired if any one replica has it intact.
+ * lacks that record or is silent. So a record is repaired if any one replica has it intact. A
+ * source that has dropped the record's trade date says so, and this replica drops it too: only a
+ * committed log entry drops a date, and none restores it.
  */
 final class ArchiveTransfer {
   private static final int PAGE_GROUPS = 2_048;
-  private static final long NO_OFFSET = -1;
+
   private static final long REQUEST_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A source that lacks a recent record may be about to apply it from its log. */
   private static final long LOSS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
+  private record Location(int epochDay, long offset) {}
+
   private final int shard;
   private final LaneContext lane;
-  private final OutcomeArchive archive;
+  private final ShardArchive archive;
   private final NavigableSet<Integer> sourceNodes = new TreeSet<>();
   private final Set<Integer> nodesWithoutRecord = new TreeSet<>();
   private int sourceNode = -1;
-  private long targetSize;
-  private long requestedOffset = NO_OFFSET;
+  private Map<Integer, Long> targetSizes = Map.of();
+  private @Nullable Location requested;
   private long firstRequestNs;
   private long requestDeadlineNs;
 
-  ArchiveTransfer(int shard, LaneContext lane, OutcomeArchive archive) {
+  ArchiveTransfer(int shard, LaneContext lane, ShardArchive archive) {
     this.shard = shard;
     this.lane = lane;
     this.archive = archive;
@@ -61,15 +68,15 @@ final class ArchiveTransfer {
   }
 
   /**
-   * Returns whether {@code outcomeCount} outcomes are durable here, and otherwise requests more:
-   * first from {@code preferredNode}, unless that is -1.
+   * Returns whether the partitions are durable up to {@code sizesByEpochDay}, and otherwise
+   * requests more: first from {@code preferredNode}, unless that is -1.
    */
-  boolean fetchOutcomes(long outcomeCount, int preferredNode) {
-    if (archive.getDurableSize() >= outcomeCount) {
+  boolean fetchOutcomes(Map<Integer, Long> sizesByEpochDay, int preferredNode) {
+    if (archive.isDurable(sizesByEpochDay)) {
       return true;
     }
-    targetSize = outcomeCount;
-    if (archive.getSize() >= outcomeCount) {
+    targetSizes = sizesByEpochDay;
+    if (archive.findIncompleteEpochDay(targetSizes) == null) {
       archive.flush();
     } else if (!isActive()) {
       sourceNode = preferredNode;
@@ -80,13 +87,13 @@ final class ArchiveTransfer {
 
   /** Returns whether a record was needed at the last call of {@link #requestPageIfDue}. */
   boolean isActive() {
-    return requestedOffset != NO_OFFSET;
+    return requested != null;
   }
 
   void requestPageIfDue() {
-    long offset = findNeededOffset();
-    if (offset != requestedOffset) {
-      requestedOffset = offset;
+    Location needed = findNeededRecord();
+    if (!Objects.equals(needed, requested)) {
+      requested = needed;
       firstRequestNs = lane.nowNs;
       nodesWithoutRecord.clear();
       sendRequest(sourceNode >= 0 ? sourceNode : findNextSource());
@@ -97,12 +104,25 @@ final class ArchiveTransfer {
 
   void onRequest(Address sender, ArchiveRequest request) {
     // Not decoded, because this runs on the thread of a leader that has groups waiting.
-    List<Encoded<FinalGroup>> groups = archive.readRecords(request.offset(), PAGE_GROUPS);
-    lane.getNetwork().send(sender, new ArchivePage(shard, request.offset(), groups));
+    OutcomeArchive partition = archive.findPartition(request.epochDay());
+    List<Encoded<FinalGroup>> groups =
+        partition == null ? List.of() : partition.readRecords(request.offset(), PAGE_GROUPS);
+    boolean isDropped = archive.isDropped(request.epochDay());
+    lane.getNetwork()
+        .send(
+            sender,
+            new ArchivePage(shard, request.epochDay(), request.offset(), isDropped, groups));
   }
 
   void onPage(Address sender, ArchivePage page) {
-    if (page.offset() != requestedOffset || page.offset() != findNeededOffset()) {
+    Location location = new Location(page.epochDay(), page.offset());
+    if (!location.equals(requested) || !location.equals(findNeededRecord())) {
+      return;
+    }
+    if (page.isDropped()) {
+      lane.getMetrics().countEvent("archive_drop_received");
+      archive.dropPartition(page.epochDay());
+      requestPageIfDue();
       return;
     }
     if (page.groups().isEmpty()) {
@@ -111,16 +131,18 @@ final class ArchiveTransfer {
     }
     sourceNode = sender.index();
     nodesWithoutRecord.remove(sourceNode);
-    if (page.offset() < archive.getEndOffset()) {
+    OutcomeArchive partition = archive.getOrCreatePartition(page.epochDay());
+    if (page.offset() < partition.getEndOffset()) {
       lane.getMetrics().countEvent("archive_page_repaired");
-      archive.repairRecords(page.offset(), page.groups());
+      partition.repairRecords(page.offset(), page.groups());
       return;
     }
     lane.getMetrics().countEvent("archive_page_received");
     for (Encoded<FinalGroup> group : page.groups()) {
-      archive.append(FinalGroup.decodeId(group.createDecoder()), group::copyTo);
+      archive.appendIfAbsent(
+          FinalGroup.decodeId(group.createDecoder()), partition.getSize(), group::copyTo);
     }
-    if (archive.getSize() >= targetSize) {
+    if (archive.findIncompleteEpochDay(targetSizes) == null) {
       archive.flush();
     }
     requestPageIfDue();
@@ -150,15 +172,24 @@ final class ArchiveTransfer {
   }
 
   private String describeRecord() {
-    return "the record at offset " + requestedOffset + " of archive/shard-" + shard + ".groups";
+    Location location = Objects.requireNonNull(requested);
+    return "the record at offset %d of archive/%s.groups"
+        .formatted(location.offset(), ArchiveStore.formatPartitionName(shard, location.epochDay()));
   }
 
-  private long findNeededOffset() {
-    long damagedOffset = archive.getDamagedOffset();
-    if (damagedOffset != NO_DAMAGE) {
-      return damagedOffset;
+  private @Nullable Location findNeededRecord() {
+    Integer damagedDay = archive.findDamagedEpochDay();
+    if (damagedDay != null) {
+      // The writer thread may have just finished the repair.
+      long offset = archive.getOrCreatePartition(damagedDay).getDamagedOffset();
+      if (offset != NO_DAMAGE) {
+        return new Location(damagedDay, offset);
+      }
     }
-    return archive.getSize() < targetSize ? archive.getEndOffset() : NO_OFFSET;
+    Integer epochDay = archive.findIncompleteEpochDay(targetSizes);
+    return epochDay == null
+        ? null
+        : new Location(epochDay, archive.getOrCreatePartition(epochDay).getEndOffset());
   }
 
   private int findNextSource() {
@@ -170,13 +201,14 @@ final class ArchiveTransfer {
   private void sendRequest(int node) {
     sourceNode = node;
     requestDeadlineNs = lane.nowNs + REQUEST_TIMEOUT_NS;
-    if (isActive()
+    if (requested != null
         && node >= 0
-        && (requestedOffset < archive.getEndOffset() || !archive.isBacklogged())) {
+        && (requested.offset() < archive.getOrCreatePartition(requested.epochDay()).getEndOffset()
+            || !archive.isBacklogged())) {
       lane.getNetwork()
           .send(
               lane.topology.getReplicaAddress(shard, node),
-              new ArchiveRequest(shard, requestedOffset));
+              new ArchiveRequest(shard, requested.epochDay(), requested.offset()));
     }
   }
 }

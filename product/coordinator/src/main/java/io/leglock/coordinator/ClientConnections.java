@@ -9,6 +9,7 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
@@ -18,6 +19,7 @@ import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.storage.log.CorruptLogException;
 import java.util.HashMap;
@@ -116,7 +118,7 @@ final class ClientConnections {
       catalog.validateGroup(submit.group());
       ShardReplica shard = findShardOrReply(requester, grant, submit.group().id());
       if (shard != null) {
-        shard.submitGroup(requester, submit);
+        submitGroup(shard, requester, grant, submit);
       }
     } else if (request instanceof StatusQuery query) {
       catalog.validateId(query.id());
@@ -128,7 +130,13 @@ final class ClientConnections {
       requireInRange("position", query.position(), 0, Long.MAX_VALUE);
       ShardReplica shard = findShardOrReply(requester, query.shard());
       if (shard != null) {
-        shard.readFeed(requester, grant, query.position());
+        shard.readFeed(requester, grant, query);
+      }
+    } else if (request instanceof TradeDateRequest dates
+        && (dates.change() == null || grant.admin())) {
+      ShardReplica shard = findShardOrReply(requester, dates.shard());
+      if (shard != null) {
+        shard.changeTradeDate(requester, dates.change());
       }
     } else if (!grant.admin()) {
       requester.sendError(
@@ -140,6 +148,22 @@ final class ClientConnections {
       if (shard != null) {
         shard.setHalted(requester, halt);
       }
+    }
+  }
+
+  /** A gateway's token is an admin token, and names the token of the gateway's caller. */
+  private static void submitGroup(
+      ShardReplica shard, Requester requester, Grant grant, Submit submit) {
+    String tokenName = submit.submitter().tokenName();
+    if (tokenName.isEmpty()) {
+      shard.submitGroup(requester, submit.withTokenName(grant.name()));
+    } else if (grant.admin()) {
+      requireInRange("the length of tokenName", tokenName.length(), 1, Submitter.MAX_NAME_LENGTH);
+      shard.submitGroup(requester, submit);
+    } else {
+      requester.sendError(
+          ErrorCode.FORBIDDEN,
+          "token \"" + grant.name() + "\" may not submit on behalf of another token");
     }
   }
 

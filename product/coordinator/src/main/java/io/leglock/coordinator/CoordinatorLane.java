@@ -14,7 +14,7 @@ import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.replica.ConsensusMessage;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.archive.ShardArchive;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -32,7 +33,7 @@ public final class CoordinatorLane implements Actor {
 
   private final LaneContext context;
   private final ReplicaHost replicaHost;
-  private final IntFunction<OutcomeArchive> archiveOpener;
+  private final IntFunction<ShardArchive> archiveOpener;
   private final Int2ObjectHashMap<ShardReplica> shards = new Int2ObjectHashMap<>(8, 0.5f, false);
   private final ClientConnections clients;
   private long nextMaintenanceNs;
@@ -47,11 +48,13 @@ public final class CoordinatorLane implements Actor {
       ShardSettings settings,
       Network network,
       DurableLog log,
-      IntFunction<OutcomeArchive> archiveOpener,
+      IntFunction<ShardArchive> archiveOpener,
       Random random,
       Metrics metrics,
+      LongSupplier unixTimeMs,
       long nowNs) {
-    this.context = new LaneContext(self, topology, policy, settings, network, log, metrics);
+    this.context =
+        new LaneContext(self, topology, policy, settings, network, log, metrics, unixTimeMs);
     this.replicaHost =
         new RaftReplicaHost(self, log, network, random, metrics, nowNs, settings.consensus());
     this.archiveOpener = archiveOpener;

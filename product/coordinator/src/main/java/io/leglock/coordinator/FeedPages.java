@@ -1,40 +1,85 @@
 package io.leglock.coordinator;
 
+import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.Provenance;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
+import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.storage.archive.ArchivedGroup;
 import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.archive.ShardArchive;
 import java.util.List;
+import java.util.function.Predicate;
 
-/** Answers reads of a shard's outcome feed. */
+/** Answers reads of a shard's outcome feed, which omits the outcomes of dropped trade dates. */
 final class FeedPages {
   private static final int PAGE_GROUPS = 1_024;
 
-  private FeedPages() {}
+  private final ShardState state;
+  private final ShardArchive archive;
 
-  static boolean isLastPage(OutcomeArchive archive, long position) {
-    return position >= archive.getSize() - PAGE_GROUPS;
+  FeedPages(ShardState state, ShardArchive archive) {
+    this.state = state;
+    this.archive = archive;
   }
 
-  /** The last page is right only if {@code archive} has every outcome that was reported. */
-  static void sendPage(Requester requester, Grant grant, OutcomeArchive archive, long position) {
-    if (position > archive.getSize()) {
+  /** Sends the page unless it is the last, and returns whether it did. */
+  boolean trySendInnerPage(Requester requester, Grant grant, FeedQuery query) {
+    if (query.position() >= state.getOutcomeCount() - PAGE_GROUPS) {
+      return false;
+    }
+    FeedPage page = readPage(grant, query);
+    if (!page.atEnd()) {
+      requester.sendReply(page);
+    }
+    return !page.atEnd();
+  }
+
+  /** The last page is right only if this replica has applied every outcome that was reported. */
+  void sendPage(Requester requester, Grant grant, FeedQuery query) {
+    if (query.position() > state.getOutcomeCount()) {
       requester.sendError(
           ErrorCode.INVALID,
-          "the cursor's position "
-              + position
-              + " is beyond the shard's "
-              + archive.getSize()
-              + " outcomes");
-      return;
+          "the cursor's position %d is beyond the shard's %d outcomes"
+              .formatted(query.position(), state.getOutcomeCount()));
+    } else {
+      requester.sendReply(readPage(grant, query));
     }
-    List<FinalGroup> groups = archive.read(position, PAGE_GROUPS);
-    long nextPosition = position + groups.size();
+  }
+
+  private FeedPage readPage(Grant grant, FeedQuery query) {
+    List<ArchivedGroup> groups = readGroups(query);
+    long nextPosition =
+        groups.size() < PAGE_GROUPS
+            ? state.getOutcomeCount()
+            : groups.get(PAGE_GROUPS - 1).position() + 1;
     List<FinalGroup> visibleGroups =
-        groups.stream().filter(entry -> grant.allowsAccount(entry.group().id().account())).toList();
-    requester.sendReply(
-        new FeedPage(
-            requester.requestId(), nextPosition, nextPosition == archive.getSize(), visibleGroups));
+        groups.stream()
+            .map(ArchivedGroup::finalGroup)
+            .filter(entry -> grant.allowsAccount(entry.group().id().account()))
+            .filter(entry -> getDecidedAtMs(entry) >= query.sinceMs())
+            .toList();
+    return new FeedPage(
+        query.requestId(), nextPosition, nextPosition == state.getOutcomeCount(), visibleGroups);
+  }
+
+  private List<ArchivedGroup> readGroups(FeedQuery query) {
+    Predicate<ArchivedGroup> startCondition =
+        group -> group.position() >= query.position() && group.maxDecidedAtMs() >= query.sinceMs();
+    if (query.epochDay() == TradeDates.NONE) {
+      return archive.readGroups(startCondition, state.getOutcomeCount(), PAGE_GROUPS);
+    }
+    OutcomeArchive partition = archive.findPartition(query.epochDay());
+    return partition == null
+        ? List.of()
+        : partition.readGroups(startCondition, state.getOutcomeCount(), PAGE_GROUPS);
+  }
+
+  private static long getDecidedAtMs(FinalGroup entry) {
+    Provenance provenance = entry.outcome().provenance();
+    return provenance == null ? 0 : provenance.decidedAtMs();
   }
 }

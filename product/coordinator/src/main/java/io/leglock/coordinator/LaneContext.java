@@ -8,6 +8,7 @@ import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 
 /**
  * What all shards on a lane share: its I/O, its configuration and the time of the current event.
@@ -18,6 +19,7 @@ public final class LaneContext {
   private final Network network;
   private final DurableLog log;
   private final Metrics metrics;
+  private final LongSupplier unixTimeMs;
   Topology topology;
   AccessPolicy policy;
   long policyExpiryNs = Long.MAX_VALUE;
@@ -34,7 +36,8 @@ public final class LaneContext {
       ShardSettings settings,
       Network network,
       DurableLog log,
-      Metrics metrics) {
+      Metrics metrics,
+      LongSupplier unixTimeMs) {
     this.self = self;
     this.topology = topology;
     this.policy = policy;
@@ -42,6 +45,7 @@ public final class LaneContext {
     this.network = network;
     this.log = log;
     this.metrics = metrics;
+    this.unixTimeMs = unixTimeMs;
   }
 
   public int getNode() {
@@ -89,6 +93,11 @@ public final class LaneContext {
 
   public long getNowNs() {
     return nowNs;
+  }
+
+  /** Returns the wall-clock time, which only timestamps outcomes. No decision depends on it. */
+  public long getUnixTimeMs() {
+    return unixTimeMs.getAsLong();
   }
 
   public boolean isShuttingDown() {

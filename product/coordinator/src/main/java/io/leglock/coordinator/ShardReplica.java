@@ -11,10 +11,14 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.ShardStop;
+import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.ShardMessage;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.Redirect;
@@ -24,8 +28,9 @@ import io.leglock.protocol.message.replica.ArchiveRequest;
 import io.leglock.protocol.message.replica.RatePermitReply;
 import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.replica.Relay;
-import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.archive.ShardArchive;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -44,9 +49,10 @@ final class ShardReplica implements ReplicatedStateMachine {
 
   private final int index;
   private final LaneContext lane;
-  private final OutcomeArchive archive;
+  private final ShardArchive archive;
   private final ShardState state;
   private final ArchiveTransfer archiveTransfer;
+  private final FeedPages feedPages;
   private final Consumer<LeaderNotice> noticeBroadcaster;
   private final ReplicaHost host;
 
@@ -66,13 +72,14 @@ final class ShardReplica implements ReplicatedStateMachine {
       int index,
       LaneContext lane,
       ReplicaHost host,
-      OutcomeArchive archive,
+      ShardArchive archive,
       Consumer<LeaderNotice> noticeBroadcaster) {
     this.index = index;
     this.lane = lane;
     this.archive = archive;
     this.state = new ShardState(archive, lane.getMetrics());
     this.archiveTransfer = new ArchiveTransfer(index, lane, archive);
+    this.feedPages = new FeedPages(state, archive);
     this.noticeBroadcaster = noticeBroadcaster;
     this.host = host;
     continueOpening();
@@ -142,16 +149,20 @@ final class ShardReplica implements ReplicatedStateMachine {
     }
   }
 
-  void readFeed(Requester requester, Grant grant, long position) {
-    if (caughtUp && !FeedPages.isLastPage(archive, position)) {
-      FeedPages.sendPage(requester, grant, archive, position);
+  void readFeed(Requester requester, Grant grant, FeedQuery query) {
+    if (archive.isDropped(query.epochDay())) {
+      requester.sendError(
+          ErrorCode.TRADE_DATE_DROPPED,
+          "tradeDate " + TradeDates.formatEpochDay(query.epochDay()) + " is dropped");
+      return;
+    }
+    if (caughtUp && feedPages.trySendInnerPage(requester, grant, query)) {
       return;
     }
     // Only a leader with a quorum knows that no later outcome has been reported.
     ShardLeader localLeader = getLeaderOrRedirect(requester);
     if (localLeader != null) {
-      localLeader.readLinearizably(
-          requester, () -> FeedPages.sendPage(requester, grant, archive, position));
+      localLeader.readLinearizably(requester, () -> feedPages.sendPage(requester, grant, query));
     }
   }
 
@@ -159,6 +170,13 @@ final class ShardReplica implements ReplicatedStateMachine {
     ShardLeader localLeader = getLeaderOrRedirect(requester);
     if (localLeader != null) {
       localLeader.setHalted(requester, request);
+    }
+  }
+
+  void changeTradeDate(Requester requester, @Nullable TradeDateChange change) {
+    ShardLeader localLeader = getLeaderOrRedirect(requester);
+    if (localLeader != null) {
+      localLeader.changeTradeDate(requester, change);
     }
   }
 
@@ -246,7 +264,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   long getOutcomeCount() {
-    return archive.getSize();
+    return state.getOutcomeCount();
   }
 
   ShardStatus runMaintenance(boolean isWarmingUp) {
@@ -315,14 +333,14 @@ final class ShardReplica implements ReplicatedStateMachine {
   @Override
   public Snapshot takeSnapshot() {
     byte[] data = state.encodeSnapshot();
-    long outcomeCount = ShardState.getOutcomeCount(data);
+    Map<Integer, Long> partitionSizes = ShardState.readPartitionSizes(data);
     archive.flush();
-    return new Snapshot(data, () -> archive.getDurableSize() >= outcomeCount);
+    return new Snapshot(data, () -> archive.isDurable(partitionSizes));
   }
 
   @Override
   public boolean prepareSnapshot(byte[] data, int sourceNode) {
-    return archiveTransfer.fetchOutcomes(ShardState.getOutcomeCount(data), sourceNode);
+    return archiveTransfer.fetchOutcomes(ShardState.readPartitionSizes(data), sourceNode);
   }
 
   @Override

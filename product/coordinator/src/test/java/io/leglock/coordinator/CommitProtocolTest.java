@@ -35,7 +35,9 @@ import org.junit.jupiter.api.Test;
 
 class CommitProtocolTest {
   private static final Group GROUP = ScriptedShard.createGroup(7, "basket-1");
-  private static final Outcome COMMITTED = Outcome.ofCommit(List.of(createFill(0), createFill(1)));
+  private static final Outcome COMMITTED =
+      Outcome.ofCommit(List.of(createFill(0), createFill(1)))
+          .withProvenance(ScriptedShard.PROVENANCE);
   private static final Ballot BALLOT = new Ballot(1, 1, 99);
 
   private final ScriptedShard script = new ScriptedShard().electLeader();
@@ -337,7 +339,8 @@ class CommitProtocolTest {
                 1,
                 1,
                 script.getFirstEpoch() + 1,
-                List.of(createExecution())));
+                List.of(createExecution()),
+                List.of()));
   }
 
   @Test
@@ -375,7 +378,8 @@ class CommitProtocolTest {
   private void assertAborted(AbortReason expected) {
     script.commitLog();
     assertThat(script.takeMessages(CLIENT))
-        .containsExactly(new SubmitReply(1, Outcome.ofAbort(expected)));
+        .containsExactly(
+            new SubmitReply(1, Outcome.ofAbort(expected).withProvenance(ScriptedShard.PROVENANCE)));
   }
 
   private static Execution createExecution() {

@@ -52,7 +52,9 @@ class OneVenueGroupTest {
     script.receiveFrom(2, new IntentReport(0, 0, false));
     assertThat(script.takeVenueMessages(2)).isEmpty();
     script.commitLog();
-    Outcome expected = Outcome.ofAbort(new AbortReason(AbortCode.LOCK_EXPIRED, 0, 2));
+    Outcome expected =
+        Outcome.ofAbort(new AbortReason(AbortCode.LOCK_EXPIRED, 0, 2))
+            .withProvenance(ScriptedShard.PROVENANCE);
     assertThat(script.takeMessages(CLIENT)).containsExactly(new SubmitReply(1, expected));
     assertThat(script.takeVenueMessages(2)).containsOnly(new Forgotten(0, 0));
   }
@@ -63,7 +65,8 @@ class OneVenueGroupTest {
     script.receiveFrom(2, new IntentReport(0, 0, true));
     script.commitLog();
     assertThat(script.takeMessages(CLIENT))
-        .containsExactly(new SubmitReply(1, Outcome.ofCommit(FILLS)));
+        .containsExactly(
+            new SubmitReply(1, Outcome.ofCommit(FILLS).withProvenance(ScriptedShard.PROVENANCE)));
     assertThat(script.takeVenueMessages(2))
         .containsOnly(new Execution(0, 0, GROUP.toVenueOrder(2), FILLS));
   }

@@ -7,6 +7,7 @@ import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
@@ -47,7 +48,13 @@ class PolicyExpiryTest {
   private static void submitGroup(ScriptedShard script, ClientConnections clients, int account) {
     long deadlineNs = script.lane.nowNs + 1_000 * ScriptedShard.MILLISECOND_NS;
     clients.onRequest(
-        CLIENT, new Submit(account, ScriptedShard.createGroup(account, "a"), deadlineNs, false));
+        CLIENT,
+        new Submit(
+            account,
+            ScriptedShard.createGroup(account, "a"),
+            deadlineNs,
+            false,
+            new Submitter("", 1)));
     script.commitLog();
   }
 }

@@ -16,7 +16,9 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -42,6 +44,8 @@ final class ScriptedShard implements ReplicaHost, Replica {
   static final int VENUE_COUNT = 3;
   static final Address CLIENT = Address.ofClient(0);
   static final long MILLISECOND_NS = 1_000_000;
+  static final Submitter SUBMITTER = new Submitter("desk", 7);
+  static final Provenance PROVENANCE = new Provenance(1_800_000_000_000L, SUBMITTER);
 
   private final Map<Address, List<Message>> messagesByReceiver = new HashMap<>();
   private final ArrayDeque<byte[]> proposedEntries = new ArrayDeque<>();
@@ -51,6 +55,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   final LaneContext lane;
   final ShardReplica shard;
   private ShardStop replicaStop;
+  long unixTimeMs = PROVENANCE.decidedAtMs();
   int term;
   boolean hasResigned;
   boolean isWriteDue = true;
@@ -87,7 +92,8 @@ final class ScriptedShard implements ReplicaHost, Replica {
               }
             },
             log,
-            new Metrics());
+            new Metrics(),
+            () -> unixTimeMs);
     lane.nowNs = 1_000 * MILLISECOND_NS;
     shard =
         new ShardReplica(0, lane, this, ArchiveStore.createInMemory().openArchive(0), notice -> {});
@@ -135,7 +141,8 @@ final class ScriptedShard implements ReplicaHost, Replica {
 
   void submitGroup(Group group) {
     shard.submitGroup(
-        createRequester(), new Submit(1, group, lane.nowNs + 1_000 * MILLISECOND_NS, false));
+        createRequester(),
+        new Submit(1, group, lane.nowNs + 1_000 * MILLISECOND_NS, false, SUBMITTER));
     while (!lane.localMessages.isEmpty()) {
       shard.onNodeMessage(lane.getSelf(), lane.localMessages.remove());
     }

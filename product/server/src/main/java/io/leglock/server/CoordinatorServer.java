@@ -16,7 +16,7 @@ import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.http.NodeInfo;
 import io.leglock.server.warmup.FollowerWarmUp;
 import io.leglock.storage.archive.ArchiveStore;
-import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.archive.ShardArchive;
 import io.leglock.storage.log.FileLog;
 import io.leglock.transport.ActorHost;
 import java.io.IOException;
@@ -53,7 +53,7 @@ final class CoordinatorServer implements Server {
     for (int lane = 0; lane < config.laneCount(); lane++) {
       Address address = Address.ofCoordinator(node, lane);
       // A shard that leaves this node and returns gets the archive that is still open.
-      Map<Integer, OutcomeArchive> archives = new HashMap<>();
+      Map<Integer, ShardArchive> archives = new HashMap<>();
       ActorHost host = context.createHost(address);
       if (ServerContext.hasSpareCores()) {
         host.offloadPeers(Address.Role.VENUE);
@@ -75,6 +75,7 @@ final class CoordinatorServer implements Server {
                         shard -> archives.computeIfAbsent(shard, store::openArchive),
                         ServerContext.createRandom(),
                         context.metrics,
+                        System::currentTimeMillis,
                         nowNs);
                 actor.setPolicyExpiry(0);
                 return actor;

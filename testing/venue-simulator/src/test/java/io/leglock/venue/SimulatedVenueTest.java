@@ -68,7 +68,8 @@ class SimulatedVenueTest {
             nowNs);
     long incarnation = runUntilSent(ReplayRequest.class).incarnation();
     assertThat(venue.getEngine().findWaitReason()).isPresent();
-    venue.onMessage(LEADER, new ReplayPage(0, incarnation, -1, 0, 0, 0, 1, List.of()), nowNs);
+    venue.onMessage(
+        LEADER, new ReplayPage(0, incarnation, -1, 0, 0, 0, 1, List.of(), List.of()), nowNs);
     venue.onMessage(LEADER, new Logon(0, 1, 1, 0, List.of(), List.of(), List.of(0), 0), nowNs);
     assertThat(runUntilSent(LogonReply.class).accepting()).isTrue();
     assertThat(venue.getEngine().findWaitReason()).isEmpty();

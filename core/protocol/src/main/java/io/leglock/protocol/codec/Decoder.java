@@ -49,6 +49,11 @@ public final class Decoder {
     throw new MalformedDataException("varint before offset " + position + " exceeds 64 bits");
   }
 
+  public long readSignedLong() {
+    long zigzag = readLong();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
   /** Reads a count or an index, which is never negative. */
   public int readInt() {
     long value = readLong();

@@ -28,6 +28,11 @@ public final class Encoder {
     return this;
   }
 
+  /** Writes a zigzag varint, which is short for small values of either sign. */
+  public Encoder writeSignedLong(long value) {
+    return writeLong((value << 1) ^ (value >> 63));
+  }
+
   /** Writes a count or an index. {@link Decoder#readInt} rejects a negative {@code value}. */
   public Encoder writeInt(int value) {
     return writeLong(value);

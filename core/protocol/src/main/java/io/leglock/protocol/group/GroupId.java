@@ -5,11 +5,13 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import java.time.LocalDate;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client's name for a group. Each one is attempted at most once, ever.
+ * The client's name for a group. Each one is attempted at most once, ever. The optional trade date
+ * is part of it: the same text with another date, or with none, names another group.
  *
  * <p>A lower-case UUID, the usual choice, is stored and encoded as 16 bytes. Its text is formatted
  * on first use, which a venue never needs.
@@ -19,7 +21,11 @@ public final class GroupId implements Encodable {
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
+  private static final int UUID_FLAG = 1;
+  private static final int TRADE_DATE_FLAG = 2;
+
   private final int account;
+  private final int epochDay;
   private final boolean isUuid;
   private final long highBits;
   private final long lowBits;
@@ -30,17 +36,40 @@ public final class GroupId implements Encodable {
   public GroupId(int account, String text) {
     UUID uuid = UuidText.tryParse(text);
     this.account = account;
+    this.epochDay = TradeDates.NONE;
     this.isUuid = uuid != null;
     this.highBits = uuid == null ? 0 : uuid.getMostSignificantBits();
     this.lowBits = uuid == null ? 0 : uuid.getLeastSignificantBits();
     this.text = text;
   }
 
-  private GroupId(int account, long highBits, long lowBits) {
+  private GroupId(
+      int account,
+      int epochDay,
+      boolean isUuid,
+      long highBits,
+      long lowBits,
+      @Nullable String text) {
     this.account = account;
-    this.isUuid = true;
+    this.epochDay = epochDay;
+    this.isUuid = isUuid;
     this.highBits = highBits;
     this.lowBits = lowBits;
+    this.text = text;
+  }
+
+  /** Returns this ID within {@code tradeDate}, or without a date if that is null. */
+  public GroupId withTradeDate(@Nullable LocalDate tradeDate) {
+    return new GroupId(account, TradeDates.toEpochDay(tradeDate), isUuid, highBits, lowBits, text);
+  }
+
+  public @Nullable LocalDate tradeDate() {
+    return epochDay == TradeDates.NONE ? null : LocalDate.ofEpochDay(epochDay);
+  }
+
+  /** Returns the trade date as days since 1970-01-01, or {@link TradeDates#NONE}. */
+  public int epochDay() {
+    return epochDay;
   }
 
   public int account() {
@@ -62,9 +91,10 @@ public final class GroupId implements Encodable {
 
   /** Returns the stable hash that selects the shard and keys the on-disk outcome index. */
   public long computeHash() {
+    long scope = account + ((long) epochDay << Integer.SIZE);
     return isUuid
-        ? HASHER.hashLongLongLongToLong(highBits, lowBits, account)
-        : HASHER.hashLongLongToLong(HASHER.hashCharsToLong(text()), account);
+        ? HASHER.hashLongLongLongToLong(highBits, lowBits, scope)
+        : HASHER.hashLongLongToLong(HASHER.hashCharsToLong(text()), scope);
   }
 
   public int computeShard(int shardCount) {
@@ -73,7 +103,11 @@ public final class GroupId implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(account).writeBoolean(isUuid);
+    boolean isDated = epochDay != TradeDates.NONE;
+    out.writeInt(account).writeInt((isUuid ? UUID_FLAG : 0) | (isDated ? TRADE_DATE_FLAG : 0));
+    if (isDated) {
+      out.writeInt(epochDay);
+    }
     if (isUuid) {
       out.writeFixedLong(highBits).writeFixedLong(lowBits);
     } else {
@@ -83,15 +117,18 @@ public final class GroupId implements Encodable {
 
   public static GroupId decode(Decoder in) {
     int account = in.readInt();
-    return in.readBoolean()
-        ? new GroupId(account, in.readFixedLong(), in.readFixedLong())
-        : new GroupId(account, in.readString());
+    int flags = in.readInt();
+    int epochDay = (flags & TRADE_DATE_FLAG) == 0 ? TradeDates.NONE : TradeDates.decodeEpochDay(in);
+    return (flags & UUID_FLAG) != 0
+        ? new GroupId(account, epochDay, true, in.readFixedLong(), in.readFixedLong(), null)
+        : new GroupId(account, epochDay, false, 0, 0, in.readString());
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof GroupId id
         && account == id.account
+        && epochDay == id.epochDay
         && isUuid == id.isUuid
         && (isUuid ? highBits == id.highBits && lowBits == id.lowBits : text().equals(id.text()));
   }
@@ -103,6 +140,7 @@ public final class GroupId implements Encodable {
 
   @Override
   public String toString() {
-    return "GroupId[account=" + account + ", text=" + text() + "]";
+    String date = epochDay == TradeDates.NONE ? "" : ", tradeDate=" + tradeDate();
+    return "GroupId[account=" + account + ", text=" + text() + date + "]";
   }
 }

@@ -3,29 +3,59 @@ package io.leglock.protocol.group;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A group's final result: committed with its fills, or aborted with a reason and no fill. */
-public record Outcome(@Nullable AbortReason abortReason, List<Fill> fills) implements Encodable {
+/**
+ * A group's final result: committed with its fills, or aborted with a reason and no fill.
+ *
+ * @param provenance null until the outcome is logged, and in one that release 0.1.0 logged
+ */
+public record Outcome(
+    @Nullable AbortReason abortReason, List<Fill> fills, @Nullable Provenance provenance)
+    implements Encodable {
   public static Outcome ofCommit(List<Fill> fills) {
-    return new Outcome(null, fills);
+    return new Outcome(null, fills, null);
   }
 
   public static Outcome ofAbort(AbortReason reason) {
-    return new Outcome(reason, List.of());
+    return new Outcome(reason, List.of(), null);
+  }
+
+  public Outcome withProvenance(Provenance newProvenance) {
+    return new Outcome(abortReason, fills, newProvenance);
   }
 
   public boolean isCommitted() {
     return abortReason == null;
   }
 
+  /** Returns when the outcome was decided, or null if release 0.1.0 decided it. */
+  public @Nullable Instant getDecidedAt() {
+    return provenance == null ? null : Instant.ofEpochMilli(provenance.decidedAtMs());
+  }
+
+  /** Returns the name of the token that began the group, or null if release 0.1.0 began it. */
+  public @Nullable String getSubmittedBy() {
+    return provenance == null || provenance.submitter().equals(Submitter.UNKNOWN)
+        ? null
+        : provenance.submitter().tokenName();
+  }
+
   @Override
   public void encode(Encoder out) {
+    if (provenance != null) {
+      provenance.encode(out);
+    }
     out.writeNullable(abortReason).writeList(fills);
   }
 
   public static Outcome decode(Decoder in) {
-    return new Outcome(in.readNullable(AbortReason::decode), in.readList(Fill::decode));
+    int tag = in.readInt();
+    Provenance provenance = tag == Provenance.TAG ? Provenance.decodeAfterTag(in) : null;
+    boolean isAborted = provenance == null ? tag != 0 : in.readBoolean();
+    return new Outcome(
+        isAborted ? AbortReason.decode(in) : null, in.readList(Fill::decode), provenance);
   }
 }

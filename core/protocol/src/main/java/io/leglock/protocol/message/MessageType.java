@@ -16,6 +16,8 @@ import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.StatusReply;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
+import io.leglock.protocol.message.client.TradeDateReply;
+import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.BallotReply;
@@ -88,7 +90,9 @@ public enum MessageType {
   INTENT_REQUEST(IntentRequest::decode),
   INTENT_REPORT(IntentReport::decode),
   VENUE_TIMING(VenueTiming::decode),
-  LEADER_TIMING(LeaderTiming::decode);
+  LEADER_TIMING(LeaderTiming::decode),
+  TRADE_DATE_REQUEST(TradeDateRequest::decode),
+  TRADE_DATE_REPLY(TradeDateReply::decode);
 
   private static final MessageType[] VALUES = values();
 

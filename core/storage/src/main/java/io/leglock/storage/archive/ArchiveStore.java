@@ -1,6 +1,7 @@
 package io.leglock.storage.archive;
 
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.LockedDirectory;
@@ -8,16 +9,22 @@ import io.leglock.storage.memory.InlineExecutor;
 import io.leglock.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
- * The outcome archives of one node: for each shard, an append-only file of groups and its index.
- * The store is thread-safe; each archive belongs to one thread.
+ * The outcome archives of one node: for each shard and trade date, an append-only file of groups
+ * and its index. The store is thread-safe; each archive belongs to one thread.
  */
 public final class ArchiveStore implements AutoCloseable {
   /** With more open shards than this, batches shrink so that their total size stays the same. */
@@ -25,6 +32,9 @@ public final class ArchiveStore implements AutoCloseable {
 
   /** An idle step takes 1 s. */
   private static final int IDLE_STEPS_BETWEEN_SCRUBS = 10;
+
+  static final String GROUP_FILE_SUFFIX = ".groups";
+  static final String DROP_MARKER_SUFFIX = ".dropped";
 
   final ArchiveWorker writer;
   final ArchiveWorker indexer;
@@ -34,7 +44,7 @@ public final class ArchiveStore implements AutoCloseable {
 
   private final LockedDirectory directory;
   private final ArchiveSettings settings;
-  private final Map<Integer, FileArchive> openArchives = new ConcurrentSkipListMap<>();
+  private final Map<String, FileArchive> openArchives = new ConcurrentSkipListMap<>();
   private long idleScrubStepCount;
 
   /** Opens or creates the store in {@code path}, which may be of any file system. */
@@ -81,14 +91,29 @@ public final class ArchiveStore implements AutoCloseable {
     }
   }
 
+  /** Returns the name of a partition's files, without a suffix. */
+  public static String formatPartitionName(int shard, int epochDay) {
+    return "shard-"
+        + shard
+        + (epochDay == TradeDates.NONE ? "" : "." + TradeDates.formatEpochDay(epochDay));
+  }
+
   /** Opens or creates the archive of {@code shard}, which must not be open. */
-  public synchronized OutcomeArchive openArchive(int shard) {
-    requireClosed(shard);
+  public ShardArchive openArchive(int shard) {
+    return new ShardArchive(this, shard, UnaryOperator.identity());
+  }
+
+  synchronized OutcomeArchive openPartition(int shard, int epochDay) {
+    String name = formatPartitionName(shard, epochDay);
+    if (openArchives.containsKey(name)) {
+      throw new IllegalStateException("the archive " + name + " is open");
+    }
     try {
-      GroupFile file = new GroupFile(directory, shard, settings.random());
+      GroupFile file =
+          new GroupFile(directory, getPath(name + GROUP_FILE_SUFFIX), shard, settings.random());
       try {
-        FileArchive archive = new FileArchive(shard, file, this);
-        openArchives.put(shard, archive);
+        FileArchive archive = new FileArchive(name, file, this);
+        openArchives.put(name, archive);
         return archive;
       } catch (IOException | RuntimeException e) {
         file.close();
@@ -115,6 +140,8 @@ public final class ArchiveStore implements AutoCloseable {
         merger;
         indexer;
         writer) {
+      // A drop passes through the three workers, and closes its partition on the last.
+      List.of(writer, indexer, merger).forEach(ArchiveWorker::awaitTasks);
       openArchives.values().forEach(FileArchive::close);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -131,17 +158,72 @@ public final class ArchiveStore implements AutoCloseable {
         / Math.max(FULL_BATCH_SHARD_COUNT, openArchives.size());
   }
 
-  Path getIndexDirectory(int shard) {
-    return directory.getPath().resolve("shard-" + shard + ".index");
+  /** Returns the trade dates for which {@code shard} has a file with {@code suffix}. */
+  List<Integer> listEpochDays(int shard, String suffix) {
+    Pattern fileName =
+        Pattern.compile("shard-" + shard + "\\.(\\d{4}-\\d\\d-\\d\\d)" + Pattern.quote(suffix));
+    try (Stream<Path> files = Files.list(directory.getPath())) {
+      return files
+          .map(file -> fileName.matcher(file.getFileName().toString()))
+          .filter(Matcher::matches)
+          .map(match -> TradeDates.toEpochDay(TradeDates.parseDate(match.group(1))))
+          .sorted()
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  Path getJoinedMarker(int shard) {
-    return directory.getPath().resolve("shard-" + shard + ".joined");
+  /** Starts deleting a partition, after the queued writes and runs. Its owner must not use it. */
+  void dropPartition(int shard, int epochDay) {
+    String name = formatPartitionName(shard, epochDay);
+    writer.submitTask(
+        () -> indexer.submitTask(() -> merger.submitTask(() -> deletePartition(name))));
   }
 
-  void createJoinedMarker(int shard) throws IOException {
-    DurableFiles.createPrivateFile(getJoinedMarker(shard));
-    directory.syncEntries();
+  /**
+   * The marker is durable first, so a partly deleted partition is never taken for a damaged one.
+   */
+  private void deletePartition(String name) throws IOException {
+    createMarker(getPath(name + DROP_MARKER_SUFFIX));
+    FileArchive archive = openArchives.get(name);
+    if (archive != null) {
+      archive.discardFiles();
+    }
+    if (Files.exists(getIndexDirectory(name))) {
+      try (Stream<Path> runs = Files.list(getIndexDirectory(name))) {
+        for (Path run : runs.toList()) {
+          mergeScheduler.deleteFile(run);
+        }
+      }
+      Files.delete(getIndexDirectory(name));
+    }
+    if (Files.exists(getPath(name + GROUP_FILE_SUFFIX))) {
+      mergeScheduler.deleteFile(getPath(name + GROUP_FILE_SUFFIX));
+    }
+  }
+
+  Path getIndexDirectory(String name) {
+    return getPath(name + ".index");
+  }
+
+  Path getJoinedMarker(String name) {
+    return getPath(name + ".joined");
+  }
+
+  void createJoinedMarker(String name) throws IOException {
+    createMarker(getJoinedMarker(name));
+  }
+
+  private void createMarker(Path marker) throws IOException {
+    if (!Files.exists(marker)) {
+      DurableFiles.createPrivateFile(marker);
+      directory.syncEntries();
+    }
+  }
+
+  private Path getPath(String fileName) {
+    return directory.getPath().resolve(fileName);
   }
 
   boolean hasSpaceFor(long byteCount) {
@@ -155,9 +237,9 @@ public final class ArchiveStore implements AutoCloseable {
   }
 
   /** No step of the archive's scrubber or rebuilder runs after this call. */
-  void onArchiveClosing(int shard) {
+  void onArchiveClosing(String name) {
     synchronized (mergeScheduler) {
-      openArchives.remove(shard);
+      openArchives.remove(name);
     }
   }
 
@@ -179,12 +261,6 @@ public final class ArchiveStore implements AutoCloseable {
         }
       }
       return false;
-    }
-  }
-
-  private void requireClosed(int shard) {
-    if (openArchives.containsKey(shard)) {
-      throw new IllegalStateException("the archive of shard " + shard + " is open");
     }
   }
 }

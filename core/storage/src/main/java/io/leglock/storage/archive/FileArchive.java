@@ -14,13 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's archive in an {@link ArchiveStore}. The group file is the only source of truth: the
- * stored index covers a synced prefix of it, and opening indexes the rest again.
+ * One partition of a shard's archive in an {@link ArchiveStore}. The group file is the only source
+ * of truth: the stored index covers a synced prefix of it, and opening indexes the rest again.
  */
 final class FileArchive implements OutcomeArchive {
   private static final int LOOKUP_BUFFER_BYTES = 512;
@@ -30,7 +30,7 @@ final class FileArchive implements OutcomeArchive {
   final Scrubber scrubber;
   final RunRebuilder rebuilder;
 
-  private final int shard;
+  private final String name;
   private final ArchiveStore store;
   private final GroupFile file;
   private final RunSet runs;
@@ -41,19 +41,23 @@ final class FileArchive implements OutcomeArchive {
   /** Null until the opening is complete. */
   private @Nullable GroupAppender appender;
 
+  /** With {@link #lastGroup}, lets a read of other positions skip this file. Null until read. */
+  private @Nullable ArchivedGroup firstGroup;
+
+  private @Nullable ArchivedGroup lastGroup;
   private boolean hasJoinedMarker;
   private boolean isClosed;
 
-  FileArchive(int shard, GroupFile file, ArchiveStore store) throws IOException {
-    this.shard = shard;
+  FileArchive(String name, GroupFile file, ArchiveStore store) throws IOException {
+    this.name = name;
     this.file = file;
     this.store = store;
-    runs = new RunSet(store.getIndexDirectory(shard), file.getKeyMultiplier(), file.getLength());
+    runs = new RunSet(store.getIndexDirectory(name), file.getKeyMultiplier(), file.getLength());
     index = new ShardIndex(runs, file.getKeyMultiplier());
     scrubber = new Scrubber(file, runs);
     rebuilder = new RunRebuilder(store, file, runs, index);
     recovered = runs.getPrefix();
-    hasJoinedMarker = Files.exists(store.getJoinedMarker(shard));
+    hasJoinedMarker = Files.exists(store.getJoinedMarker(name));
     store.mergeScheduler.addRunSet(runs);
     try {
       recoverTail();
@@ -64,21 +68,23 @@ final class FileArchive implements OutcomeArchive {
   }
 
   @Override
-  public void append(GroupId id, Encodable group) {
+  public void append(GroupId id, Encodable payload) {
     requireUsable();
+    lastGroup = null;
     long offset = getAppender().getEndOffset();
-    getAppender().appendGroup(group);
+    getAppender().appendGroup(payload);
     index.addGroup(store.computeHash(id), getSize() - 1, offset);
     if (isBatchFull(getSize())) {
-      storeIndexBatch();
+      storeIndexBatch(index.getBatchKeyCount());
     }
   }
 
   /** The writer passes the batch on after the sync, so the index never points past the file. */
-  private void storeIndexBatch() {
+  private void storeIndexBatch(int nextBatchCapacity) {
     getAppender().requestSync();
     ArchiveWorker.Task indexing =
-        index.finishBatch(new ArchivePrefix(getSize(), getAppender().getEndOffset()));
+        index.finishBatch(
+            new ArchivePrefix(getSize(), getAppender().getEndOffset()), nextBatchCapacity);
     store.writer.submitTask(() -> store.indexer.submitTask(indexing));
   }
 
@@ -103,21 +109,60 @@ final class FileArchive implements OutcomeArchive {
   }
 
   @Override
-  public int scanGroups(long position, int maxCount, Consumer<Decoder> visitor) {
+  public List<ArchivedGroup> readGroups(
+      Predicate<ArchivedGroup> startCondition, long endPosition, int maxCount) {
     requireUsable();
-    int groupCount = 0;
-    if (position < getSize()) {
-      RecordCursor cursor =
-          new RecordCursor(
-              getAppender(), index.findCheckpointOffset(position), RecordCursor.SCAN_BUFFER_BYTES);
-      for (long skipCount = position % ShardIndex.CHECKPOINT_INTERVAL; skipCount > 0; skipCount--) {
-        file.requirePayload(cursor);
+    if (getSize() == 0 || (lastGroup != null && !startCondition.test(lastGroup))) {
+      return List.of();
+    }
+    if (firstGroup == null) {
+      firstGroup = readCheckpoint(0);
+    }
+    if (firstGroup.position() >= endPosition) {
+      return List.of();
+    }
+    long recordIndex = startCondition.test(firstGroup) ? 0 : findCheckpointBefore(startCondition);
+    RecordCursor cursor = openCheckpoint(recordIndex, RecordCursor.SCAN_BUFFER_BYTES);
+    List<ArchivedGroup> groups = new ArrayList<>();
+    while (recordIndex < getSize() && groups.size() < maxCount) {
+      ArchivedGroup group = ArchivedGroup.decode(file.requirePayload(cursor), recordIndex++);
+      if (recordIndex == getSize()) {
+        lastGroup = group;
       }
-      for (; groupCount < Math.min(maxCount, getSize() - position); groupCount++) {
-        visitor.accept(file.requirePayload(cursor));
+      if (group.position() >= endPosition) {
+        break;
+      }
+      if (startCondition.test(group)) {
+        groups.add(group);
       }
     }
-    return groupCount;
+    return groups;
+  }
+
+  /**
+   * Returns the record index of the last checkpoint that {@code startCondition} rejects. The steps
+   * are powers of two, so the searches for consecutive pages read the same, cached records.
+   */
+  private long findCheckpointBefore(Predicate<ArchivedGroup> startCondition) {
+    long recordIndex = 0;
+    for (long step = Long.highestOneBit(getSize());
+        step >= ShardIndex.CHECKPOINT_INTERVAL;
+        step /= 2) {
+      if (recordIndex + step < getSize()
+          && !startCondition.test(readCheckpoint(recordIndex + step))) {
+        recordIndex += step;
+      }
+    }
+    return recordIndex;
+  }
+
+  private ArchivedGroup readCheckpoint(long recordIndex) {
+    return ArchivedGroup.decode(
+        file.requirePayload(openCheckpoint(recordIndex, LOOKUP_BUFFER_BYTES)), recordIndex);
+  }
+
+  private RecordCursor openCheckpoint(long recordIndex, int bufferBytes) {
+    return new RecordCursor(getAppender(), index.findCheckpointOffset(recordIndex), bufferBytes);
   }
 
   @Override
@@ -204,7 +249,7 @@ final class FileArchive implements OutcomeArchive {
   public void markJoined() {
     if (!hasJoinedMarker) {
       hasJoinedMarker = true;
-      store.writer.submitTask(() -> store.createJoinedMarker(shard));
+      store.writer.submitTask(() -> store.createJoinedMarker(name));
     }
   }
 
@@ -212,6 +257,15 @@ final class FileArchive implements OutcomeArchive {
   public void flush() {
     requireUsable();
     getAppender().requestSync();
+  }
+
+  @Override
+  public void releaseMemory() {
+    requireUsable();
+    if (index.getBatchKeyCount() > 0 && !index.isBacklogged()) {
+      storeIndexBatch(0);
+    }
+    getAppender().releaseBuffers();
   }
 
   @Override
@@ -233,7 +287,7 @@ final class FileArchive implements OutcomeArchive {
       return;
     }
     isClosed = true;
-    store.onArchiveClosing(shard);
+    store.onArchiveClosing(name);
     Closeable indexCloser = this::closeIndex;
     try (file;
         indexCloser) {
@@ -242,6 +296,14 @@ final class FileArchive implements OutcomeArchive {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Closes the files without waiting. The writer and the indexer must have no task for them. */
+  void discardFiles() throws IOException {
+    store.onArchiveClosing(name);
+    try (file) {
+      closeRuns();
     }
   }
 
@@ -254,6 +316,10 @@ final class FileArchive implements OutcomeArchive {
   private void closeIndex() throws IOException {
     store.writer.awaitTasks();
     store.indexer.awaitTasks();
+    closeRuns();
+  }
+
+  private void closeRuns() throws IOException {
     try (runs;
         rebuilder) {
       store.mergeScheduler.removeRunSet(runs);
@@ -289,7 +355,7 @@ final class FileArchive implements OutcomeArchive {
           store.computeHash(FinalGroup.decodeId(payload)), recovered.groupCount(), offset);
       recovered = new ArchivePrefix(recovered.groupCount() + 1, cursor.getOffset());
       if (isBatchFull(recovered.groupCount()) && recovered.endOffset() <= syncedBytes) {
-        store.indexer.submitTask(index.finishBatch(recovered));
+        store.indexer.submitTask(index.finishBatch(recovered, index.getBatchKeyCount()));
       }
     }
   }
@@ -310,7 +376,7 @@ final class FileArchive implements OutcomeArchive {
 
   private void requireUsable() {
     if (isClosed) {
-      throw new IllegalStateException("the archive of shard " + shard + " is closed");
+      throw new IllegalStateException("the archive " + name + " is closed");
     }
     store.throwIfFailed();
   }

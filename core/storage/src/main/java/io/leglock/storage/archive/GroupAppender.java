@@ -25,8 +25,9 @@ final class GroupAppender implements RecordCursor.ByteSource {
   private final ArchiveWorker writer;
   private final DiskFaults faults;
   private final Encoder payload = new Encoder();
-  private final Encoder chunk = new Encoder();
+
   private final TreeMap<Long, byte[]> submittedChunks = new TreeMap<>();
+  private Encoder chunk = new Encoder();
   private long chunkOffset;
   private long groupCount;
   private long syncRequestOffset;
@@ -74,6 +75,14 @@ final class GroupAppender implements RecordCursor.ByteSource {
           file.syncPrefix(prefix.endOffset());
           durableGroupCount = prefix.groupCount();
         });
+  }
+
+  /** Frees the chunks that are written. */
+  void releaseBuffers() {
+    submittedChunks.headMap(writtenOffset).clear();
+    if (chunk.getLength() == 0) {
+      chunk = new Encoder();
+    }
   }
 
   long getGroupCount() {

@@ -42,7 +42,8 @@ final class GroupFile implements Closeable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupFile.class);
   private static final int MAGIC = 0x4C474152;
-  private static final int VERSION = 2;
+  private static final int OLDEST_VERSION = 2;
+  private static final int VERSION = 3;
   private static final int HEADER_CHECKSUM_OFFSET = 28;
   private static final int HEADER_BYTES = HEADER_CHECKSUM_OFFSET + Integer.BYTES;
 
@@ -53,10 +54,10 @@ final class GroupFile implements Closeable {
   private final NavigableSet<Long> damagedOffsets = new ConcurrentSkipListSet<>();
   private volatile long syncedBytes;
 
-  /** Opens the file of {@code shard}, creating it atomically if it is absent. */
-  GroupFile(LockedDirectory directory, int shard, Random random) throws IOException {
+  /** Opens {@code path}, a file of {@code shard}, creating it atomically if it is absent. */
+  GroupFile(LockedDirectory directory, Path path, int shard, Random random) throws IOException {
     this.shard = shard;
-    path = getPath(directory, shard);
+    this.path = path;
     if (!Files.exists(path)) {
       Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
       Files.deleteIfExists(temporary);
@@ -73,10 +74,6 @@ final class GroupFile implements Closeable {
     keyMultiplier = header == null ? random.nextLong() | 1 : header.getLong();
     syncedBytes = header == null ? Math.max(DATA_OFFSET, Files.size(path)) : header.getLong();
     channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
-  }
-
-  static Path getPath(LockedDirectory directory, int shard) {
-    return directory.getPath().resolve("shard-" + shard + ".groups");
   }
 
   static void encodeRecord(Encoder payload, Encoder out) {
@@ -192,10 +189,10 @@ final class GroupFile implements Closeable {
     }
     int version = view.getInt();
     int storedShard = view.getInt();
-    if (version != VERSION || storedShard != shard) {
+    if (version < OLDEST_VERSION || version > VERSION || storedShard != shard) {
       throw new IOException(
-          "%s has format version %d and shard %d: expected %d and %d"
-              .formatted(path, version, storedShard, VERSION, shard));
+          "%s has format version %d and shard %d: expected %d to %d and %d"
+              .formatted(path, version, storedShard, OLDEST_VERSION, VERSION, shard));
     }
     return view;
   }

@@ -3,6 +3,7 @@ package io.leglock.storage.archive;
 import io.leglock.storage.log.CorruptLogException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -49,6 +50,11 @@ final class MergeScheduler implements Closeable {
   synchronized void removeRunSet(RunSet runSet) throws IOException {
     runSets.remove(runSet);
     endMerges(merge -> merge.runSet == runSet);
+  }
+
+  /** Deletes {@code file}, and frees its blocks in the following steps. */
+  synchronized void deleteFile(Path file) throws IOException {
+    deletedFiles.deleteFile(file);
   }
 
   /** Every run set must have been removed. */

@@ -1,18 +1,16 @@
 package io.leglock.storage.archive;
 
-import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every final group of one shard, in the order that the outcomes were logged, with an index by ID.
- * Positions start at 0 and are the same on every replica. One actor owns the archive.
+ * One partition of a {@link ShardArchive}: its final groups in the order that the outcomes were
+ * logged, with an index by ID. One actor owns the archive.
  *
  * <p>An appended group is readable at once and durable later. A crash leaves a fully indexed prefix
  * of at least {@link #getDurableSize} groups.
@@ -24,28 +22,19 @@ import org.jspecify.annotations.Nullable;
 public interface OutcomeArchive extends AutoCloseable {
   long NO_DAMAGE = -1;
 
-  /** Appends {@code group} at position {@link #getSize}, without blocking. */
-  default void append(FinalGroup group) {
-    append(group.group().id(), group);
-  }
-
-  /** Appends the group {@code id}, given anything that encodes as its {@link FinalGroup}. */
-  void append(GroupId id, Encodable group);
+  /**
+   * Appends the group {@code id} without blocking. {@link ArchivedGroup} decodes {@code payload}.
+   */
+  void append(GroupId id, Encodable payload);
 
   @Nullable FinalGroup find(GroupId id);
 
-  /** Returns up to {@code maxCount} groups from {@code position}; none only at or past the end. */
-  default List<FinalGroup> read(long position, int maxCount) {
-    List<FinalGroup> groups = new ArrayList<>();
-    scanGroups(position, maxCount, in -> groups.add(FinalGroup.decode(in)));
-    return groups;
-  }
-
   /**
-   * Passes {@code visitor} the binary form of each group that {@link #read} would return, and
-   * returns their count. A decoder is valid only during the call.
+   * Returns up to {@code maxCount} groups below {@code endPosition}, from the first that {@code
+   * startCondition} accepts. That condition must also accept every later group.
    */
-  int scanGroups(long position, int maxCount, Consumer<Decoder> visitor);
+  List<ArchivedGroup> readGroups(
+      Predicate<ArchivedGroup> startCondition, long endPosition, int maxCount);
 
   long getSize();
 
@@ -83,6 +72,9 @@ public interface OutcomeArchive extends AutoCloseable {
 
   /** Starts making every appended group durable, without blocking. */
   void flush();
+
+  /** Starts moving the index entries in memory to the disk, and frees the buffers for appends. */
+  void releaseMemory();
 
   long getDurableSize();
 

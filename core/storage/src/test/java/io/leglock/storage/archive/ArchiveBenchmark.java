@@ -2,6 +2,7 @@ package io.leglock.storage.archive;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.TradeDates;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -23,7 +24,9 @@ final class ArchiveBenchmark {
       measureCost(
           directory,
           Long.parseLong(arguments[1]),
-          IntStream.range(0, SHARD_COUNT).mapToObj(store::openArchive).toList());
+          IntStream.range(0, SHARD_COUNT)
+              .mapToObj(shard -> store.openPartition(shard, TradeDates.NONE))
+              .toList());
     }
   }
 

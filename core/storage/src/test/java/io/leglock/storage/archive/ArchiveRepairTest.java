@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.FileDamage;
 import io.leglock.storage.log.CorruptLogException;
@@ -35,7 +36,7 @@ class ArchiveRepairTest {
   void storeTwoReplicas() throws IOException {
     for (Path directory : List.of(first, second)) {
       try (ArchiveStore store = openStore(directory, 300)) {
-        appendGroups(store.openArchive(0), GROUPS);
+        appendGroups(store.openPartition(0, TradeDates.NONE), GROUPS);
       }
     }
   }
@@ -58,7 +59,7 @@ class ArchiveRepairTest {
   void scrubFindsARecordThatNobodyReadsAndRepairCopiesNothingBeyondTheEnd() throws IOException {
     byte[] expected = readRecordBytes(first);
     try (ArchiveStore store = openStore(second, 3000)) {
-      appendGroups(store.openArchive(0), createGroups(1000, 50));
+      appendGroups(store.openPartition(0, TradeDates.NONE), createGroups(1000, 50));
     }
     FileDamage.flipBit(getGroupFile(first), 30_000);
     repairEachOther(300);
@@ -84,7 +85,7 @@ class ArchiveRepairTest {
     System.arraycopy(record.getBuffer(), 0, bytes, GroupFile.DATA_OFFSET, record.getLength());
     Files.write(getGroupFile(first), bytes);
     try (ArchiveStore store = openStore(first, 300)) {
-      OutcomeArchive archive = store.openArchive(0);
+      OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       assertThat(canFindAll(archive)).isFalse();
       assertThat(archive.getDamagedOffset()).isEqualTo(GroupFile.DATA_OFFSET);
     }
@@ -95,7 +96,9 @@ class ArchiveRepairTest {
     try (ArchiveStore firstStore = openStore(first, batchKeyCount);
         ArchiveStore secondStore = openStore(second, batchKeyCount)) {
       List<OutcomeArchive> archives =
-          List.of(firstStore.openArchive(0), secondStore.openArchive(0));
+          List.of(
+              firstStore.openPartition(0, TradeDates.NONE),
+              secondStore.openPartition(0, TradeDates.NONE));
       while (archives.get(0).isIntact()) {
         LockSupport.parkNanos(1_000_000);
       }
@@ -113,7 +116,7 @@ class ArchiveRepairTest {
         LockSupport.parkNanos(1_000_000);
       }
       for (OutcomeArchive archive : archives) {
-        assertThat(archive.read(0, GROUPS.size())).isEqualTo(GROUPS);
+        assertThat(SampleGroups.readGroups(archive, 0, GROUPS.size())).isEqualTo(GROUPS);
       }
     }
   }

@@ -11,6 +11,7 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.FileDamage;
 import io.leglock.storage.disk.IoCounters;
@@ -47,7 +48,7 @@ class ArchiveStoreTest {
   void readsGroupsFromMemoryFileAndCompactedIndex() throws IOException {
     List<FinalGroup> groups = createGroups(0, 5000);
     try (ArchiveStore store = openStore()) {
-      OutcomeArchive archive = store.openArchive(0);
+      OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       // The monitor keeps the merges from finishing before the lookups that overlap them.
       synchronized (store.mergeScheduler) {
         appendGroups(archive, groups);
@@ -59,7 +60,7 @@ class ArchiveStoreTest {
         assertContents(archive, groups);
       } while (!merging.isDone());
       store.throwIfFailed();
-      assertThat(listFiles(store.getIndexDirectory(0))).hasSize(1);
+      assertThat(listFiles(store.getIndexDirectory("shard-0"))).hasSize(1);
     }
     assertStoredContents(groups);
   }
@@ -69,7 +70,7 @@ class ArchiveStoreTest {
     List<FinalGroup> groups = createGroups(0, 500);
     faults.setSyncDelay(Duration.ofMillis(200));
     try (ArchiveStore store = openStore()) {
-      OutcomeArchive archive = store.openArchive(0);
+      OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       for (int start = 0; start < groups.size(); start += 50) {
         appendGroups(archive, groups.subList(start, start + 50));
         archive.flush();
@@ -88,7 +89,7 @@ class ArchiveStoreTest {
       try (ArchiveStore store =
           new ArchiveStore(
               directory, faults, new ArchiveSettings(40, id -> id.computeHash() & 0xFF))) {
-        OutcomeArchive archive = store.openArchive(0);
+        OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
         appendGroups(archive, groups.subList(start, start + 400));
         finishMerges(store);
         assertContents(archive, groups.subList(0, start + 400));
@@ -112,16 +113,20 @@ class ArchiveStoreTest {
   @Test
   void keepsHundredsOfShardsApart() throws IOException {
     try (ArchiveStore store = openStore()) {
-      List<OutcomeArchive> archives = IntStream.range(0, 200).mapToObj(store::openArchive).toList();
+      List<OutcomeArchive> archives =
+          IntStream.range(0, 200)
+              .mapToObj(shard -> store.openPartition(shard, TradeDates.NONE))
+              .toList();
       for (int shard = 0; shard < archives.size(); shard++) {
         appendGroups(archives.get(shard), createShardGroups(shard));
       }
-      assertThatThrownBy(() -> store.openArchive(0)).hasMessageContaining("shard 0 is open");
+      assertThatThrownBy(() -> store.openPartition(0, TradeDates.NONE))
+          .hasMessageContaining("shard-0 is open");
       archives.get(0).close();
     }
     try (ArchiveStore store = openStore()) {
       for (int shard = 0; shard < 200; shard++) {
-        OutcomeArchive archive = store.openArchive(shard);
+        OutcomeArchive archive = store.openPartition(shard, TradeDates.NONE);
         assertContents(archive, createShardGroups(shard));
         assertThat(archive.find(createGroup(0).group().id()))
             .isEqualTo(shard == 0 ? createGroup(0) : null);
@@ -191,7 +196,7 @@ class ArchiveStoreTest {
       try (ArchiveStore store =
           new ArchiveStore(
               directory, faults, new ArchiveSettings(20, id -> id.computeHash() & 0x3FF))) {
-        OutcomeArchive archive = store.openArchive(0);
+        OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
         List<FinalGroup> groups = createGroups(expected.size(), 30 + random.nextInt(50));
         appendGroups(archive, groups);
         expected.addAll(groups);
@@ -221,10 +226,10 @@ class ArchiveStoreTest {
     List<FinalGroup> groups = createGroups(0, 80_000);
     try (ArchiveStore store =
         new ArchiveStore(directory, faults, new ArchiveSettings(20_000, GroupId::computeHash))) {
-      OutcomeArchive archive = store.openArchive(0);
+      OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       appendGroups(archive, groups);
       finishMerges(store);
-      assertThat(listFiles(store.getIndexDirectory(0))).hasSize(1);
+      assertThat(listFiles(store.getIndexDirectory("shard-0"))).hasSize(1);
       assertContents(archive, groups);
     }
   }
@@ -236,14 +241,14 @@ class ArchiveStoreTest {
     List<FinalGroup> groups = createGroups(0, 4 * BATCH_KEY_COUNT);
     storeWithoutMerging(groups, BATCH_KEY_COUNT);
     try (ArchiveStore store = openStore()) {
-      OutcomeArchive archive = store.openArchive(0);
+      OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       AtomicLong runCount = new AtomicLong();
       store.reportRunCount(runCount);
       while (runCount.get() != 1) {
         Thread.sleep(10);
       }
       store.merger.awaitTasks();
-      assertThat(listFiles(store.getIndexDirectory(0))).hasSize(1);
+      assertThat(listFiles(store.getIndexDirectory("shard-0"))).hasSize(1);
       assertContents(archive, groups);
     }
   }
@@ -255,11 +260,11 @@ class ArchiveStoreTest {
     try (ArchiveStore store = openStore()) {
       // The monitor keeps the merge thread from finishing the merge.
       synchronized (store.mergeScheduler) {
-        OutcomeArchive archive = store.openArchive(0);
+        OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
         store.mergeScheduler.tryAdvanceMerge();
-        assertThat(listFiles(store.getIndexDirectory(0))).hasSize(5);
+        assertThat(listFiles(store.getIndexDirectory("shard-0"))).hasSize(5);
         archive.close();
-        assertThat(listFiles(store.getIndexDirectory(0))).hasSize(4);
+        assertThat(listFiles(store.getIndexDirectory("shard-0"))).hasSize(4);
       }
     }
     assertStoredContents(groups);
@@ -277,7 +282,7 @@ class ArchiveStoreTest {
                 directory.resolve("shard-0.index/0-298.run"),
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE)) {
-      OutcomeArchive archive = store.openArchive(0);
+      OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       ByteBuffer summary =
           run.map(FileChannel.MapMode.READ_WRITE, summaryOffset, RunFormat.SUMMARY_BYTES);
       byte[] original = new byte[RunFormat.SUMMARY_BYTES];
@@ -318,7 +323,7 @@ class ArchiveStoreTest {
     storeGroups(createGroups(0, 400));
     FileDamage.flipBit(getGroupFile(), GroupFile.DATA_OFFSET + 5);
     try (ArchiveStore store = openStore()) {
-      OutcomeArchive archive = store.openArchive(0);
+      OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       assertThatThrownBy(() -> archive.find(createGroup(0).group().id()))
           .isInstanceOf(CorruptLogException.class);
     }
@@ -327,9 +332,9 @@ class ArchiveStoreTest {
   @Test
   void reportsAFailedWrite() throws IOException {
     try (ArchiveStore store = openStore()) {
-      OutcomeArchive archive = store.openArchive(0);
+      OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       faults.setWriteFailing(true);
-      archive.append(createGroup(0));
+      appendGroups(archive, createGroups(0, 1));
       archive.flush();
       store.writer.awaitTasks();
       assertThatThrownBy(archive::getDurableSize).hasMessageContaining("No space left");
@@ -357,7 +362,7 @@ class ArchiveStoreTest {
 
   private void storeGroups(List<FinalGroup> groups) throws IOException {
     try (ArchiveStore store = openStore()) {
-      appendGroups(store.openArchive(0), groups);
+      appendGroups(store.openPartition(0, TradeDates.NONE), groups);
     }
   }
 
@@ -366,7 +371,8 @@ class ArchiveStoreTest {
     try (ArchiveStore store =
         new ArchiveStore(
             directory, faults, new ArchiveSettings(batchKeyCount, GroupId::computeHash))) {
-      groups.forEach(store.openArchive(0)::append);
+      OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
+      groups.forEach(group -> archive.append(group.group().id(), group));
     }
     faults.setDiskFull(false);
     assertThat(listFiles(directory.resolve("shard-0.index"))).hasSize(4);
@@ -386,7 +392,7 @@ class ArchiveStoreTest {
 
   private long findDamageOnOpening() throws IOException {
     try (ArchiveStore store = openStore()) {
-      OutcomeArchive archive = store.openArchive(0);
+      OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       assertThat(archive.tryFinishOpening()).isFalse();
       return archive.getDamagedOffset();
     }
@@ -394,7 +400,7 @@ class ArchiveStoreTest {
 
   private void assertStoredContents(List<FinalGroup> expected) throws IOException {
     try (ArchiveStore store = openStore()) {
-      OutcomeArchive archive = store.openArchive(0);
+      OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       assertThat(archive.getDurableSize()).isEqualTo(expected.size());
       assertContents(archive, expected);
     }
@@ -407,9 +413,9 @@ class ArchiveStoreTest {
     }
     assertThat(archive.find(createGroup(-1).group().id())).isNull();
     for (int position = 0; position < expected.size(); position += 97) {
-      assertThat(archive.read(position, 300))
+      assertThat(SampleGroups.readGroups(archive, position, 300))
           .isEqualTo(expected.subList(position, Math.min(position + 300, expected.size())));
     }
-    assertThat(archive.read(expected.size(), 1)).isEmpty();
+    assertThat(SampleGroups.readGroups(archive, expected.size(), 1)).isEmpty();
   }
 }

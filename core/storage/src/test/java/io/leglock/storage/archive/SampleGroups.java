@@ -46,7 +46,15 @@ final class SampleGroups {
       while (archive.isBacklogged()) {
         LockSupport.parkNanos(1_000_000);
       }
-      archive.append(group);
+      archive.append(group.group().id(), group);
     }
+  }
+
+  static List<FinalGroup> readGroups(OutcomeArchive archive, long position, int maxCount) {
+    return archive
+        .readGroups(group -> group.position() >= position, Long.MAX_VALUE, maxCount)
+        .stream()
+        .map(ArchivedGroup::finalGroup)
+        .toList();
   }
 }

@@ -14,21 +14,12 @@ final class DeltaCodec {
   private long hostMicros;
   private long venueOffsetMicros;
 
-  static void writeSigned(Encoder out, long value) {
-    out.writeLong((value << 1) ^ (value >> 63));
-  }
-
-  static long readSigned(Decoder in) {
-    long zigzag = in.readLong();
-    return (zigzag >>> 1) ^ -(zigzag & 1);
-  }
-
   void writeSequence(Encoder out, int shard, long sequence) {
-    writeSigned(out, sequence - sequenceByShard.put(shard, sequence));
+    out.writeSignedLong(sequence - sequenceByShard.put(shard, sequence));
   }
 
   long readSequence(Decoder in, int shard) {
-    long sequence = sequenceByShard.get(shard) + readSigned(in);
+    long sequence = sequenceByShard.get(shard) + in.readSignedLong();
     if (sequence < 0) {
       throw new MalformedDataException("ledger sequence " + sequence + " is negative");
     }
@@ -38,15 +29,15 @@ final class DeltaCodec {
 
   void writeClock(Encoder out, long newHostMicros, long newVenueMicros) {
     long newOffsetMicros = newVenueMicros - newHostMicros;
-    writeSigned(out, newHostMicros - hostMicros);
-    writeSigned(out, newOffsetMicros - venueOffsetMicros);
+    out.writeSignedLong(newHostMicros - hostMicros);
+    out.writeSignedLong(newOffsetMicros - venueOffsetMicros);
     hostMicros = newHostMicros;
     venueOffsetMicros = newOffsetMicros;
   }
 
   void readClock(Decoder in) {
-    hostMicros += readSigned(in);
-    venueOffsetMicros += readSigned(in);
+    hostMicros += in.readSignedLong();
+    venueOffsetMicros += in.readSignedLong();
   }
 
   long getHostMicros() {

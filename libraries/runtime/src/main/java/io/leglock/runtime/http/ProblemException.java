@@ -110,6 +110,8 @@ public final class ProblemException extends RuntimeException {
       case UNAUTHENTICATED -> 401;
       case FORBIDDEN -> 403;
       case NOT_FOUND -> 404;
+      case TRADE_DATE_CLOSED -> 409;
+      case TRADE_DATE_DROPPED -> 410;
       case CONFLICT -> 422;
       case OVERLOADED, RATE_LIMITED, LIMIT_EXCEEDED -> 429;
       case NO_QUORUM, VENUE_UNAVAILABLE, START_TIMEOUT, DISK_FULL, HALTED -> 503;

@@ -55,6 +55,7 @@ final class Admission {
   private final LaneContext lane;
   private final CommandLog log;
   private final KillSwitches killSwitches;
+  private final TradeDateAdmission tradeDates;
   private final Attempts attempts;
   private final VenueLinks venueLinks;
   private final VenueAdmission venueAdmission;
@@ -76,11 +77,13 @@ final class Admission {
       VenueLinks venueLinks,
       RatePermits ratePermits,
       RollbackDetector rollbackDetector,
+      TradeDateAdmission tradeDates,
       LeaderMetrics metrics) {
     this.context = context;
     this.lane = context.lane();
     this.log = log;
     this.killSwitches = new KillSwitches(context, log);
+    this.tradeDates = tradeDates;
     this.attempts = attempts;
     this.venueLinks = venueLinks;
     this.venueAdmission = new VenueAdmission(venueLinks);
@@ -163,6 +166,7 @@ final class Admission {
     attempt.startDeadlineNs = submit.startDeadlineNs();
     attempt.requesters.add(requester);
     attempt.needsOutcome = submit.needsOutcome();
+    attempt.submitter = submit.submitter();
     attempts.add(attempt);
     if (refusal != null) {
       refuseAttempt(attempt, refusal);
@@ -242,6 +246,7 @@ final class Admission {
     boolean canLog =
         attempts.size() <= ShardState.MAX_OPEN_GROUPS
             && rollbackDetector.hasVerifiedVenue(attempt)
+            && tradeDates.findRefusal(attempt.group.id()) == null
             && lane.hasDiskSpace()
             && !context.archive().isBacklogged();
     if (attempt.needsOutcome && canLog) {
@@ -282,7 +287,8 @@ final class Admission {
   private void appendBegin(Attempt attempt) {
     attempt.admittedNs = lane.getNowNs();
     attempt.proposal = Proposal.BEGIN;
-    log.append(new Command.Begin(Encoded.of(attempt.group)));
+    tradeDates.onBeginProposed(attempt.group.id());
+    log.append(new Command.Begin(Encoded.of(attempt.group), Encoded.of(attempt.submitter)));
   }
 
   /**
@@ -290,6 +296,10 @@ final class Admission {
    */
   private @Nullable Refusal findRefusal(
       Group group, long startDeadlineNs, @Nullable Refusal loadRefusal) {
+    Refusal dateRefusal = tradeDates.findRefusal(group.id());
+    if (dateRefusal != null) {
+      return dateRefusal;
+    }
     int account = group.id().account();
     if (killSwitches.isHalted(account)) {
       return HALTED;

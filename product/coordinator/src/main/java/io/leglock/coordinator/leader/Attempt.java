@@ -8,6 +8,7 @@ import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Submitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,7 @@ final class Attempt {
   final List<Requester> requesters = new ArrayList<>(1);
   final List<Fill> fills = new ArrayList<>();
   Proposal proposal = Proposal.NONE;
+  Submitter submitter = Submitter.UNKNOWN;
   boolean needsOutcome;
 
   /** Whether an earlier leader began the group. */

@@ -93,9 +93,8 @@ final class CommandLog {
   }
 
   private boolean proposeBatch(Batch batch) {
-    return context
-        .replica()
-        .propose(encoder.clear().write(new CommandBatch(term, batch.commands())).toByteArray());
+    CommandBatch entry = new CommandBatch(term, context.lane().getUnixTimeMs(), batch.commands());
+    return context.replica().propose(encoder.clear().write(entry).toByteArray());
   }
 
   private Batch getOpenBatch() {

@@ -4,11 +4,11 @@ import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
+import io.leglock.storage.archive.ArchivedGroup;
 import io.leglock.storage.log.CorruptLogException;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,15 +76,18 @@ final class ReplayResponder {
     for (int readCount = 0;
         readCount < MAX_READS_PER_PAGE && position < endPosition && executions.size() < READ_GROUPS;
         readCount++) {
-      int groupCount =
+      long startPosition = position;
+      List<ArchivedGroup> groups =
           context
               .archive()
-              .scanGroups(
-                  position,
-                  READ_GROUPS,
-                  in -> collectExecution(in, request.watermark(), link.getVenue(), executions));
-      position += groupCount;
-      scannedGroupCounter.addAndGet(groupCount);
+              .readGroups(group -> group.position() >= startPosition, endPosition, READ_GROUPS);
+      groups.forEach(
+          group ->
+              collectExecution(
+                  group.finalGroup(), request.watermark(), link.getVenue(), executions));
+      position =
+          groups.size() < READ_GROUPS ? endPosition : groups.get(READ_GROUPS - 1).position() + 1;
+      scannedGroupCounter.addAndGet(groups.size());
     }
     return new ReplayPage(
         context.shard(),
@@ -94,12 +97,16 @@ final class ReplayResponder {
         endPosition,
         state.getNextSequence(),
         link.getEpoch(),
-        executions);
+        executions,
+        context.archive().listDroppedEpochDays());
   }
 
-  private void collectExecution(Decoder in, long watermark, int venue, List<Execution> executions) {
-    FinalGroup archived = FinalGroup.decodeIfAtVenue(in, watermark, venue);
-    if (archived != null && archived.outcome().isCommitted()) {
+  private void collectExecution(
+      FinalGroup archived, long watermark, int venue, List<Execution> executions) {
+
+    if (archived.sequence() >= watermark
+        && archived.outcome().isCommitted()
+        && archived.group().listVenues().contains(venue)) {
       executions.add(
           settlement.createExecution(
               archived.sequence(), archived.group(), archived.outcome().fills(), venue));

@@ -9,11 +9,13 @@ import io.leglock.coordinator.session.VenueLinks;
 import io.leglock.coordinator.state.GroupListener;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -33,6 +35,7 @@ import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.VenueTiming;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One leadership of a shard. A group passes through {@link Admission}, {@link Voting} and {@link
@@ -53,6 +56,7 @@ public final class ShardLeader implements GroupListener {
   private final RateCounter rateCounter;
   private final RatePermits ratePermits;
   private final StageTimer stageTimer;
+  private final TradeDateAdmission tradeDates;
   private final Admission admission;
   private final Voting voting;
   private final Settlement settlement;
@@ -80,8 +84,10 @@ public final class ShardLeader implements GroupListener {
     this.metrics = new LeaderMetrics(lane.getMetrics(), context.shard());
     this.rateCounter = new RateCounter(lane);
     this.ratePermits = new RatePermits(context, term);
+    this.tradeDates = new TradeDateAdmission(context, log);
     this.admission =
-        new Admission(context, log, attempts, venueLinks, ratePermits, rollbackDetector, metrics);
+        new Admission(
+            context, log, attempts, venueLinks, ratePermits, rollbackDetector, tradeDates, metrics);
     this.stageTimer = new StageTimer(lane);
     this.voting = new Voting(context, log, attempts);
     this.settlement = new Settlement(context, log, attempts);
@@ -139,8 +145,11 @@ public final class ShardLeader implements GroupListener {
   }
 
   @Override
-  public void onOutcome(OpenGroup open, Encoded<Outcome> encodedOutcome) {
-    Outcome outcome = encodedOutcome.toValue(Outcome::decode);
+  public void onOutcome(OpenGroup open, Encoded<Outcome> encodedOutcome, long decidedAtMs) {
+    Outcome outcome =
+        encodedOutcome
+            .toValue(Outcome::decode)
+            .withProvenance(new Provenance(decidedAtMs, open.getSubmitter()));
     Attempt attempt = attempts.getAttempt(open);
     admission.onOutcome(attempt.group, outcome);
     stageTimer.onOutcome(attempt, outcome);
@@ -239,6 +248,10 @@ public final class ShardLeader implements GroupListener {
     admission.setHalted(requester, request);
   }
 
+  public void changeTradeDate(Requester requester, @Nullable TradeDateChange change) {
+    tradeDates.applyChange(requester, change);
+  }
+
   public void proposeCommands() {
     log.proposeBatches();
   }
@@ -263,6 +276,9 @@ public final class ShardLeader implements GroupListener {
 
   public void runMaintenance() {
     handover.checkSuccessor();
+    lane.getMetrics()
+        .getGauge("stored_trade_dates", "shard", Integer.toString(context.shard()))
+        .set(tradeDates.getStoredDateCount());
     metrics.setGauges(attempts.size(), log.getDelayNs(), context.state().getKillSwitchCount());
   }
 

@@ -55,6 +55,8 @@ final class StatusReader {
     Attempt attempt = attempts.findById(id);
     if (archived != null) {
       requester.sendStatus(archived.group(), archived.outcome());
+    } else if (context.archive().isDropped(id.epochDay())) {
+      requester.sendError(ErrorCode.TRADE_DATE_DROPPED, TradeDateAdmission.describeDrop(id));
     } else if (attempt != null
         && attempt.hasBegun()
         && rollbackDetector.hasVerifiedVenue(attempt)) {

@@ -1,6 +1,7 @@
 package io.leglock.coordinator.state;
 
 import io.leglock.protocol.cluster.ShardStop;
+import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
@@ -9,6 +10,7 @@ import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.paxos.Ballot;
@@ -27,7 +29,8 @@ public sealed interface Command extends Encodable {
   static Command decode(Decoder in) {
     int code = in.readInt();
     return switch (code) {
-      case Begin.CODE -> new Begin(Encoded.decode(in));
+      case Begin.VERSION_1_CODE -> new Begin(Encoded.decode(in), OpenGroup.UNKNOWN_SUBMITTER);
+      case Begin.CODE -> new Begin(Encoded.decode(in), Encoded.decode(in));
       case DecideCommit.CODE -> new DecideCommit(in.readLong(), Encoded.decode(in));
       case DecideAbort.CODE -> new DecideAbort(in.readLong(), AbortReason.decode(in));
       case RecordOutcome.CODE ->
@@ -39,22 +42,24 @@ public sealed interface Command extends Encodable {
       case SetStop.CODE -> new SetStop(in.readNullable(ShardStop::decode));
       case StartTerm.CODE -> new StartTerm(in.readList(ShardProgress::decode));
       case VerifyVenue.CODE -> new VerifyVenue(in.readInt());
+      case ChangeTradeDate.CODE -> new ChangeTradeDate(TradeDateChange.decode(in));
       default -> throw new MalformedDataException("unknown shard command code " + code);
     };
   }
 
   /** Gives a group the next sequence number. The leader has checked that its ID is new. */
-  record Begin(Encoded<Group> group) implements Command {
-    private static final int CODE = 0;
+  record Begin(Encoded<Group> group, Encoded<Submitter> submitter) implements Command {
+    private static final int VERSION_1_CODE = 0;
+    private static final int CODE = 10;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.beginGroup(group, term);
+      state.beginGroup(group, submitter, term);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.writeInt(CODE).write(group);
+      out.writeInt(CODE).write(group).write(submitter);
     }
   }
 
@@ -198,6 +203,21 @@ public sealed interface Command extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.writeInt(CODE).writeOptionalIndex(account).writeBoolean(halted);
+    }
+  }
+
+  /** Closes, reopens or drops a trade date. */
+  record ChangeTradeDate(TradeDateChange change) implements Command {
+    private static final int CODE = 11;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.changeTradeDate(change);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).write(change);
     }
   }
 }

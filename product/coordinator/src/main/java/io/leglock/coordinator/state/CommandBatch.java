@@ -5,17 +5,21 @@ import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import java.util.List;
 
-/** The content of one Raft entry, proposed by the leader of {@code term}. */
-public record CommandBatch(int term, List<Command> commands) implements Encodable {
+/** The content of one Raft entry, proposed by the leader of {@code term} at {@code unixTimeMs}. */
+public record CommandBatch(int term, long unixTimeMs, List<Command> commands) implements Encodable {
+  /** The time of an entry of format version 1. */
+  static final long NO_TIME = -1;
+
   private static final FormatVersion FORMAT = new FormatVersion("shard log entry", 1, 2);
 
   @Override
   public void encode(Encoder out) {
-    out.write(FORMAT).writeInt(term).writeList(commands);
+    out.write(FORMAT).writeInt(term).writeLong(unixTimeMs).writeList(commands);
   }
 
   public static CommandBatch decode(Decoder in) {
-    FORMAT.verify(in);
-    return new CommandBatch(in.readInt(), in.readList(Command::decode));
+    int version = FORMAT.verify(in);
+    return new CommandBatch(
+        in.readInt(), version >= 2 ? in.readLong() : NO_TIME, in.readList(Command::decode));
   }
 }

@@ -12,7 +12,7 @@ public interface GroupListener {
 
   default void onCommitDecided(OpenGroup open) {}
 
-  default void onOutcome(OpenGroup open, Encoded<Outcome> outcome) {}
+  default void onOutcome(OpenGroup open, Encoded<Outcome> outcome, long decidedAtMs) {}
 
   default void onClosed(OpenGroup open) {}
 }

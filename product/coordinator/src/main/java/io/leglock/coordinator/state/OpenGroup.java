@@ -8,6 +8,7 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.paxos.Acceptor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +30,13 @@ public final class OpenGroup implements Encodable {
     COMMITTED
   }
 
+  static final Encoded<Submitter> UNKNOWN_SUBMITTER = Encoded.of(Submitter.UNKNOWN);
+
   private static final Phase[] PHASES = Phase.values();
 
   private final long sequence;
   final Encoded<Group> group;
+  final Encoded<Submitter> submitter;
   final int beginTerm;
   Phase phase = Phase.BEGUN;
   Acceptor acceptor = Acceptor.INITIAL;
@@ -40,9 +44,10 @@ public final class OpenGroup implements Encodable {
   /** The outcome if the COMMIT decision stands, and null before that decision. */
   @Nullable Encoded<Outcome> commitOutcome;
 
-  OpenGroup(long sequence, Encoded<Group> group, int beginTerm) {
+  OpenGroup(long sequence, Encoded<Group> group, Encoded<Submitter> submitter, int beginTerm) {
     this.sequence = sequence;
     this.group = group;
+    this.submitter = submitter;
     this.beginTerm = beginTerm;
   }
 
@@ -59,6 +64,10 @@ public final class OpenGroup implements Encodable {
     return group.toValue(Group::decode);
   }
 
+  public Submitter getSubmitter() {
+    return submitter.toValue(Submitter::decode);
+  }
+
   public Phase getPhase() {
     return phase;
   }
@@ -73,12 +82,17 @@ public final class OpenGroup implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(sequence).write(group).writeInt(beginTerm);
+    out.writeLong(sequence).write(group).write(submitter).writeInt(beginTerm);
     out.writeEnum(phase).write(acceptor).writeNullable(commitOutcome);
   }
 
-  static OpenGroup decode(Decoder in) {
-    OpenGroup open = new OpenGroup(in.readLong(), Encoded.decode(in), in.readInt());
+  static OpenGroup decode(Decoder in, int snapshotVersion) {
+    OpenGroup open =
+        new OpenGroup(
+            in.readLong(),
+            Encoded.decode(in),
+            snapshotVersion >= 3 ? Encoded.decode(in) : UNKNOWN_SUBMITTER,
+            in.readInt());
     open.phase = in.readEnum(PHASES);
     open.acceptor = Acceptor.decode(in);
     open.commitOutcome = in.readNullable(Encoded::decode);

@@ -2,25 +2,30 @@ package io.leglock.coordinator.state;
 
 import io.leglock.coordinator.state.OpenGroup.Phase;
 import io.leglock.protocol.cluster.ShardStop;
+import io.leglock.protocol.cluster.TradeDateChange;
+import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
-import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.archive.ArchivedGroup;
+import io.leglock.storage.archive.ShardArchive;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +40,7 @@ public final class ShardState {
 
   private static final FormatVersion SNAPSHOT_FORMAT = new FormatVersion("shard snapshot", 2, 3);
 
-  private final OutcomeArchive archive;
+  private final ShardArchive archive;
   private final Metrics metrics;
   private SequenceMap<OpenGroup> openGroups = new SequenceMap<>();
   private final IntHashSet haltedAccounts = new IntHashSet();
@@ -45,13 +50,16 @@ public final class ShardState {
   private long outcomeCount;
   private @Nullable ShardStop stop;
   private VenueBounds venueBounds = new VenueBounds();
+  private TradeDateTable tradeDates = new TradeDateTable();
+  private long batchTimeMs;
+  private long maxDecidedAtMs;
 
   /** The most groups that had no outcome when another began. */
   private long maxPendingCount;
 
   private GroupListener listener = GroupListener.NONE;
 
-  public ShardState(OutcomeArchive archive, Metrics metrics) {
+  public ShardState(ShardArchive archive, Metrics metrics) {
     this.archive = archive;
     this.metrics = metrics;
   }
@@ -61,6 +69,7 @@ public final class ShardState {
   }
 
   public void applyBatch(CommandBatch batch) {
+    batchTimeMs = batch.unixTimeMs();
     for (Command command : batch.commands()) {
       if (stop == null || command.appliesWhileStopped()) {
         command.applyTo(this, batch.term());
@@ -68,9 +77,9 @@ public final class ShardState {
     }
   }
 
-  void beginGroup(Encoded<Group> group, int term) {
+  void beginGroup(Encoded<Group> group, Encoded<Submitter> submitter, int term) {
     maxPendingCount = Math.max(maxPendingCount, nextSequence - outcomeCount);
-    OpenGroup open = new OpenGroup(nextSequence++, group, term);
+    OpenGroup open = new OpenGroup(nextSequence++, group, submitter, term);
     openGroups.put(open.getSequence(), open);
     listener.onBegun(open);
   }
@@ -142,6 +151,36 @@ public final class ShardState {
     }
   }
 
+  void changeTradeDate(TradeDateChange change) {
+    boolean hasOpenGroup =
+        openGroups.listValues().stream()
+            .anyMatch(open -> open.getId().epochDay() == change.epochDay());
+    if (tradeDates.tryApplyChange(change, hasOpenGroup)) {
+      dropPartitions();
+    }
+  }
+
+  private void dropPartitions() {
+    for (TradeDateStatus status : tradeDates.listStatuses(List.of())) {
+      if (status.state() == TradeDateStatus.State.DROPPED) {
+        archive.dropPartition(status.epochDay());
+      }
+    }
+  }
+
+  public TradeDateStatus.State getTradeDateState(int epochDay) {
+    return tradeDates.getState(epochDay);
+  }
+
+  public List<TradeDateStatus> listTradeDates() {
+    return tradeDates.listStatuses(openGroups.listValues());
+  }
+
+  /** Returns how many outcomes are applied, which is the position of the next one. */
+  public long getOutcomeCount() {
+    return outcomeCount;
+  }
+
   void setStop(@Nullable ShardStop stop) {
     this.stop = stop;
   }
@@ -165,12 +204,27 @@ public final class ShardState {
   }
 
   private void archiveOutcome(OpenGroup open, GroupId id, Encoded<Outcome> outcome) {
-    // After a restart or a transfer, the archive is ahead of the log and already has this outcome.
-    if (outcomeCount == archive.getSize()) {
-      archive.append(id, FinalGroup.joinParts(open.getSequence(), open.group, outcome));
-    }
+    maxDecidedAtMs = Math.max(maxDecidedAtMs, batchTimeMs);
+    archive.appendIfAbsent(
+        id,
+        tradeDates.addOutcome(id.epochDay(), outcomeCount),
+        out -> writeRecord(out, open, outcome));
     outcomeCount++;
-    listener.onOutcome(open, outcome);
+    listener.onOutcome(open, outcome, batchTimeMs);
+  }
+
+  /**
+   * Writes an {@link ArchivedGroup} without decoding its parts. An entry of release 0.1.0 gives the
+   * bytes that it gave then, which other replicas may have stored.
+   */
+  private void writeRecord(Encoder out, OpenGroup open, Encoded<Outcome> outcome) {
+    open.group.copyTo(out.writeLong(open.getSequence()));
+    if (batchTimeMs == CommandBatch.NO_TIME) {
+      outcome.copyTo(out);
+      return;
+    }
+    outcome.copyTo(Provenance.writeParts(out, batchTimeMs, open.submitter));
+    ArchivedGroup.writeKeys(out, outcomeCount - open.getSequence(), maxDecidedAtMs - batchTimeMs);
   }
 
   private void closeGroup(OpenGroup open) {
@@ -227,10 +281,10 @@ public final class ShardState {
     return haltedAccounts.size();
   }
 
-  /** Encodes everything except the archive, of which the snapshot stores only the size. */
+  /** Encodes everything except the archive, of which the snapshot stores only the sizes. */
   public byte[] encodeSnapshot() {
-    Encoder out =
-        new Encoder().write(SNAPSHOT_FORMAT).writeLong(outcomeCount).writeLong(nextSequence);
+    Encoder out = new Encoder().write(SNAPSHOT_FORMAT).writeLong(outcomeCount).write(tradeDates);
+    out.writeLong(maxDecidedAtMs).writeLong(nextSequence);
     out.writeLong(maxPendingCount).writeList(listOpenGroups()).writeInt(haltedAccounts.size());
     haltedAccounts.stream().sorted().forEach(out::writeOptionalIndex);
     out.writeInt(replayEndByVenue.length);
@@ -238,18 +292,24 @@ public final class ShardState {
     return out.writeNullable(stop).write(venueBounds).toByteArray();
   }
 
-  /** Returns how many outcomes the archive must hold before {@code snapshot} is restored. */
-  public static long getOutcomeCount(byte[] snapshot) {
+  /** Returns the size that each partition needs before {@code snapshot} is restored. */
+  public static SortedMap<Integer, Long> readPartitionSizes(byte[] snapshot) {
     Decoder in = new Decoder(snapshot);
-    SNAPSHOT_FORMAT.verify(in);
-    return in.readLong();
+    int version = SNAPSHOT_FORMAT.verify(in);
+    long outcomeCount = in.readLong();
+    return decodeTradeDates(in, version).computePartitionSizes(outcomeCount);
+  }
+
+  private static TradeDateTable decodeTradeDates(Decoder in, int version) {
+    return version >= 3 ? TradeDateTable.decode(in) : new TradeDateTable();
   }
 
   public void restoreSnapshot(byte[] snapshot) {
     Decoder in = new Decoder(snapshot);
     int version = SNAPSHOT_FORMAT.verify(in);
     outcomeCount = in.readLong();
-    if (archive.getSize() < outcomeCount) {
+    tradeDates = decodeTradeDates(in, version);
+    if (archive.findIncompleteEpochDay(tradeDates.computePartitionSizes(outcomeCount)) != null) {
       throw new IllegalStateException(
           "the snapshot covers "
               + outcomeCount
@@ -257,10 +317,13 @@ public final class ShardState {
               + archive.getSize()
               + ": move this node's data directory aside, and restart it to rejoin with an empty disk");
     }
+    dropPartitions();
+    maxDecidedAtMs = version >= 3 ? in.readLong() : 0;
     nextSequence = in.readLong();
     maxPendingCount = in.readLong();
     openGroups = new SequenceMap<>();
-    in.readList(OpenGroup::decode).forEach(open -> openGroups.put(open.getSequence(), open));
+    in.readList(group -> OpenGroup.decode(group, version))
+        .forEach(open -> openGroups.put(open.getSequence(), open));
     haltedAccounts.clear();
     lastHaltNs = null;
     haltedAccounts.addAll(in.readList(Decoder::readOptionalIndex));

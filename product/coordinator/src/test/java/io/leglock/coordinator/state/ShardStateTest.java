@@ -13,20 +13,24 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Ballot;
 import io.leglock.storage.archive.ArchiveStore;
-import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.archive.ShardArchive;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ShardStateTest {
+  private static final long TIME_MS = 1_800_000_000_000L;
+  private static final Submitter SUBMITTER = new Submitter("desk", 7);
   private static final Encoded<Outcome> FILLS =
       Encoded.of(Outcome.ofCommit(List.of(new Fill(0, 1, 1), new Fill(1, 1, 1))));
 
-  private final OutcomeArchive archive = ArchiveStore.createInMemory().openArchive(0);
+  private final ShardArchive archive = ArchiveStore.createInMemory().openArchive(0);
   private final ShardState state = new ShardState(archive, new Metrics());
 
   @Test
@@ -34,7 +38,9 @@ class ShardStateTest {
     applyCommands(1, createBegin("a", 0, 1));
     applyCommands(2, new Command.DecideCommit(0, FILLS));
     assertThat(archive.find(new GroupId(0, "a")).outcome())
-        .isEqualTo(Outcome.ofAbort(AbortReason.of(AbortCode.LEADER_CHANGED)));
+        .isEqualTo(
+            Outcome.ofAbort(AbortReason.of(AbortCode.LEADER_CHANGED))
+                .withProvenance(new Provenance(TIME_MS, SUBMITTER)));
   }
 
   @Test
@@ -62,7 +68,7 @@ class ShardStateTest {
 
     ShardState restored = new ShardState(archive, new Metrics());
     restored.restoreSnapshot(snapshot);
-    restored.applyBatch(new CommandBatch(1, List.of(outcome)));
+    restored.applyBatch(new CommandBatch(1, TIME_MS, List.of(outcome)));
     assertThat(archive.getSize()).isOne();
     assertThat(restored.listHaltedAccounts()).containsExactly(ShardState.ALL_ACCOUNTS);
     assertThat(restored.encodeSnapshot()).isEqualTo(state.encodeSnapshot());
@@ -81,7 +87,8 @@ class ShardStateTest {
   }
 
   private void applyCommands(int term, Command... commands) {
-    byte[] entry = new Encoder().write(new CommandBatch(term, List.of(commands))).toByteArray();
+    byte[] entry =
+        new Encoder().write(new CommandBatch(term, TIME_MS, List.of(commands))).toByteArray();
     state.applyBatch(CommandBatch.decode(new Decoder(entry)));
   }
 
@@ -92,6 +99,7 @@ class ShardStateTest {
                 new GroupId(0, id),
                 List.of(
                     new Leg(firstVenue, 0, Side.BUY, 1, 1),
-                    new Leg(secondVenue, 0, Side.SELL, 1, 1)))));
+                    new Leg(secondVenue, 0, Side.SELL, 1, 1)))),
+        Encoded.of(SUBMITTER));
   }
 }

@@ -165,6 +165,7 @@ public final class CoordinatorWarmUp {
                 ArchiveStore.createInMemory()::openArchive,
                 random,
                 metrics,
+                System::currentTimeMillis,
                 cluster.getNowNs()));
   }
 

@@ -1,9 +1,7 @@
 package io.leglock.simulation.cluster;
 
-import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
-import io.leglock.protocol.group.FinalGroup;
 import io.leglock.storage.archive.OutcomeArchive;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -12,13 +10,12 @@ import java.lang.reflect.Proxy;
 import java.util.function.ObjLongConsumer;
 
 /**
- * Passes {@code listener} each group and its position, just before {@code archive} appends it.
- * Reading the groups back instead would find damage that the product must find by itself.
+ * Passes {@code listener} each payload and its record index, just before {@code archive} appends
+ * it. Reading the groups back instead would find damage that the product must find by itself.
  */
-record AppendObserver(OutcomeArchive archive, ObjLongConsumer<FinalGroup> listener)
+record AppendObserver(OutcomeArchive archive, ObjLongConsumer<byte[]> listener)
     implements InvocationHandler {
-  static OutcomeArchive observeAppends(
-      OutcomeArchive archive, ObjLongConsumer<FinalGroup> listener) {
+  static OutcomeArchive observeAppends(OutcomeArchive archive, ObjLongConsumer<byte[]> listener) {
     return (OutcomeArchive)
         Proxy.newProxyInstance(
             OutcomeArchive.class.getClassLoader(),
@@ -30,7 +27,7 @@ record AppendObserver(OutcomeArchive archive, ObjLongConsumer<FinalGroup> listen
   public Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
     if (method.getName().equals("append")) {
       byte[] bytes = new Encoder().write((Encodable) arguments[arguments.length - 1]).toByteArray();
-      listener.accept(FinalGroup.decode(new Decoder(bytes)), archive.getSize());
+      listener.accept(bytes, archive.getSize());
     }
     try {
       return method.invoke(archive, arguments);

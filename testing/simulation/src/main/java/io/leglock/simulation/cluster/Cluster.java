@@ -4,6 +4,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.simulation.invariant.ArchiveHistory;
 import io.leglock.simulation.invariant.ClientInvariants;
 import io.leglock.simulation.invariant.History;
 import io.leglock.simulation.invariant.LedgerInvariants;
@@ -132,13 +133,7 @@ public final class Cluster {
   /** Describes a replica of {@code shard} whose group file has other bytes than were archived. */
   public Optional<String> findDamagedGroupFile(int shard) {
     return listReplicas(shard).stream()
-        .filter(
-            replica ->
-                replica
-                    .findGroupFile(shard)
-                    .map(DiskFiles::readFile)
-                    .filter(history.getArchive(shard)::matchesFile)
-                    .isEmpty())
+        .filter(replica -> !hasIntactGroupFiles(replica, shard))
         .findFirst()
         .map(
             replica ->
@@ -184,6 +179,18 @@ public final class Cluster {
           .scheduler()
           .scheduleAfter(context.random().nextLong(MAX_RELOAD_DELAY_NS), node::reloadTopology);
     }
+  }
+
+  private boolean hasIntactGroupFiles(CoordinatorProcess replica, int shard) {
+    ArchiveHistory archive = history.getArchive(shard);
+    return archive.listEpochDays().stream()
+        .filter(epochDay -> !replica.hasDropped(shard, epochDay))
+        .allMatch(
+            epochDay ->
+                replica
+                    .findGroupFile(shard, epochDay)
+                    .filter(file -> archive.matchesFile(epochDay, DiskFiles.readFile(file)))
+                    .isPresent());
   }
 
   Topology getTopology() {

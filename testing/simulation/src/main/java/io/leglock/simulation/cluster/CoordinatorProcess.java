@@ -7,12 +7,15 @@ import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.EventLoop;
+import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.storage.archive.ArchiveSettings;
 import io.leglock.storage.archive.ArchiveStore;
-import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.archive.ShardArchive;
 import io.leglock.storage.log.MemoryLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +27,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 
 /** A coordinator node: a production {@link CoordinatorLane} for each lane, on simulated disks. */
@@ -36,7 +40,7 @@ public final class CoordinatorProcess extends NodeProcess {
           List.of());
 
   private final List<CoordinatorLane> lanes = new ArrayList<>();
-  private final Map<Integer, OutcomeArchive> archives = new TreeMap<>();
+  private final Map<Integer, ShardArchive> archives = new TreeMap<>();
 
   CoordinatorProcess(Cluster cluster, int node) {
     super(cluster, NameFormat.COORDINATOR, node);
@@ -50,19 +54,41 @@ public final class CoordinatorProcess extends NodeProcess {
         .findFirst();
   }
 
-  /** Returns 0 unless the archive of {@code shard} is open. */
+  /** Counts the stored and the dropped groups. Returns 0 unless the archive is open. */
   public long getArchiveSize(int shard) {
-    OutcomeArchive archive = archives.get(shard);
-    return archive == null ? 0 : archive.getSize();
+    ShardArchive archive = archives.get(shard);
+    return archive == null
+        ? 0
+        : archive.getSize()
+            + archive.listDroppedEpochDays().stream()
+                .mapToInt(cluster.getHistory().getArchive(shard)::getPartitionSize)
+                .sum();
   }
 
-  public Optional<Path> findGroupFile(int shard) {
-    return DiskFiles.listFiles(getPath("archive"), "shard-" + shard + ".groups").stream()
+  public boolean hasDropped(int shard, int epochDay) {
+    return archives.containsKey(shard) && archives.get(shard).isDropped(epochDay);
+  }
+
+  public Optional<Path> findGroupFile(int shard, int epochDay) {
+    return DiskFiles.listFiles(
+            getPath("archive"), ArchiveStore.formatPartitionName(shard, epochDay) + ".groups")
+        .stream()
         .findFirst();
   }
 
+  public List<Path> listGroupFiles(int shard) {
+    return cluster.getHistory().getArchive(shard).listEpochDays().stream()
+        .flatMap(epochDay -> findGroupFile(shard, epochDay).stream())
+        .toList();
+  }
+
   public List<Path> listIndexRuns(int shard) {
-    return DiskFiles.listFiles(getPath("archive/shard-" + shard + ".index"), ".run");
+    return cluster.getHistory().getArchive(shard).listEpochDays().stream()
+        .map(
+            epochDay ->
+                getPath("archive/" + ArchiveStore.formatPartitionName(shard, epochDay) + ".index"))
+        .flatMap(directory -> DiskFiles.listFiles(directory, ".run").stream())
+        .toList();
   }
 
   public List<Path> listLogSegments(int lane) {
@@ -107,6 +133,7 @@ public final class CoordinatorProcess extends NodeProcess {
             shard -> archives.computeIfAbsent(shard, unused -> openArchive(shard, store)),
             new Random(context.random().nextLong()),
             context.metrics(),
+            () -> getClock().getNowNs() / Scheduler.MILLISECOND_NS,
             getClock().getNowNs());
     lanes.add(lane);
     return new EventLoop(this, address, lane, log::startSync);
@@ -127,13 +154,16 @@ public final class CoordinatorProcess extends NodeProcess {
     }
   }
 
-  private OutcomeArchive openArchive(int shard, ArchiveStore store) {
-    return AppendObserver.observeAppends(
-        store.openArchive(shard),
-        (group, position) -> {
-          context.trace().printLine(() -> this + " archives " + group);
-          cluster.getHistory().onArchived(shard, position, group);
-        });
+  private ShardArchive openArchive(int shard, ArchiveStore store) {
+    ObjLongConsumer<byte[]> listener =
+        (payload, recordIndex) -> {
+          context
+              .trace()
+              .printLine(() -> this + " archives " + FinalGroup.decode(new Decoder(payload)));
+          cluster.getHistory().onArchived(shard, recordIndex, payload);
+        };
+    return new ShardArchive(
+        store, shard, partition -> AppendObserver.observeAppends(partition, listener));
   }
 
   private void submitToLanes(Consumer<CoordinatorLane> action) {

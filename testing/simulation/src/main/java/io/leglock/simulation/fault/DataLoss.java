@@ -2,6 +2,7 @@ package io.leglock.simulation.fault;
 
 import static io.leglock.simulation.runtime.Scheduler.MILLISECOND_NS;
 
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.CoordinatorProcess;
 import io.leglock.simulation.cluster.Workload;
@@ -89,14 +90,20 @@ public final class DataLoss {
     List<CoordinatorProcess> replicas = crashSomeReplicas();
     int commonBytes =
         replicas.stream()
-            .mapToInt(node -> DiskFiles.readFile(node.findGroupFile(shard).orElseThrow()).length)
+            .mapToInt(
+                node ->
+                    DiskFiles.readFile(node.findGroupFile(shard, TradeDates.NONE).orElseThrow())
+                        .length)
             .min()
             .orElseThrow();
     if (commonBytes > ArchiveHistory.HEADER_BYTES) {
       int offset = random.nextInt(ArchiveHistory.HEADER_BYTES, commonBytes);
       for (CoordinatorProcess node : replicas) {
         damage.damageFile(
-            node, node.findGroupFile(shard).orElseThrow(), FileDamage.BIT_FLIP, offset);
+            node,
+            node.findGroupFile(shard, TradeDates.NONE).orElseThrow(),
+            FileDamage.BIT_FLIP,
+            offset);
       }
     }
     return List.of(shard);

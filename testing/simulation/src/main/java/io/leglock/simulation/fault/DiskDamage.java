@@ -24,7 +24,7 @@ final class DiskDamage {
   }
 
   void damageGroupFile(CoordinatorProcess node, int shard) {
-    damageAnyFile(node, node.findGroupFile(shard).stream().toList(), listArchiveKinds(node));
+    damageAnyFile(node, node.listGroupFiles(shard), listArchiveKinds(node));
   }
 
   void damageIndex(CoordinatorProcess node, int shard) {

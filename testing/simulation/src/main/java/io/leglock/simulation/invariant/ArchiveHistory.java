@@ -1,26 +1,44 @@
 package io.leglock.simulation.invariant;
 
 import io.leglock.protocol.codec.Encoder;
-import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.TradeDates;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 
-/** The longest archive that any replica of one shard has had, and the bytes that store it. */
+/** Every group that any replica of one shard has archived, and the bytes that store them. */
 public final class ArchiveHistory {
   /** The size of a group file's header, which alone differs between replicas. */
   public static final int HEADER_BYTES = 512;
 
-  private final List<FinalGroup> groups = new ArrayList<>();
-  private final Encoder records = new Encoder();
-
-  public int getSize() {
-    return groups.size();
+  private static final class Partition {
+    final List<byte[]> payloads = new ArrayList<>();
+    final Encoder records = new Encoder();
   }
 
-  /** Returns whether {@code groupFile} has only a prefix of this archive after its header. */
-  public boolean matchesFile(byte[] groupFile) {
+  private final Map<Integer, Partition> partitionsByEpochDay =
+      new TreeMap<>(Map.of(TradeDates.NONE, new Partition()));
+  private int size;
+
+  public int getSize() {
+    return size;
+  }
+
+  public int getPartitionSize(int epochDay) {
+    return getPartition(epochDay).payloads.size();
+  }
+
+  public List<Integer> listEpochDays() {
+    return List.copyOf(partitionsByEpochDay.keySet());
+  }
+
+  /** Returns whether {@code groupFile} has only a prefix of a partition after its header. */
+  public boolean matchesFile(int epochDay, byte[] groupFile) {
+    Encoder records = getPartition(epochDay).records;
     int recordBytes = groupFile.length - HEADER_BYTES;
     return recordBytes >= 0
         && recordBytes <= records.getLength()
@@ -28,18 +46,24 @@ public final class ArchiveHistory {
             groupFile, HEADER_BYTES, groupFile.length, records.getBuffer(), 0, recordBytes);
   }
 
-  FinalGroup getGroup(long position) {
-    return groups.get((int) position);
+  byte[] getPayload(int epochDay, long recordIndex) {
+    return getPartition(epochDay).payloads.get((int) recordIndex);
   }
 
-  void addGroup(FinalGroup group) {
-    groups.add(group);
-    byte[] payload = new Encoder().write(group).toByteArray();
+  void addPayload(int epochDay, byte[] payload) {
+    Partition partition = partitionsByEpochDay.computeIfAbsent(epochDay, unused -> new Partition());
+    partition.payloads.add(payload);
+    size++;
     CRC32C checksum = new CRC32C();
     checksum.update(payload);
-    records
+    partition
+        .records
         .writeInt(payload.length)
         .writeRaw(payload, 0, payload.length)
         .writeLong(checksum.getValue());
+  }
+
+  private Partition getPartition(int epochDay) {
+    return Objects.requireNonNullElseGet(partitionsByEpochDay.get(epochDay), Partition::new);
   }
 }

@@ -1,6 +1,7 @@
 package io.leglock.simulation.invariant;
 
 import io.leglock.participant.ledger.LockEvent;
+import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
@@ -9,6 +10,7 @@ import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.simulation.runtime.Violation;
 import io.leglock.simulation.runtime.Violation.Invariant;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,17 +38,19 @@ public final class History {
     this.violationHandler = violationHandler;
   }
 
-  /** Checks that all replicas archive the same outcome at {@code position}, forever. */
-  public void onArchived(int shard, long position, FinalGroup archived) {
+  /** Checks that all replicas archive the same outcome at {@code recordIndex} of its partition. */
+  public void onArchived(int shard, long recordIndex, byte[] payload) {
+    FinalGroup archived = FinalGroup.decode(new Decoder(payload));
+    int epochDay = archived.group().id().epochDay();
     ArchiveHistory archive = getArchive(shard);
     GroupHistory group = getGroup(archived.group().id());
-    if (position == archive.getSize()) {
+    if (recordIndex == archive.getPartitionSize(epochDay)) {
       checkGroup(
           group.outcome == null, Invariant.SINGLE_ATTEMPT, group, "archived at two positions");
-      archive.addGroup(archived);
+      archive.addPayload(epochDay, payload);
     }
     checkGroup(
-        archive.getGroup(position).equals(archived),
+        Arrays.equals(archive.getPayload(epochDay, recordIndex), payload),
         Invariant.DURABILITY,
         group,
         "two replicas differ at an archive position");

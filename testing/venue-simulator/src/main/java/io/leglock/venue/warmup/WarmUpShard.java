@@ -79,7 +79,15 @@ final class WarmUpShard implements Actor {
       network.send(
           sender,
           new ReplayPage(
-              SHARD, request.incarnation(), request.position(), 0, 0, 0, EPOCH, List.of()));
+              SHARD,
+              request.incarnation(),
+              request.position(),
+              0,
+              0,
+              0,
+              EPOCH,
+              List.of(),
+              List.of()));
     } else if (message instanceof Vote vote && vote.refusal() == null) {
       network.send(sender, new SessionMessage(term, 0, new Confirm(SHARD, vote.sequence())));
     } else if (message instanceof Vote vote) {

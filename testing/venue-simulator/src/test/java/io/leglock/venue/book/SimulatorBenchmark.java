@@ -149,7 +149,8 @@ final class SimulatorBenchmark {
       } else if (reply instanceof ReplayRequest request) {
         int shard = request.shard();
         MessageType.encodeMessage(
-            new ReplayPage(shard, request.incarnation(), -1, 0, 0, 0, 1, List.of()), requests);
+            new ReplayPage(shard, request.incarnation(), -1, 0, 0, 0, 1, List.of(), List.of()),
+            requests);
         MessageType.encodeMessage(
             new Logon(shard, 1, 1, 0, List.of(), List.of(), List.of(0), 0), requests);
       }

@@ -35,14 +35,26 @@ public enum ErrorCode implements Encodable {
   /** Refused: the kill switch is on. */
   HALTED,
   /** The shard has lost data and serves nothing. A group with this ID may have traded. */
-  SHARD_STOPPED;
+  SHARD_STOPPED,
+  /** The trade date is closed, and has no group with this ID. */
+  TRADE_DATE_CLOSED,
+  /** The outcomes of the trade date are deleted. A group with this ID may have traded. */
+  TRADE_DATE_DROPPED;
 
   private static final ErrorCode[] VALUES = values();
 
   /** Returns whether a valid, authorized group was refused without being started. */
   public boolean isRefusal() {
     return switch (this) {
-      case INVALID, UNAUTHENTICATED, FORBIDDEN, NOT_FOUND, CONFLICT, UNKNOWN, SHARD_STOPPED ->
+      case INVALID,
+          UNAUTHENTICATED,
+          FORBIDDEN,
+          NOT_FOUND,
+          CONFLICT,
+          UNKNOWN,
+          SHARD_STOPPED,
+          TRADE_DATE_CLOSED,
+          TRADE_DATE_DROPPED ->
           false;
       default -> true;
     };

@@ -2,13 +2,18 @@ package io.leglock.protocol.message.client;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.MessageType;
 
 /**
  * Reads a shard's outcomes in the order that they were logged. Positions start at 0 and are the
  * same on every replica.
+ *
+ * @param sinceMs omits the outcomes that were decided before this Unix time
+ * @param epochDay the only trade date to read, or {@code TradeDates.NONE} for all outcomes
  */
-public record FeedQuery(long requestId, int shard, long position) implements ClientRequest {
+public record FeedQuery(long requestId, int shard, long position, long sinceMs, int epochDay)
+    implements ClientRequest {
 
   @Override
   public MessageType getType() {
@@ -17,10 +22,15 @@ public record FeedQuery(long requestId, int shard, long position) implements Cli
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).writeInt(shard).writeLong(position);
+    out.writeLong(requestId)
+        .writeInt(shard)
+        .writeLong(position)
+        .writeLong(sinceMs)
+        .writeInt(epochDay);
   }
 
   public static FeedQuery decode(Decoder in) {
-    return new FeedQuery(in.readLong(), in.readInt(), in.readLong());
+    return new FeedQuery(
+        in.readLong(), in.readInt(), in.readLong(), in.readLong(), TradeDates.decodeEpochDay(in));
   }
 }

@@ -3,6 +3,7 @@ package io.leglock.protocol.message.client;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.MessageType;
 
 /**
@@ -12,9 +13,20 @@ import io.leglock.protocol.message.MessageType;
  *     it a new ID is refused, and a known ID is still answered.
  * @param needsOutcome an earlier attempt may have started the group, so a refusal would settle
  *     nothing. The shard logs an abort instead.
+ * @param submitter has an empty token name, unless an admin token submits on behalf of another
  */
-public record Submit(long requestId, Group group, long startDeadlineNs, boolean needsOutcome)
+public record Submit(
+    long requestId, Group group, long startDeadlineNs, boolean needsOutcome, Submitter submitter)
     implements ClientRequest {
+
+  public Submit withTokenName(String tokenName) {
+    return new Submit(
+        requestId,
+        group,
+        startDeadlineNs,
+        needsOutcome,
+        new Submitter(tokenName, submitter.callId()));
+  }
 
   @Override
   public MessageType getType() {
@@ -23,10 +35,15 @@ public record Submit(long requestId, Group group, long startDeadlineNs, boolean 
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).write(group).writeLong(startDeadlineNs).writeBoolean(needsOutcome);
+    out.writeLong(requestId)
+        .write(group)
+        .writeLong(startDeadlineNs)
+        .writeBoolean(needsOutcome)
+        .write(submitter);
   }
 
   public static Submit decode(Decoder in) {
-    return new Submit(in.readLong(), Group.decode(in), in.readLong(), in.readBoolean());
+    return new Submit(
+        in.readLong(), Group.decode(in), in.readLong(), in.readBoolean(), Submitter.decode(in));
   }
 }

@@ -4,14 +4,17 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 import java.util.List;
 
 /**
- * Replica to replica: consecutive archived outcomes, starting at {@code offset} in the group file.
+ * Replica to replica: consecutive archived outcomes, starting at {@code offset} in the group file
+ * of {@code epochDay}. There are none if the sender has dropped that trade date.
  */
-public record ArchivePage(int shard, long offset, List<Encoded<FinalGroup>> groups)
+public record ArchivePage(
+    int shard, int epochDay, long offset, boolean isDropped, List<Encoded<FinalGroup>> groups)
     implements ShardMessage {
 
   @Override
@@ -21,10 +24,19 @@ public record ArchivePage(int shard, long offset, List<Encoded<FinalGroup>> grou
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeLong(offset).writeList(groups);
+    out.writeInt(shard)
+        .writeInt(epochDay)
+        .writeLong(offset)
+        .writeBoolean(isDropped)
+        .writeList(groups);
   }
 
   public static ArchivePage decode(Decoder in) {
-    return new ArchivePage(in.readInt(), in.readLong(), in.readList(Encoded::decode));
+    return new ArchivePage(
+        in.readInt(),
+        TradeDates.decodeEpochDay(in),
+        in.readLong(),
+        in.readBoolean(),
+        in.readList(Encoded::decode));
   }
 }

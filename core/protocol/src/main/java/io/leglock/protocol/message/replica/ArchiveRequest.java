@@ -2,11 +2,15 @@ package io.leglock.protocol.message.replica;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 
-/** Replica to replica: asks for the archived outcomes from {@code offset} in the group file. */
-public record ArchiveRequest(int shard, long offset) implements ShardMessage {
+/**
+ * Replica to replica: asks for the archived outcomes from {@code offset} in the group file of
+ * {@code epochDay}.
+ */
+public record ArchiveRequest(int shard, int epochDay, long offset) implements ShardMessage {
 
   @Override
   public MessageType getType() {
@@ -15,10 +19,10 @@ public record ArchiveRequest(int shard, long offset) implements ShardMessage {
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeLong(offset);
+    out.writeInt(shard).writeInt(epochDay).writeLong(offset);
   }
 
   public static ArchiveRequest decode(Decoder in) {
-    return new ArchiveRequest(in.readInt(), in.readLong());
+    return new ArchiveRequest(in.readInt(), TradeDates.decodeEpochDay(in), in.readLong());
   }
 }

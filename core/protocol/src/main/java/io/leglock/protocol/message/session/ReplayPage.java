@@ -14,6 +14,7 @@ import java.util.List;
  * @param position echoes the request
  * @param nextSequence on the first page, a linearizable read: no earlier process of the venue has
  *     heard of a group at or above it
+ * @param droppedEpochDays the trade dates whose executions the shard can no longer replay
  */
 public record ReplayPage(
     int shard,
@@ -23,7 +24,8 @@ public record ReplayPage(
     long endPosition,
     long nextSequence,
     long epoch,
-    List<Execution> executions)
+    List<Execution> executions,
+    List<Integer> droppedEpochDays)
     implements ShardMessage {
 
   @Override
@@ -40,7 +42,8 @@ public record ReplayPage(
         .writeLong(endPosition)
         .writeLong(nextSequence)
         .writeLong(epoch)
-        .writeList(executions);
+        .writeList(executions)
+        .writeIntList(droppedEpochDays);
   }
 
   public static ReplayPage decode(Decoder in) {
@@ -52,6 +55,7 @@ public record ReplayPage(
         in.readLong(),
         in.readLong(),
         in.readLong(),
-        in.readList(Execution::decode));
+        in.readList(Execution::decode),
+        in.readIntList());
   }
 }

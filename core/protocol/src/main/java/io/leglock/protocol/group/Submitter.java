@@ -1,0 +1,30 @@
+package io.leglock.protocol.group;
+
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoder;
+
+/**
+ * The origin of a submission.
+ *
+ * @param callId the same in every attempt of one call of the client library, which can therefore
+ *     tell its own outcome from that of an earlier submission
+ */
+public record Submitter(String tokenName, int callId) implements Encodable {
+  /** The submitter of a group that release 0.1.0 began. */
+  public static final Submitter UNKNOWN = new Submitter("", 0);
+
+  public static final int MAX_NAME_LENGTH = 64;
+
+  /** The largest {@code callId}, which takes four bytes. */
+  public static final int MAX_CALL_ID = (1 << 28) - 1;
+
+  @Override
+  public void encode(Encoder out) {
+    out.writeString(tokenName).writeInt(callId);
+  }
+
+  public static Submitter decode(Decoder in) {
+    return new Submitter(in.readString(), in.readInt());
+  }
+}

@@ -1,0 +1,25 @@
+package io.leglock.protocol.message.client;
+
+import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.message.MessageType;
+import java.util.List;
+
+/** Every trade date that has a group at a shard, or that is not open there. */
+public record TradeDateReply(long requestId, List<TradeDateStatus> statuses)
+    implements ClientReply {
+  @Override
+  public MessageType getType() {
+    return MessageType.TRADE_DATE_REPLY;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.writeLong(requestId).writeList(statuses);
+  }
+
+  public static TradeDateReply decode(Decoder in) {
+    return new TradeDateReply(in.readLong(), in.readList(TradeDateStatus::decode));
+  }
+}

@@ -1,0 +1,202 @@
+package io.leglock.storage.archive;
+
+import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.TradeDates;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every final group of one shard, in a partition for each trade date and one for the IDs without a
+ * date. A lookup touches one partition, and dropping a date deletes its files. One actor owns the
+ * archive.
+ *
+ * <p>A crash leaves a prefix of each partition, not of their union. So only the owner, which has
+ * applied the log, knows the position below which no outcome is missing.
+ */
+public final class ShardArchive {
+  private final ArchiveStore store;
+  private final int shard;
+  private final UnaryOperator<OutcomeArchive> decorator;
+  private final SortedMap<Integer, OutcomeArchive> partitions = new TreeMap<>();
+  private final Set<Integer> droppedEpochDays = new TreeSet<>();
+  private final Map<Integer, Long> sizesAtLastFlush = new HashMap<>();
+  private final OutcomeArchive undatedPartition;
+
+  /** The partition of the last append, which nearly every lookup and append uses too. */
+  private OutcomeArchive currentPartition;
+
+  private int currentEpochDay = TradeDates.NONE;
+
+  /** Opens the partitions of {@code shard}. The simulation observes them with {@code decorator}. */
+  public ShardArchive(ArchiveStore store, int shard, UnaryOperator<OutcomeArchive> decorator) {
+    this.store = store;
+    this.shard = shard;
+    this.decorator = decorator;
+    undatedPartition = getOrCreatePartition(TradeDates.NONE);
+    currentPartition = undatedPartition;
+    store.listEpochDays(shard, ArchiveStore.DROP_MARKER_SUFFIX).forEach(this::dropPartition);
+    for (int epochDay : store.listEpochDays(shard, ArchiveStore.GROUP_FILE_SUFFIX)) {
+      if (!isDropped(epochDay)) {
+        getOrCreatePartition(epochDay);
+      }
+    }
+  }
+
+  public @Nullable OutcomeArchive findPartition(int epochDay) {
+    return epochDay == currentEpochDay ? currentPartition : partitions.get(epochDay);
+  }
+
+  /** {@code epochDay} must not be dropped. Creating a partition waits for two syncs. */
+  public OutcomeArchive getOrCreatePartition(int epochDay) {
+    return partitions.computeIfAbsent(
+        epochDay, unused -> decorator.apply(store.openPartition(shard, epochDay)));
+  }
+
+  /**
+   * Appends the record with index {@code recordIndex} in the partition of {@code id}. After a
+   * restart or a transfer the archive is ahead of the log: it may have that record, or have dropped
+   * it.
+   */
+  public void appendIfAbsent(GroupId id, long recordIndex, Encodable payload) {
+    if (id.epochDay() != currentEpochDay) {
+      if (isDropped(id.epochDay())) {
+        return;
+      }
+      currentPartition = getOrCreatePartition(id.epochDay());
+      currentEpochDay = id.epochDay();
+    }
+    if (recordIndex == currentPartition.getSize()) {
+      currentPartition.append(id, payload);
+    }
+  }
+
+  public @Nullable FinalGroup find(GroupId id) {
+    OutcomeArchive partition = findPartition(id.epochDay());
+    return partition == null ? null : partition.find(id);
+  }
+
+  /**
+   * Merges {@link OutcomeArchive#readGroups} of all partitions, in the order of their positions.
+   */
+  public List<ArchivedGroup> readGroups(
+      Predicate<ArchivedGroup> startCondition, long endPosition, int maxCount) {
+    List<ArchivedGroup> groups = new ArrayList<>();
+    for (OutcomeArchive partition : partitions.values()) {
+      long pageEnd = groups.size() < maxCount ? endPosition : groups.get(maxCount - 1).position();
+      if (groups.addAll(partition.readGroups(startCondition, pageEnd, maxCount))) {
+        groups.sort(Comparator.comparingLong(ArchivedGroup::position));
+        groups.subList(Math.min(maxCount, groups.size()), groups.size()).clear();
+      }
+    }
+    return groups;
+  }
+
+  /** Starts deleting the groups of {@code epochDay}, whose drop the shard's log has committed. */
+  public void dropPartition(int epochDay) {
+    if (epochDay != TradeDates.NONE && droppedEpochDays.add(epochDay)) {
+      partitions.remove(epochDay);
+      sizesAtLastFlush.remove(epochDay);
+      currentPartition = undatedPartition;
+      currentEpochDay = TradeDates.NONE;
+      store.dropPartition(shard, epochDay);
+    }
+  }
+
+  public boolean isDropped(int epochDay) {
+    return droppedEpochDays.contains(epochDay);
+  }
+
+  public List<Integer> listDroppedEpochDays() {
+    return List.copyOf(droppedEpochDays);
+  }
+
+  /** Returns the number of stored groups. */
+  public long getSize() {
+    return partitions.values().stream().mapToLong(OutcomeArchive::getSize).sum();
+  }
+
+  /** Returns the first partition that has a damaged record, or null. */
+  public @Nullable Integer findDamagedEpochDay() {
+    for (Map.Entry<Integer, OutcomeArchive> entry : partitions.entrySet()) {
+      if (entry.getValue().getDamagedOffset() != OutcomeArchive.NO_DAMAGE) {
+        return entry.getKey();
+      }
+    }
+    return null;
+  }
+
+  /** Returns the first partition that is smaller than in {@code sizesByEpochDay}, or null. */
+  public @Nullable Integer findIncompleteEpochDay(Map<Integer, Long> sizesByEpochDay) {
+    return findSmallerPartition(sizesByEpochDay, OutcomeArchive::getSize);
+  }
+
+  /** Returns whether each partition is dropped, or durable up to {@code sizesByEpochDay}. */
+  public boolean isDurable(Map<Integer, Long> sizesByEpochDay) {
+    return findSmallerPartition(sizesByEpochDay, OutcomeArchive::getDurableSize) == null;
+  }
+
+  public boolean isIntact() {
+    return partitions.values().stream().allMatch(OutcomeArchive::isIntact);
+  }
+
+  /** See {@link OutcomeArchive#tryFinishOpening}. */
+  public boolean tryFinishOpening() {
+    return partitions.values().stream().allMatch(OutcomeArchive::tryFinishOpening);
+  }
+
+  /** See {@link OutcomeArchive#hasJoined}. */
+  public boolean hasJoined() {
+    return !droppedEpochDays.isEmpty()
+        || partitions.values().stream().anyMatch(OutcomeArchive::hasJoined);
+  }
+
+  public void markJoined() {
+    undatedPartition.markJoined();
+  }
+
+  /**
+   * Starts making every group durable. A partition without an append since the last call frees its
+   * memory, so that past dates cost neither heap nor time at a restart.
+   */
+  public void flush() {
+    partitions.forEach(
+        (epochDay, partition) -> {
+          partition.flush();
+          if (Objects.equals(
+              sizesAtLastFlush.put(epochDay, partition.getSize()), partition.getSize())) {
+            partition.releaseMemory();
+          }
+        });
+  }
+
+  /** Only appends add to a backlog, so it suffices to check the partition of the last one. */
+  public boolean isBacklogged() {
+    return currentPartition.isBacklogged();
+  }
+
+  private @Nullable Integer findSmallerPartition(
+      Map<Integer, Long> sizesByEpochDay, ToLongFunction<OutcomeArchive> sizeGetter) {
+    for (Map.Entry<Integer, Long> entry : sizesByEpochDay.entrySet()) {
+      OutcomeArchive partition = partitions.get(entry.getKey());
+      long size = partition == null ? 0 : sizeGetter.applyAsLong(partition);
+      if (size < entry.getValue() && !isDropped(entry.getKey())) {
+        return entry.getKey();
+      }
+    }
+    return null;
+  }
+}

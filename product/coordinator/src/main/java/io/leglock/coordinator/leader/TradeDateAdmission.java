@@ -1,0 +1,101 @@
+package io.leglock.coordinator.leader;
+
+import io.leglock.coordinator.Requester;
+import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.state.Command;
+import io.leglock.protocol.cluster.TradeDateChange;
+import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.TradeDateReply;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs the changes of trade dates, and ensures that no BEGIN follows its date's close in the log.
+ */
+final class TradeDateAdmission {
+  /** Bounds the files of a shard, since clients choose the dates. */
+  static final int MAX_STORED_DATES = 1_000;
+
+  private final ShardContext context;
+  private final CommandLog log;
+
+  /** The dates with a proposed group, until they are dropped. */
+  private final IntHashSet storedEpochDays = new IntHashSet();
+
+  /** The date of each close that is proposed and not yet applied. */
+  private final IntArrayList closingEpochDays = new IntArrayList();
+
+  TradeDateAdmission(ShardContext context, CommandLog log) {
+    this.context = context;
+    this.log = log;
+    context.state().listTradeDates().forEach(status -> storedEpochDays.add(status.epochDay()));
+    storedEpochDays.removeAll(context.archive().listDroppedEpochDays());
+  }
+
+  static String describeDrop(GroupId id) {
+    return "tradeDate %s is dropped, so this request started nothing; its export shows whether id \"%s\" traded"
+        .formatted(id.tradeDate(), id.text());
+  }
+
+  /** Returns null if a BEGIN for {@code id} may be logged. */
+  @Nullable Refusal findRefusal(GroupId id) {
+    return id.epochDay() == TradeDates.NONE ? null : checkDatedId(id);
+  }
+
+  void onBeginProposed(GroupId id) {
+    if (id.epochDay() != TradeDates.NONE) {
+      storedEpochDays.add(id.epochDay());
+    }
+  }
+
+  int getStoredDateCount() {
+    return storedEpochDays.size();
+  }
+
+  /** Logs {@code change} unless it is null, and replies with the dates once that is applied. */
+  void applyChange(Requester requester, @Nullable TradeDateChange change) {
+    if (!log.hasCallbackCapacity()) {
+      requester.sendError(ErrorCode.OVERLOADED, "the shard's log is full");
+      return;
+    }
+    if (change != null) {
+      log.append(new Command.ChangeTradeDate(change));
+      if (change.state() == TradeDateStatus.State.CLOSED) {
+        closingEpochDays.addInt(change.epochDay());
+        log.runAfterApply(() -> closingEpochDays.removeInt(change.epochDay()));
+      }
+    }
+    log.runAfterApply(
+        () -> {
+          storedEpochDays.removeAll(context.archive().listDroppedEpochDays());
+          requester.sendReply(
+              new TradeDateReply(requester.requestId(), context.state().listTradeDates()));
+        });
+  }
+
+  private @Nullable Refusal checkDatedId(GroupId id) {
+    int epochDay = id.epochDay();
+    if (context.archive().isDropped(epochDay)) {
+      return new Refusal(ErrorCode.TRADE_DATE_DROPPED, describeDrop(id));
+    }
+    if (context.state().getTradeDateState(epochDay) == TradeDateStatus.State.CLOSED
+        || closingEpochDays.containsInt(epochDay)) {
+      return new Refusal(
+          ErrorCode.TRADE_DATE_CLOSED,
+          "tradeDate %s is closed, and has no group with id \"%s\""
+              .formatted(id.tradeDate(), id.text()));
+    }
+    if (storedEpochDays.size() >= MAX_STORED_DATES && !storedEpochDays.contains(epochDay)) {
+      return new Refusal(
+          ErrorCode.DISK_FULL,
+          "tradeDate %s is new, and the shard stores %d dates: an operator must drop one"
+              .formatted(id.tradeDate(), MAX_STORED_DATES),
+          "TRADE_DATE_LIMIT");
+    }
+    return null;
+  }
+}
