@@ -1,5 +1,3 @@
-import io.leglock.storage.archive.ArchiveStore;
-import io.leglock.storage.archive.ShardArchive;
 import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
@@ -23,6 +21,8 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueSettings;
+import io.leglock.storage.archive.ArchiveStore;
+import io.leglock.storage.archive.ShardArchive;
 import io.leglock.venue.SimulatedVenue;
 import io.leglock.venue.VenueEngine;
 import java.nio.file.Path;
@@ -57,7 +57,7 @@ public final class ContentionModel {
 
   private static final int COORDINATOR_COUNT = 3;
   private static final int LANE_COUNT = 6;
-  private static final int SHARD_COUNT = Integer.getInteger("shards", 6);
+  private static final int SHARD_COUNT = Integer.getInteger("shards", 3);
   private static final String TOKEN = "model";
 
   private final TimedCluster cluster = new TimedCluster();
@@ -142,7 +142,12 @@ public final class ContentionModel {
         0,
         (network, log) ->
             new ClientActor(
-                lanes, ClientSettings.of(TOKEN), network, unused -> {}, random, metrics));
+                lanes,
+                ClientSettings.of(TOKEN).withMaxInFlight(1_000_000),
+                network,
+                unused -> {},
+                random,
+                metrics));
   }
 
   private void startVenue(int venue, Topology topology, VenueSettings settings, Random random) {

@@ -26,6 +26,8 @@ final class TimedCluster {
   private static final long LANE_CPU_NS = Long.getLong("laneCpuNs", 0);
   private static final long MEAN_STALL_NS = Long.getLong("stallMicros", 5_000) * 1_000;
   private static final long MEAN_STALL_GAP_NS = Long.getLong("stallGapMs", 50) * 1_000_000;
+  private static final long MEAN_STEAL_GAP_NS = Long.getLong("stealGapMs", 0) * 1_000_000;
+  private static final long MEAN_STEAL_NS = Long.getLong("stealMs", 10) * 1_000_000;
   private static final int MAX_SUBMITS_PER_ITERATION = 1_000;
 
   private record Delivery(Address sender, Address receiver, Message message) {}
@@ -64,6 +66,7 @@ final class TimedCluster {
   private long nowNs = 3_600_000_000_000L;
   private long diskStalledUntilNs;
   private long nextStallNs;
+  private long nextStealNs;
 
   long getNowNs() {
     return nowNs;
@@ -95,6 +98,9 @@ final class TimedCluster {
       stallDisk(Math.round(stallRandom.nextExponential() * MEAN_STALL_NS));
       nextStallNs = nowNs + Math.round(stallRandom.nextExponential() * MEAN_STALL_GAP_NS);
     }
+    if (MEAN_STEAL_GAP_NS > 0 && nowNs >= nextStealNs) {
+      pauseRandomMachine();
+    }
     for (Delivery delivery : deliveriesByStep.getOrDefault(nowNs / STEP_NS, List.of())) {
       Node node = nodes.get(delivery.receiver());
       (delivery.message() instanceof Submit ? node.submits : node.input).add(delivery);
@@ -102,6 +108,19 @@ final class TimedCluster {
     deliveriesByStep.remove(nowNs / STEP_NS);
     nodes.forEach(this::runNode);
     nowNs += STEP_NS;
+  }
+
+  /** Pauses V00 or C0, as a hypervisor does when it runs another tenant. */
+  private void pauseRandomMachine() {
+    Address.Role role = stallRandom.nextBoolean() ? Address.Role.VENUE : Address.Role.COORDINATOR;
+    long endNs = nowNs + Math.round(Math.min(5, stallRandom.nextExponential()) * MEAN_STEAL_NS);
+    nodes.forEach(
+        (address, node) -> {
+          if (address.role() == role && address.index() == 0) {
+            node.pausedUntilNs = Math.max(node.pausedUntilNs, endNs);
+          }
+        });
+    nextStealNs = nowNs + Math.round(stallRandom.nextExponential() * MEAN_STEAL_GAP_NS);
   }
 
   private void runNode(Address address, Node node) {
