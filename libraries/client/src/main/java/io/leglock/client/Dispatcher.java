@@ -111,6 +111,10 @@ final class Dispatcher {
     } else if (reply instanceof LeaderTiming timing && request instanceof SubmitRequest submit) {
       clientStage.recordDuration(submit.getAgeNs(nowNs) - timing.durationNs());
     } else {
+      NodeLink sentLink = request.getSentLink();
+      if (sentLink != null && sentLink.address.equals(sender)) {
+        sentLink.trustedUntilNs = nowNs + ATTEMPT_TIMEOUT_NS / 2;
+      }
       removeRequest(request);
       request.reportReply(reply, nowNs);
     }
@@ -221,6 +225,10 @@ final class Dispatcher {
   private void onRejection(NodeLink sender, Request request, Rejection rejection, long nowNs) {
     ErrorCode code = rejection.code();
     if (!request.recordAnswer(rejection.requestId(), code != ErrorCode.UNKNOWN)) {
+      // A group that waited for its whole timeout can be refused between two attempts.
+      if (code.isRefusal() && nowNs >= request.getDeadlineNs()) {
+        failRequest(request, code, rejection.detail(), nowNs);
+      }
       return;
     }
     // UNAUTHENTICATED can mean only that the connection is new: the answer to Hello decides.
@@ -244,8 +252,11 @@ final class Dispatcher {
     if (nowNs >= request.getDeadlineNs()) {
       failRequest(request, ErrorCode.NO_QUORUM, describeTimeout(request), nowNs);
     } else if (sentLink != null) {
-      routes.get(request.shard).suspectLeader(sentLink);
-      links.probeLink(sentLink);
+      // A group can wait in the start queue of a healthy leader for longer than one attempt.
+      if (nowNs >= sentLink.trustedUntilNs) {
+        routes.get(request.shard).suspectLeader(sentLink);
+        links.probeLink(sentLink);
+      }
       scheduleRetry(request, nowNs);
     } else {
       sendRequest(request, nowNs);

@@ -27,6 +27,9 @@ final class NodeLink {
   long lastHelloNs;
   long nextHelloNs;
 
+  /** Until this time, a recent result shows that the node works. */
+  long trustedUntilNs = Long.MIN_VALUE;
+
   /** The answer to a Hello sent before this time describes an earlier connection or sample. */
   long minHelloNs;
 

@@ -66,11 +66,6 @@ final class BookQueue {
     return entries.isEmpty();
   }
 
-  /** Returns whether a wait has timed out since this book was last idle. */
-  boolean isContended() {
-    return smallestFirstUntilNs != Long.MIN_VALUE;
-  }
-
   boolean isIdle(long nowNs) {
     return entries.isEmpty() && nowNs - lastWaitNs > SMALLEST_FIRST_NS;
   }

@@ -39,6 +39,10 @@ final class InputBacklog {
     }
   }
 
+  int getDelayMs() {
+    return (int) TimeUnit.NANOSECONDS.toMillis(delayNs);
+  }
+
   /** Returns a lower bound on the time since {@code reserve} was sent. Call it once for each. */
   long measureAgeNs(Reserve reserve, TransitTimer transitTimer, long nowNs) {
     long transitNs = transitTimer.measureExtraDelayNs(reserve.sentMs(), nowNs - delayNs);

@@ -147,13 +147,8 @@ final class ReserveQueue {
   }
 
   private Vote sendVote(PendingReserve pending, Liquidity.LockResult result, long nowNs) {
-    Reserve reserve = pending.reserve();
-    Vote vote = voter.castFirstVote(pending.shard(), reserve, result, nowNs);
+    Vote vote = voter.castFirstVote(pending.shard(), pending.reserve(), result, nowNs);
     outbox.send(pending.sender(), vote);
-    if (vote.refusal() == null && hasContendedLeg(reserve)) {
-      // The earlier of the two leads to the CONFIRM, so other groups get the lots sooner.
-      outbox.send(pending.sender(), vote.createCopy());
-    }
     return vote;
   }
 
@@ -167,19 +162,6 @@ final class ReserveQueue {
     queuesByBook
         .computeIfAbsent(bookKey, unused -> new BookQueue())
         .addEntry(new BookQueue.Entry(pending, lots, lockedLeg), nowNs);
-  }
-
-  private boolean hasContendedLeg(Reserve reserve) {
-    if (queuesByBook.isEmpty()) {
-      return false;
-    }
-    for (IndexedLeg leg : reserve.order().legs()) {
-      BookQueue queue = queuesByBook.get(toBookKey(leg));
-      if (queue != null && queue.isContended()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Returns the leg with {@code legIndex}, or the first leg if the books named none. */

@@ -79,7 +79,7 @@ final class Voter {
     LockTable lockTable = context.lockTable();
     if (result instanceof Liquidity.Refusal refusal) {
       lockTable.addRejection(shard, reserve, nowNs);
-      return new Vote(shard.index, reserve.sequence(), refusal.reason(), List.of());
+      return new Vote(shard.index, reserve.sequence(), refusal.reason(), List.of(), backlog.getDelayMs());
     }
     Liquidity.Hold hold = (Liquidity.Hold) result;
     LockTerms terms = new LockTerms(reserve.order(), hold.fills(), reserve.venues());
@@ -90,13 +90,13 @@ final class Voter {
     return createYesVote(lock, terms.fills());
   }
 
-  private static Vote createYesVote(Lock lock, List<Fill> fills) {
-    return new Vote(lock.shard.index, lock.sequence, null, fills);
+  private Vote createYesVote(Lock lock, List<Fill> fills) {
+    return new Vote(lock.shard.index, lock.sequence, null, fills, backlog.getDelayMs());
   }
 
   private Vote createNoVote(Reserve reserve, AbortCode code) {
     AbortReason reason =
         new AbortReason(code, reserve.order().legs().get(0).index(), context.venue());
-    return new Vote(reserve.shard(), reserve.sequence(), reason, List.of());
+    return new Vote(reserve.shard(), reserve.sequence(), reason, List.of(), backlog.getDelayMs());
   }
 }

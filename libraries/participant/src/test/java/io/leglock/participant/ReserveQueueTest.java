@@ -136,18 +136,6 @@ class ReserveQueueTest extends GroupScript {
   }
 
   @Test
-  void copiesYesVotesOnlyWhileTheBookIsContended() {
-    advanceMs(MAX_WAIT_MS);
-    assertThat(sendReserve(GROUP + 1, SMALL_LEG))
-        .extracting(message -> ((Vote) message).isCopy())
-        .containsExactly(false, true);
-    assertThat(sendReserve(GROUP + 2, createLeg(Side.SELL, 10))).hasSize(1);
-
-    advanceMs(1_000);
-    assertThat(sendReserve(GROUP + 3, SMALL_LEG)).hasSize(1);
-  }
-
-  @Test
   void neverLocksAfterAReleaseOrPrepareDuringTheWait() {
     sendReserve(GROUP + 1, SMALL_LEG);
     assertThat(venue.deliver(PEER, PEER_PREPARE)).containsExactly(ABORTED);
@@ -200,7 +188,7 @@ class ReserveQueueTest extends GroupScript {
   /** Returns the sequence number of each yes vote that is not a copy. */
   private static List<Long> listYesVotes(List<Message> messages) {
     return messages.stream()
-        .filter(message -> message instanceof Vote vote && vote.refusal() == null && !vote.isCopy())
+        .filter(message -> message instanceof Vote vote && vote.refusal() == null)
         .map(message -> ((Vote) message).sequence())
         .toList();
   }

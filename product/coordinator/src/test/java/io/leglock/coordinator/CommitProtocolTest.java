@@ -75,10 +75,19 @@ class CommitProtocolTest {
   }
 
   @Test
+  void repeatsNoReserveThatNothingHasOvertaken() {
+    beginGroup();
+    script.advanceTime(20);
+    script.advanceTime(20);
+    assertThat(script.takeVenueMessages(1)).isEmpty();
+  }
+
+  @Test
   void repeatsOnlyAnUnansweredReserveAndOnlyOnce() {
     beginGroup();
     script.receiveYesVote(0, 0);
-    script.advanceTime(14);
+    overtakeReserves();
+    script.advanceTime(4);
     assertThat(script.takeVenueMessages(1)).isEmpty();
 
     script.advanceTime(1);
@@ -99,7 +108,8 @@ class CommitProtocolTest {
   void aRepeatedReserveExtendsNoLease() {
     beginGroup();
     script.receiveYesVote(0, 0);
-    script.advanceTime(20);
+    overtakeReserves();
+    script.advanceTime(10);
     script.lane.nowNs += 29 * ScriptedShard.MILLISECOND_NS;
     script.receiveYesVote(1, 0);
     assertAborted(new AbortReason(AbortCode.LEASE_EXPIRED, 1, 1));
@@ -108,7 +118,8 @@ class CommitProtocolTest {
   @Test
   void aRepeatedReserveHidesNoAbortReason() {
     beginGroup();
-    script.advanceTime(20);
+    overtakeReserves();
+    script.advanceTime(10);
     AbortReason reason = new AbortReason(AbortCode.NO_LIQUIDITY, 1, 1);
     script.receiveFrom(1, new Vote(0, 0, new AbortReason(AbortCode.LOCK_EXPIRED, 1, 1), List.of()));
     script.receiveFrom(1, new Vote(0, 0, reason, List.of()));
@@ -142,39 +153,6 @@ class CommitProtocolTest {
     assertThat(script.lastLogonByVenue.get(0).unsettledSequences()).containsExactly(0L);
     assertThat(script.lastLogonByVenue.get(1).watermark()).isZero();
     assertThat(script.lastLogonByVenue.get(2).watermark()).isEqualTo(1);
-  }
-
-  @Test
-  void startsTheLeaseWhenAPacedNetworkWrites() {
-    script.isWriteDue = false;
-    script.submitGroup(GROUP);
-    script.commitLog();
-    assertThat(script.takeVenueMessages(1)).isEmpty();
-
-    script.isWriteDue = true;
-    script.advanceTime(10);
-    assertThat(script.takeVenueMessages(1)).singleElement().isInstanceOf(Reserve.class);
-
-    script.advanceTime(45);
-    script.discardMessages();
-    script.receiveYesVote(0, 0);
-    script.receiveYesVote(1, 0);
-    script.commitLog();
-    assertThat(script.takeVenueMessages(1)).containsExactly(new Confirm(0, 0));
-  }
-
-  @Test
-  void sendsNoReserveForAGroupThatAbortedWhileItWasHeld() {
-    script.isWriteDue = false;
-    script.submitGroup(GROUP);
-    script.commitLog();
-    script.receiveFrom(1, new Prepare(0, 0, BALLOT));
-
-    script.isWriteDue = true;
-    script.commitLog();
-
-    assertThat(script.takeVenueMessages(0)).isEmpty();
-    assertThat(script.takeMessages(CLIENT)).singleElement().isInstanceOf(SubmitReply.class);
   }
 
   @Test
@@ -355,6 +333,12 @@ class CommitProtocolTest {
     assertThat(script.takeMessages(CLIENT)).isEmpty();
     script.commitLog();
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.NOT_FOUND);
+  }
+
+  /** Answers a heartbeat that was sent 10 ms after the RESERVEs. */
+  private void overtakeReserves() {
+    script.advanceTime(10);
+    script.answerLogons();
   }
 
   private void beginGroup() {

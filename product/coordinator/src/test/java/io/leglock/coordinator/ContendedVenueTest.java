@@ -30,24 +30,15 @@ class ContendedVenueTest {
       receiveNoVote(CONTENDED_VENUE, sequence);
     }
     beginGroup(SEQUENCE);
-    assertThat(script.takeVenueMessages(OTHER_VENUE))
-        .hasExactlyElementsOfTypes(Reserve.class, Reserve.class);
+    assertReserveSent(OTHER_VENUE);
     assertThat(script.takeVenueMessages(CONTENDED_VENUE)).isEmpty();
   }
 
   @Test
-  void reservesAfterTheOtherVotesAndConfirmsTwice() {
+  void reservesAfterTheOtherVotes() {
     receiveAllYesVotes();
     assertThat(script.takeVenueMessages(OTHER_VENUE)).containsExactly(CONFIRM);
     script.advanceTime(20);
-    assertThat(script.takeVenueMessages(CONTENDED_VENUE)).containsExactly(CONFIRM, CONFIRM);
-  }
-
-  @Test
-  void confirmsOnceWithoutSpareBudget() {
-    script.windowLimit = 2 * (CONFLICT_COUNT + 1) + 1;
-    script.answerLogons();
-    receiveAllYesVotes();
     assertThat(script.takeVenueMessages(CONTENDED_VENUE)).containsExactly(CONFIRM);
   }
 
@@ -69,22 +60,13 @@ class ContendedVenueTest {
   void timesTheRepeatOfADeferredReserveFromItsOwnSending() {
     script.advanceTime(13);
     assertReserveSent(CONTENDED_VENUE);
-    script.advanceTime(14);
+    script.advanceTime(9);
+    script.answerLogons();
+    script.advanceTime(5);
     assertThat(script.takeVenueMessages(CONTENDED_VENUE)).isEmpty();
-    script.advanceTime(1);
+    script.answerLogons();
+    script.advanceTime(5);
     assertReserveSent(CONTENDED_VENUE);
-  }
-
-  @Test
-  void sendsNoThirdReserveAndIgnoresTheRefusalOfTheSecond() {
-    script.advanceTime(25);
-    assertThat(script.takeVenueMessages(OTHER_VENUE)).isEmpty();
-
-    AbortReason reason = new AbortReason(AbortCode.LOCK_EXPIRED, OTHER_VENUE, OTHER_VENUE);
-    script.receiveFrom(OTHER_VENUE, new Vote(0, SEQUENCE, reason, List.of()));
-    assertThat(script.takeVenueMessages(OTHER_VENUE)).isEmpty();
-    receiveNoVote(OTHER_VENUE, SEQUENCE);
-    assertThat(script.takeVenueMessages(OTHER_VENUE)).containsExactly(RELEASE);
   }
 
   @Test

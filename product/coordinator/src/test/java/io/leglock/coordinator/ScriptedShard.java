@@ -58,7 +58,6 @@ final class ScriptedShard implements ReplicaHost, Replica {
   long unixTimeMs = PROVENANCE.decidedAtMs();
   int term;
   boolean hasResigned;
-  boolean isWriteDue = true;
   List<Integer> caughtUpNodes = List.of();
   int deferringNode = -1;
   final List<Integer> transferTargets = new ArrayList<>();
@@ -80,17 +79,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
             topology,
             new AccessPolicy(Map.of(), List.of(limits)),
             new ShardSettings(50),
-            new Network() {
-              @Override
-              public void send(Address receiver, Message message) {
-                recordMessage(receiver, message);
-              }
-
-              @Override
-              public boolean isWriteDue() {
-                return isWriteDue;
-              }
-            },
+            this::recordMessage,
             log,
             new Metrics(),
             () -> unixTimeMs);

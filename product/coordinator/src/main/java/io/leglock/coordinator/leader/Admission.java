@@ -4,12 +4,12 @@ import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.Attempt.Proposal;
-import io.leglock.coordinator.session.FairShare;
-import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.session.VenueLinks;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.codec.Encoded;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -27,29 +27,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
   private static final int MAX_REQUESTERS_PER_GROUP = 64;
-  private static final long MAX_QUEUE_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
   private static final Refusal HALTED = new Refusal(ErrorCode.HALTED, "the kill switch is on");
-  private static final Refusal START_TIMEOUT =
+  static final Refusal START_TIMEOUT =
       new Refusal(ErrorCode.START_TIMEOUT, "timeoutMs passed before the group could start");
   private static final Refusal DISK_FULL =
       new Refusal(ErrorCode.DISK_FULL, "the shard leader is low on disk space");
-  private static final Refusal LOG_DELAYED =
-      new Refusal(ErrorCode.OVERLOADED, "the shard's log is delayed", "LOG_DELAYED");
-  private static final Refusal SHARD_CONGESTED =
-      new Refusal(ErrorCode.OVERLOADED, "the shard is at its capacity", "SHARD_CONGESTED");
-  private static final Refusal FAIR_SHARE_EXCEEDED =
-      new Refusal(
-          ErrorCode.RATE_LIMITED,
-          "the account exceeds its fair share of the shard",
-          "SHARD_FAIR_SHARE");
-  private static final Refusal SHARD_FULL =
-      new Refusal(
-          ErrorCode.OVERLOADED, "the shard has " + ShardState.MAX_OPEN_GROUPS + " open groups");
-  private static final Refusal ABORT_THROTTLED =
-      new Refusal(
-          ErrorCode.RATE_LIMITED,
-          "most recent groups of the account aborted with NO_LIQUIDITY",
-          "ABORT_THROTTLED");
 
   private final ShardContext context;
   private final LaneContext lane;
@@ -58,17 +40,12 @@ final class Admission {
   private final TradeDateAdmission tradeDates;
   private final Attempts attempts;
   private final VenueLinks venueLinks;
-  private final VenueAdmission venueAdmission;
   private final LeaderMetrics metrics;
   private final RatePermits ratePermits;
   private final RollbackDetector rollbackDetector;
-  private final AbortThrottle abortThrottle = new AbortThrottle();
-  private final StartQueue<Attempt> startQueue = new StartQueue<>();
-  private final FairShare fairShare = new FairShare();
+  private final FloodDetector floodDetector = new FloodDetector();
+  private final StartScheduler scheduler;
   private boolean suspended;
-
-  /** Until this time, the queue may hold the backlog of the leader change. */
-  private long initialBacklogEndNs;
 
   Admission(
       ShardContext context,
@@ -86,7 +63,7 @@ final class Admission {
     this.tradeDates = tradeDates;
     this.attempts = attempts;
     this.venueLinks = venueLinks;
-    this.venueAdmission = new VenueAdmission(venueLinks);
+    this.scheduler = new StartScheduler(context, log, attempts, venueLinks, floodDetector, this::onWaitEnd);
     this.metrics = metrics;
     this.ratePermits = ratePermits;
     this.rollbackDetector = rollbackDetector;
@@ -131,11 +108,19 @@ final class Admission {
   }
 
   void onOutcome(Group group, Outcome outcome) {
-    abortThrottle.onOutcome(group.id().account(), outcome.abortReason(), lane.getNowNs());
+    AbortReason reason = outcome.abortReason();
+    if (reason != null && reason.code() == AbortCode.NO_LIQUIDITY) {
+      floodDetector.countNoLiquidityAbort(group.id().account());
+    }
   }
 
-  void poll() {
-    startQueue.poll(lane.getNowNs(), this::tryAdmitQueuedAttempt);
+  /** {@code tickDelayNs} is how late the leader's timer ran. */
+  void poll(long tickDelayNs) {
+    if (suspended) {
+      scheduler.endAllWaits();
+    }
+    floodDetector.poll(lane.getNowNs());
+    scheduler.poll(tickDelayNs);
   }
 
   /** Checks the group before it has any state, so that a refusal costs only its reply. */
@@ -144,18 +129,11 @@ final class Admission {
       redirectRequester(requester);
       return;
     }
-    boolean awaitsLogon = venueAdmission.isAnyLinkLoggingOn(submit.group());
-    if (awaitsLogon) {
-      initialBacklogEndNs = lane.getNowNs() + MAX_QUEUE_WAIT_NS;
-    }
-    // That backlog and the inherited groups fill the budget for about one throttle window.
-    boolean awaitsBudget =
-        lane.getNowNs() < initialBacklogEndNs && venueAdmission.isAnyBudgetFull(submit.group());
-    boolean mustWait = startQueue.isTickFull() || log.isDelayed() || awaitsLogon || awaitsBudget;
-    Refusal loadRefusal = checkShardLoad(submit.group().id().account(), mustWait);
-    Refusal refusal = findRefusal(submit.group(), submit.startDeadlineNs(), loadRefusal);
-    if (refusal == null && !awaitsBudget && !needsPermit) {
-      refusal = checkVenues(submit.group());
+    floodDetector.countRequest(submit.group().id().account());
+    Refusal refusal = findRefusal(submit.group(), submit.startDeadlineNs());
+    StartQueue queue = refusal == null ? scheduler.findQueue(submit.group()) : null;
+    if (queue != null) {
+      refusal = scheduler.requestEntry(queue);
     }
     if (refusal != null && !submit.needsOutcome()) {
       refuseRequest(requester, refusal);
@@ -173,10 +151,9 @@ final class Admission {
     } else if (needsPermit) {
       ratePermits.requestPermit(
           submit.group().id().account(), result -> onPermitResult(attempt, submit, result));
-    } else if (mustWait) {
-      attempt.admittedNs = lane.getNowNs();
+    } else if (queue != null) {
       metrics.countQueuedGroup();
-      startQueue.addGroup(attempt);
+      scheduler.enqueueAttempt(queue, attempt);
     } else {
       proposeBegin(attempt);
     }
@@ -193,48 +170,20 @@ final class Admission {
         requester -> submitGroup(requester, submit, /* needsPermit= */ false));
   }
 
-  /** Returns null if a new group of {@code account} may start, or wait if {@code mustWait}. */
-  private @Nullable Refusal checkShardLoad(int account, boolean mustWait) {
-    if (!fairShare.checkRequest(account, startQueue.getLoad(), lane.getNowNs())) {
-      return FAIR_SHARE_EXCEEDED;
-    }
-    if (log.getDelayNs() > LogDelayLimit.MAX_LIMIT_NS || context.archive().isBacklogged()) {
-      return LOG_DELAYED;
-    }
-    if (mustWait && !startQueue.isAccepting()) {
-      startQueue.countExcess();
-      return getOverloadRefusal();
-    }
-    return attempts.size() >= ShardState.MAX_OPEN_GROUPS ? SHARD_FULL : null;
-  }
-
-  private Refusal getOverloadRefusal() {
-    return log.isDelayed() ? LOG_DELAYED : SHARD_CONGESTED;
-  }
-
-  /** Begins, refuses or redirects {@code attempt}, or returns false if it must wait longer. */
-  private boolean tryAdmitQueuedAttempt(Attempt attempt) {
+  /** Begins, refuses or redirects an attempt that has left its queue. */
+  private void onWaitEnd(Attempt attempt, @Nullable Refusal shortage) {
     if (suspended) {
       attempts.remove(attempt);
       redirectRequesters(attempt);
-      return true;
-    }
-    long deadlineNs = Math.min(attempt.startDeadlineNs, attempt.admittedNs + MAX_QUEUE_WAIT_NS);
-    boolean mayStart = !startQueue.isOverloaded() && lane.getNowNs() <= deadlineNs;
-    if (mayStart && (log.isDelayed() || VenueAdmission.isAnyLinkBusy(attempt))) {
-      return false;
+      return;
     }
     Refusal refusal =
-        findRefusal(attempt.group, attempt.startDeadlineNs, mayStart ? null : getOverloadRefusal());
-    if (refusal == null) {
-      refusal = checkVenues(attempt.group);
-    }
+        shortage != null ? shortage : findRefusal(attempt.group, attempt.startDeadlineNs);
     if (refusal == null) {
       proposeBegin(attempt);
     } else {
       refuseAttempt(attempt, refusal);
     }
-    return true;
   }
 
   /**
@@ -244,7 +193,7 @@ final class Admission {
    */
   private void refuseAttempt(Attempt attempt, Refusal refusal) {
     boolean canLog =
-        attempts.size() <= ShardState.MAX_OPEN_GROUPS
+        scheduler.countOpenGroups() <= ShardState.MAX_OPEN_GROUPS
             && rollbackDetector.hasVerifiedVenue(attempt)
             && tradeDates.findRefusal(attempt.group.id()) == null
             && lane.hasDiskSpace()
@@ -273,14 +222,7 @@ final class Admission {
   }
 
   private void proposeBegin(Attempt attempt) {
-    abortThrottle.onAdmitted(attempt.group.id().account(), lane.getNowNs());
-    startQueue.countStart();
-    fairShare.onAdmitted();
-
-    for (VenueLink link : attempt.links) {
-      link.setAsideGroupBudget();
-    }
-    attempt.budgetedMask = attempt.getFullMask();
+    scheduler.acquireCapacity(attempt);
     appendBegin(attempt);
   }
 
@@ -291,11 +233,8 @@ final class Admission {
     log.append(new Command.Begin(Encoded.of(attempt.group), Encoded.of(attempt.submitter)));
   }
 
-  /**
-   * Returns the first failed check. {@code loadRefusal} is the result of the shard's load check.
-   */
-  private @Nullable Refusal findRefusal(
-      Group group, long startDeadlineNs, @Nullable Refusal loadRefusal) {
+  /** Returns the first failed check that no wait would pass. */
+  private @Nullable Refusal findRefusal(Group group, long startDeadlineNs) {
     Refusal dateRefusal = tradeDates.findRefusal(group.id());
     if (dateRefusal != null) {
       return dateRefusal;
@@ -310,24 +249,7 @@ final class Admission {
     if (!lane.hasDiskSpace()) {
       return DISK_FULL;
     }
-    if (loadRefusal != null) {
-      return loadRefusal;
-    }
     Refusal refusal = PreTradeLimits.checkGroup(group, lane.getPolicy().getLimits(account));
-    if (refusal != null) {
-      return refusal;
-    }
-    if (abortThrottle.isThrottled(account, lane.getNowNs())) {
-      return ABORT_THROTTLED;
-    }
-    return null;
-  }
-
-  private @Nullable Refusal checkVenues(Group group) {
-    Refusal refusal = venueAdmission.checkGroup(group);
-    if (refusal != null && refusal.code() == ErrorCode.OVERLOADED) {
-      startQueue.countLinkRefusal();
-    }
-    return refusal;
+    return refusal != null ? refusal : scheduler.findOutage(group);
   }
 }

@@ -45,22 +45,23 @@ final class Attempt {
 
   long startDeadlineNs;
   long leaseDeadlineNs;
-  int budgetedMask;
   int reservedMask;
   int yesVoteMask;
   int acknowledgedMask;
 
-  /** The participants that got a second RESERVE and have not refused it. */
-  int hedgedMask;
+  /** The participants that got a second RESERVE. */
+  int repeatedMask;
 
-  /** The participants whose RESERVE the group's next hedge timer covers. */
-  int hedgeTimerMask;
+  /** The participants from which one refusal was ignored as the answer to that RESERVE. */
+  int repeatRefusalMask;
 
-  /** The most lock conflicts that {@link BookContention} attributes to any one leg. */
-  double conflictShare;
+  /** Whether session budget is set aside at every venue. */
+  boolean hasBudget;
 
-  /** The participant of that leg, if {@code conflictShare} is positive. */
-  int contendedParticipant;
+  /** The participant with a contended book, which gets its RESERVE last, or -1. */
+  int deferredParticipant = -1;
+
+  long deferredSentNs;
 
   /** Set for a group that begins only so that its refusal becomes an outcome. */
   boolean isRefused;

@@ -18,6 +18,9 @@ final class BookContention {
   /** Fewer recent conflicts than this give no usable estimate. */
   private static final int MIN_CONFLICT_COUNT = 4;
 
+  /** Below this share, a deferral costs latency and prevents almost no abort. */
+  private static final double MIN_CONFLICT_SHARE = 0.003;
+
   private static final class Book {
     double conflictCount;
     double requestedLots;
@@ -46,15 +49,18 @@ final class BookContention {
     book.conflictCount++;
   }
 
-  /** Counts the legs of {@code attempt}, and sets its contended participant and conflict share. */
-  void recordAttempt(Attempt attempt) {
+  /** Counts the legs of {@code attempt}, and returns its most contended participant, or -1. */
+  int recordAttempt(Attempt attempt) {
+    int participant = -1;
+    double maxConflictShare = MIN_CONFLICT_SHARE;
     for (Leg leg : attempt.group.legs()) {
       double conflictShare = recordRequest(leg);
-      if (conflictShare > attempt.conflictShare) {
-        attempt.conflictShare = conflictShare;
-        attempt.contendedParticipant = attempt.venues.indexOf(leg.venue());
+      if (conflictShare >= maxConflictShare) {
+        maxConflictShare = conflictShare;
+        participant = attempt.findParticipant(leg.venue());
       }
     }
+    return participant;
   }
 
   /** Records a request for {@code leg}, and returns its share, by lots, of its book's conflicts. */

@@ -25,7 +25,6 @@ final class CommandLog {
   private final Encoder encoder = new Encoder();
   private final ArrayDeque<Batch> waitingBatches = new ArrayDeque<>();
   private final ArrayDeque<Batch> proposedBatches = new ArrayDeque<>();
-  private final LogDelayLimit delayLimit = new LogDelayLimit();
   private final AtomicLong entryCounter;
   private final AtomicLong entryMicrosCounter;
   private int callbackCount;
@@ -63,14 +62,9 @@ final class CommandLog {
     return delayNs;
   }
 
-  boolean isDelayed() {
-    return delayNs > delayLimit.getLimitNs();
-  }
-
   void onBatchApplied() {
     Batch batch = proposedBatches.remove();
     long nowNs = context.lane().getNowNs();
-    delayLimit.onEntryApplied(nowNs - batch.createdNs());
     entryCounter.incrementAndGet();
     entryMicrosCounter.addAndGet(TimeUnit.NANOSECONDS.toMicros(nowNs - batch.createdNs()));
     List<Runnable> callbacks = batch.callbacks();

@@ -11,75 +11,80 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Sends a group's RESERVEs after its lease has started. Their timing affects only the commit ratio
- * and the latency.
+ * and the latency; see journal/second-copies.md.
  *
  * <p>A venue with a contended book gets its RESERVE last: after the other votes, or after a quarter
- * of the lease. Its lock then does not wait for slower venues, which get their RESERVE twice for
- * the same reason. See journal/hot-venue.md.
+ * of the lease. Its lock then does not wait for slower venues.
  *
- * <p>A RESERVE whose vote is overdue is sent once more; see {@link HedgeTimers}.
+ * <p>A RESERVE that later messages have overtaken is repeated once, and the earlier of the two
+ * votes counts. Nothing overtakes on an ordered session or at a stalled venue, so those get no
+ * repeat.
  */
 final class ReserveSender {
-  /** Below this conflict share, a deferral costs latency and prevents almost no abort. */
-  private static final double MIN_DEFERRAL_CONFLICT_SHARE = 0.003;
-
-  private static final int LEASE_TO_DEFERRAL_RATIO = 4;
+  private static final double DEFERRAL_LEASE_SHARE = 0.25;
+  private static final double FIRST_CHECK_LEASE_SHARE = 0.3;
+  private static final double CHECK_INTERVAL_LEASE_SHARE = 0.1;
 
   private final int shard;
   private final LaneContext lane;
   private final Attempts attempts;
-  private final TimeoutQueue deferrals;
-  private final HedgeTimers hedges;
+  private final long leaseNs;
   private final BookContention contention = new BookContention();
+  private final TimeoutQueue deferrals;
+  private final TimeoutQueue firstChecks;
+  private final TimeoutQueue laterChecks;
 
   ReserveSender(ShardContext context, Attempts attempts) {
     this.shard = context.shard();
     this.lane = context.lane();
     this.attempts = attempts;
-    this.deferrals =
-        new TimeoutQueue(
-            lane.getSettings().getLeaseNs() / LEASE_TO_DEFERRAL_RATIO, this::onDeferralEnd);
-    this.hedges = new HedgeTimers(lane.getSettings().getLeaseNs(), this::hedgeReserves);
+    this.leaseNs = lane.getSettings().getLeaseNs();
+    this.deferrals = new TimeoutQueue((long) (leaseNs * DEFERRAL_LEASE_SHARE), this::onDeferralEnd);
+    this.firstChecks =
+        new TimeoutQueue((long) (leaseNs * FIRST_CHECK_LEASE_SHARE), this::repeatOvertakenReserves);
+    this.laterChecks =
+        new TimeoutQueue((long) (leaseNs * CHECK_INTERVAL_LEASE_SHARE), this::repeatOvertakenReserves);
   }
 
-  /** Sends each RESERVE that is not deferred. */
-  void sendFirstReserves(Attempt attempt) {
-    contention.recordAttempt(attempt);
-    boolean isDeferred =
-        attempt.conflictShare >= MIN_DEFERRAL_CONFLICT_SHARE && attempt.links.length > 1;
-    if (isDeferred) {
-      deferrals.startTimer(attempt.getSequence(), lane.getNowNs());
-    }
+  /** Call it at the start of the lease. */
+  void sendReserves(Attempt attempt) {
+    int contendedParticipant = contention.recordAttempt(attempt);
+    attempt.deferredParticipant = attempt.links.length > 1 ? contendedParticipant : -1;
     for (int participant = 0; participant < attempt.links.length; participant++) {
-      if (!isDeferred) {
+      if (participant != attempt.deferredParticipant) {
         sendReserve(attempt, participant);
-      } else if (participant != attempt.contendedParticipant) {
-        sendReserve(attempt, participant);
-        repeatReserve(attempt, participant);
       }
     }
-    attempt.hedgeTimerMask = attempt.reservedMask;
-    hedges.startTimer(
-        attempt.getSequence(), Integer.bitCount(attempt.reservedMask), lane.getNowNs());
+    if (attempt.deferredParticipant >= 0) {
+      deferrals.startTimer(attempt.getSequence(), lane.getNowNs());
+    }
+    firstChecks.startTimer(attempt.getSequence(), lane.getNowNs());
   }
 
   void sendDeferredReserve(Attempt attempt) {
     if (attempt.reservedMask != attempt.getFullMask()) {
-      sendReserve(attempt, attempt.contendedParticipant);
-      hedges.startTimer(attempt.getSequence(), 1, lane.getNowNs());
+      attempt.deferredSentNs = lane.getNowNs();
+      sendReserve(attempt, attempt.deferredParticipant);
     }
   }
 
+  /** Returns when {@code participant} was sent its first RESERVE. */
+  long getSentNs(Attempt attempt, int participant) {
+    return participant == attempt.deferredParticipant
+        ? attempt.deferredSentNs
+        : attempt.leaseDeadlineNs - leaseNs;
+  }
+
   /**
-   * Returns true, once per hedged participant, for a refusal that may answer the second copy. That
+   * Returns true, once per repeated RESERVE, for a refusal that may answer the second copy. That
    * copy found the group aborted, and the vote on the first copy says why.
    */
-  static boolean takeHedgeRefusal(Attempt attempt, int participant, AbortReason refusal) {
+  static boolean takeRepeatRefusal(Attempt attempt, int participant, AbortReason refusal) {
     if (refusal.code() != AbortCode.LOCK_EXPIRED
-        || !Attempt.hasParticipant(attempt.hedgedMask, participant)) {
+        || !Attempt.hasParticipant(attempt.repeatedMask & ~attempt.repeatRefusalMask, participant)) {
       return false;
     }
-    attempt.hedgedMask &= ~(1 << participant);
+    attempt.repeatRefusalMask |= 1 << participant;
     return true;
   }
 
@@ -88,9 +93,10 @@ final class ReserveSender {
   }
 
   void poll() {
-    deferrals.expireTimers(lane.getNowNs());
-    hedges.expireTimers(lane.getNowNs());
     contention.decayCounts(lane.getNowNs());
+    deferrals.expireTimers(lane.getNowNs());
+    firstChecks.expireTimers(lane.getNowNs());
+    laterChecks.expireTimers(lane.getNowNs());
   }
 
   private void onDeferralEnd(long sequence) {
@@ -105,28 +111,20 @@ final class ReserveSender {
     attempt.links[participant].sendBudgeted(createReserve(attempt, participant));
   }
 
-  /** Repeats each unanswered RESERVE that has no second copy yet. */
-  private void hedgeReserves(long sequence) {
+  private void repeatOvertakenReserves(long sequence) {
     Attempt attempt = attempts.findBySequence(sequence);
     if (attempt == null || attempt.proposal != Proposal.BEGIN) {
       return;
     }
-    int overdueMask = attempt.hedgeTimerMask & ~attempt.yesVoteMask & ~attempt.hedgedMask;
-    // Only a deferred RESERVE starts a second timer.
-    attempt.hedgeTimerMask = 1 << attempt.contendedParticipant;
     for (int participant = 0; participant < attempt.links.length; participant++) {
-      if (Attempt.hasParticipant(overdueMask, participant)) {
-        hedges.recordOverdueReserve();
-        repeatReserve(attempt, participant);
+      if (!Attempt.hasParticipant(attempt.yesVoteMask | attempt.repeatedMask, participant)
+          && attempt.links[participant].shouldRepeatReserve(getSentNs(attempt, participant))) {
+        attempt.repeatedMask |= 1 << participant;
+        attempt.links[participant].repeatReserve(createReserve(attempt, participant));
       }
     }
-  }
-
-  /** A venue locks once, however many copies it receives. */
-  private void repeatReserve(Attempt attempt, int participant) {
-    if (attempt.links[participant].hasSpareBudget()) {
-      attempt.hedgedMask |= 1 << participant;
-      attempt.links[participant].sendOptional(createReserve(attempt, participant));
+    if ((attempt.yesVoteMask | attempt.repeatedMask) != attempt.getFullMask()) {
+      laterChecks.startTimer(sequence, lane.getNowNs());
     }
   }
 

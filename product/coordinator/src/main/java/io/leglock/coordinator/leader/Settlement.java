@@ -27,9 +27,6 @@ final class Settlement {
   /** Younger groups hold back the watermarks, so that a logon normally lists none as unsettled. */
   private static final long MIN_UNSETTLED_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Spare session budget is limited, so it goes to the locks that cause most conflicts. */
-  private static final double MIN_HEDGE_CONFLICT_SHARE = 0.01;
-
   private final int shard;
   private final LaneContext lane;
   private final CommandLog log;
@@ -49,11 +46,6 @@ final class Settlement {
     Confirm confirm = new Confirm(shard, attempt.getSequence());
     for (VenueLink link : attempt.links) {
       link.sendBudgeted(confirm);
-    }
-    VenueLink contendedLink = attempt.links[attempt.contendedParticipant];
-    if (attempt.conflictShare >= MIN_HEDGE_CONFLICT_SHARE && contendedLink.hasSpareBudget()) {
-      // A hedged request: the contended lock ends when the earlier of two copies arrives.
-      contendedLink.sendOptional(confirm);
     }
     resends.startTimer(attempt.getSequence(), lane.getNowNs());
   }

@@ -66,6 +66,7 @@ public final class ShardLeader implements GroupListener {
   private final StatusReader statusReader;
   private long nextTickNs;
   private long nextHeartbeatNs;
+  private long pollDeadlineNs = Long.MAX_VALUE;
 
   /**
    * Takes over the shard.
@@ -258,20 +259,20 @@ public final class ShardLeader implements GroupListener {
 
   /** Runs the timers, proposes the batched commands and returns the next deadline. */
   public long poll() {
-    boolean isHeartbeatDue = lane.getNowNs() >= nextHeartbeatNs && lane.getNetwork().isWriteDue();
-    if (lane.getNowNs() >= nextTickNs || isHeartbeatDue) {
+    if (lane.getNowNs() >= nextTickNs) {
+      long tickDelayNs = Math.max(0, lane.getNowNs() - pollDeadlineNs);
       nextTickNs = lane.getNowNs() + TIMER_TICK_NS;
-      nextHeartbeatNs = venueLinks.poll(settlement::addOpenGroups);
+      nextHeartbeatNs = venueLinks.poll(log.getDelayNs(), settlement::addOpenGroups);
       ratePermits.poll();
-      admission.poll();
+      admission.poll(tickDelayNs);
       voting.poll();
       settlement.poll();
       handover.poll();
     }
-    voting.startHeldVotes();
     log.poll();
     boolean isIdle = attempts.size() == 0 && log.isEmpty() && !handover.isInProgress();
-    return isIdle ? Math.max(nextTickNs, nextHeartbeatNs) : nextTickNs;
+    pollDeadlineNs = isIdle ? Math.max(nextTickNs, nextHeartbeatNs) : nextTickNs;
+    return pollDeadlineNs;
   }
 
   public void runMaintenance() {

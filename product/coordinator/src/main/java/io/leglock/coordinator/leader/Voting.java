@@ -27,9 +27,6 @@ final class Voting {
   private final CommandLog log;
   private final Attempts attempts;
 
-  /** In sequence order. The limit on open groups bounds it. */
-  private final ArrayDeque<Attempt> heldAttempts = new ArrayDeque<>();
-
   private final TimeoutQueue leases;
   private final ReserveSender reserves;
 
@@ -44,21 +41,6 @@ final class Voting {
 
   /** Starts the vote on a group whose BEGIN this leader proposed and has now applied. */
   void startVote(Attempt attempt) {
-    heldAttempts.add(attempt);
-    startHeldVotes();
-  }
-
-  /** While the network delays writes, a lease would run before its RESERVEs had left. */
-  void startHeldVotes() {
-    while (!heldAttempts.isEmpty() && lane.getNetwork().isWriteDue()) {
-      Attempt attempt = heldAttempts.remove();
-      if (attempt.proposal == Proposal.BEGIN) {
-        startLease(attempt);
-      }
-    }
-  }
-
-  private void startLease(Attempt attempt) {
     boolean isLate = lane.getNowNs() > attempt.startDeadlineNs;
     if (isLate || attempt.isRefused) {
       abortIfUndecided(
@@ -67,7 +49,7 @@ final class Voting {
     }
     // No lock is older than the first RESERVE, so a lease that starts here ends before every TTL.
     attempt.leaseDeadlineNs = leases.startTimer(attempt.getSequence(), lane.getNowNs());
-    reserves.sendFirstReserves(attempt);
+    reserves.sendReserves(attempt);
   }
 
   void onVote(Attempt attempt, int participant, Vote vote) {
@@ -75,12 +57,12 @@ final class Voting {
         || Attempt.hasParticipant(attempt.yesVoteMask, participant)) {
       return;
     }
+    attempt.links[participant].onReserveAnswered(reserves.getSentNs(attempt, participant));
     AbortReason refusal = vote.refusal();
-    if (refusal != null && ReserveSender.takeHedgeRefusal(attempt, participant, refusal)) {
+    if (refusal != null && ReserveSender.takeRepeatRefusal(attempt, participant, refusal)) {
       return;
     }
     if (refusal != null) {
-      reserves.recordRefusal(attempt, refusal);
       abortIfUndecided(attempt, refusal);
     } else if (lane.getNowNs() >= attempt.leaseDeadlineNs) {
       abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.LEASE_EXPIRED, participant));
@@ -121,7 +103,7 @@ final class Voting {
     for (int participant = 0; participant < attempt.links.length; participant++) {
       if (Attempt.hasParticipant(attempt.reservedMask, participant)) {
         attempt.links[participant].sendBudgeted(new Release(shard, attempt.getSequence()));
-      } else if (Attempt.hasParticipant(attempt.budgetedMask, participant)) {
+      } else if (attempt.hasBudget) {
         attempt.links[participant].cancelGroupBudget();
       }
     }

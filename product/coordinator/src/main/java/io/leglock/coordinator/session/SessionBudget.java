@@ -19,33 +19,44 @@ final class SessionBudget {
   /** One window, a slot for rounding and a slot for the drift of the venue's clock. */
   private static final int SLOT_COUNT = (int) (LogonReply.WINDOW_NS / SLOT_NS) + 2;
 
-  /** Also bounds how long a message waits if it is ready before the forecast expiries. */
-  private static final int FORECAST_SLOT_COUNT = 20;
+  /** The forecast's horizon with a log that adds no delay. */
+  private static final int MIN_FORECAST_SLOT_COUNT = 20;
 
   /** A message is taken as lost once a heartbeat sent this much later has been answered. */
   private static final long MAX_REORDERING_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final int[] answeredBySlot = new int[SLOT_COUNT];
+  /** The value of {@code answeredTotal} at the end of each slot of the last window. */
+  private final long[] answeredTotalBySlot = new long[SLOT_COUNT];
+
   private UnansweredMessages recentUnanswered = new UnansweredMessages();
   private UnansweredMessages olderUnanswered = new UnansweredMessages();
   private long olderSentBeforeNs;
   private long slotEndNs;
   private int slotIndex;
-  private int sentCount;
+  private long sentTotal;
+  private long answeredTotal;
+  private long expiredTotal;
   private int setAsideCount;
+  private int forecastSlotCount = MIN_FORECAST_SLOT_COUNT;
 
-  /** The part of {@code sentCount} that expires within {@link #FORECAST_SLOT_COUNT} slots. */
-  private int expiringCount;
+  /** A group sends its first message after one log entry, and its second after two. */
+  void setLogDelay(long logDelayNs) {
+    forecastSlotCount =
+        (int) Math.min(SLOT_COUNT - 1, MIN_FORECAST_SLOT_COUNT + logDelayNs * 3 / 2 / SLOT_NS);
+  }
 
   /** Returns the messages that are unanswered, or were answered within the last window. */
   int getUsage(long nowNs) {
     expireSlots(nowNs);
-    return sentCount;
+    return (int) (sentTotal - expiredTotal);
   }
 
   /** Returns the usage plus the set-aside messages that the imminent expiries do not cover. */
   int getForecastUsage(long nowNs) {
-    return getUsage(nowNs) + Math.max(0, setAsideCount - expiringCount);
+    int usage = getUsage(nowNs);
+    long expiringCount =
+        answeredTotalBySlot[(slotIndex + forecastSlotCount) % SLOT_COUNT] - expiredTotal;
+    return usage + (int) Math.max(0, setAsideCount - expiringCount);
   }
 
   void setAside(int messageCount) {
@@ -57,7 +68,7 @@ final class SessionBudget {
   }
 
   void onSent(long sequence) {
-    sentCount++;
+    sentTotal++;
     recentUnanswered.addMessage(sequence);
   }
 
@@ -73,7 +84,7 @@ final class SessionBudget {
 
   /** Counts the messages that an earlier leader left in the venue's current window. */
   void inheritUsage(int messageCount, long nowNs) {
-    sentCount += messageCount;
+    sentTotal += messageCount;
     startWindow(messageCount, nowNs);
   }
 
@@ -91,18 +102,15 @@ final class SessionBudget {
 
   private void startWindow(int messageCount, long nowNs) {
     expireSlots(nowNs);
-    answeredBySlot[slotIndex] += messageCount;
+    answeredTotal += messageCount;
   }
 
   private void expireSlots(long nowNs) {
     slotEndNs = Math.max(slotEndNs, nowNs - SLOT_COUNT * SLOT_NS);
     for (; slotEndNs <= nowNs; slotEndNs += SLOT_NS) {
+      answeredTotalBySlot[slotIndex] = answeredTotal;
       slotIndex = (slotIndex + 1) % SLOT_COUNT;
-      int expiredCount = answeredBySlot[slotIndex];
-      answeredBySlot[slotIndex] = 0;
-      sentCount -= expiredCount;
-      expiringCount +=
-          answeredBySlot[(slotIndex + FORECAST_SLOT_COUNT) % SLOT_COUNT] - expiredCount;
+      expiredTotal = answeredTotalBySlot[slotIndex];
     }
   }
 }

@@ -28,15 +28,6 @@ public final class VenueLink {
   /** Messages go round the sessions in turn. The rest of the capacity absorbs their reordering. */
   private static final double USABLE_SHARE = 0.98;
 
-  /** The part of the capacity that new groups may fill, so that recovery always has some. */
-  private static final double ADMISSION_SHARE = 0.95;
-
-  /** The part of the capacity that queued groups may fill, so that they displace no new one. */
-  private static final double QUEUED_GROUP_SHARE = 0.9;
-
-  /** The part of the capacity that optional messages may fill, so that they displace no group. */
-  private static final double OPTIONAL_SHARE = 0.86;
-
   private static final int MAX_BACKLOG_MESSAGES = 8_192;
   private static final long RELAY_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long UNREAD_INPUT_NS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -50,13 +41,16 @@ public final class VenueLink {
   private final Address venue;
   private final long silenceTimeoutNs;
   private final SessionBudget budget = new SessionBudget();
-  private final LinkAdmission admission;
+  private final AnswerTimes answerTimes;
+  private final StartRateLimit rateLimit;
   private final LinkedHashSet<QueuedMessage> backlog = new LinkedHashSet<>();
   private long epoch;
   private int sessionCount;
   private long capacity;
   private int nextSession;
-  private boolean accepting;
+  private long inputDelayNs;
+  private long inputDelayReportNs;
+  private boolean accepting = true;
   private boolean silent;
   private boolean usedSinceLogon;
   private long awaitingSinceNs = NOT_AWAITING;
@@ -71,7 +65,8 @@ public final class VenueLink {
     this.venue = Address.ofVenue(venue);
     this.relay = this.venue;
     this.silenceTimeoutNs = 2 * lane.getSettings().getLeaseNs();
-    this.admission = new LinkAdmission(lane.getSettings().getLeaseNs(), lane.getNowNs());
+    this.answerTimes = new AnswerTimes(lane.getSettings().getLeaseNs());
+    this.rateLimit = new StartRateLimit(lane.getSettings().getLeaseNs(), lane.getNowNs());
     this.epoch = (long) term << Integer.SIZE;
   }
 
@@ -88,14 +83,14 @@ public final class VenueLink {
     epoch++;
   }
 
-  /** Returns whether the first logon of this leadership still awaits its answer. */
-  public boolean isLoggingOn() {
-    return sessionCount == 0 && !silent;
+  /** Returns false from a disconnect, or from a heartbeat's answer that refuses new locks. */
+  public boolean isAccepting() {
+    return accepting;
   }
 
   /** Returns whether the venue answers this node directly and takes new locks. */
   public boolean isAvailable() {
-    return accepting && !silent;
+    return accepting && sessionCount > 0 && !silent;
   }
 
   /** Returns whether a repeated message would be sent now and could arrive. */
@@ -108,20 +103,24 @@ public final class VenueLink {
     return !silent && budget.isUnanswered(sequence);
   }
 
-  /** Counts a request of {@code account}, and returns null if this link can take its group. */
-  public @Nullable LinkRefusal checkGroup(int account) {
-    if (!isAvailable()) {
-      return LinkRefusal.UNAVAILABLE;
-    }
-    int usage = forecastUsageWithGroup();
-    double limit = capacity * ADMISSION_SHARE;
-    return admission.checkGroup(
-        account, usage / limit, limit / MESSAGES_PER_GROUP, lane.getNowNs());
+  /** Returns whether every answer has missed the lease for longer than {@code durationNs}. */
+  public boolean isLateFor(long durationNs) {
+    return answerTimes.isLateSince(lane.getNowNs() - durationNs);
   }
 
-  public void setAsideGroupBudget() {
+  public boolean hasGroupBudget(Priority priority) {
+    return budget.getForecastUsage(lane.getNowNs()) + backlog.size() + MESSAGES_PER_GROUP
+        <= capacity * priority.budgetShare;
+  }
+
+  public boolean allowsStart(Priority priority) {
+    return rateLimit.allowsStart(priority);
+  }
+
+  /** Takes a token, and sets aside the budget for both messages of a group. */
+  public void acquireGroupCapacity() {
     budget.setAside(MESSAGES_PER_GROUP);
-    admission.onAdmitted(lane.getNowNs());
+    rateLimit.countStart();
   }
 
   /** Returns the budget of a group that sent nothing to this venue. */
@@ -137,8 +136,8 @@ public final class VenueLink {
     } else {
       sendPaced(getRoute(), message);
     }
-    if (message instanceof Reserve reserve) {
-      admission.onReserveSent(reserve.sequence(), lane.getNowNs());
+    if (message instanceof Reserve) {
+      answerTimes.onReserveSent(lane.getNowNs());
       awaitAnswer();
     }
   }
@@ -154,34 +153,21 @@ public final class VenueLink {
     drainBacklog();
   }
 
-  /** Returns whether the link can take more than new groups may need. */
-  public boolean hasSpareCapacity() {
-    return isLoadBelow(QUEUED_GROUP_SHARE);
+  /** Records the first vote on a RESERVE that was sent at {@code sentNs}. */
+  public void onReserveAnswered(long sentNs) {
+    answerTimes.onAnswered(sentNs, lane.getNowNs());
   }
 
-  /** Returns whether the session budget has no room for a new group. */
-  public boolean isBudgetFull() {
-    return isAvailable() && forecastUsageWithGroup() > capacity * ADMISSION_SHARE;
+  /** Returns whether a second copy could gain time, and would use no capacity that groups need. */
+  public boolean shouldRepeatReserve(long sentNs) {
+    return answerTimes.canOvertake(sentNs)
+        && hasGroupBudget(Priority.REPEATED_RESERVE)
+        && allowsStart(Priority.REPEATED_RESERVE);
   }
 
-  private int forecastUsageWithGroup() {
-    return budget.getForecastUsage(lane.getNowNs()) + backlog.size() + MESSAGES_PER_GROUP;
-  }
-
-  private boolean isLoadBelow(double share) {
-    return backlog.isEmpty()
-        && !admission.hasQueue(lane.getNowNs())
-        && budget.getForecastUsage(lane.getNowNs()) + MESSAGES_PER_GROUP < capacity * share;
-  }
-
-  /** Returns whether an optional message would leave the budget that new groups may need. */
-  public boolean hasSpareBudget() {
-    return !admission.isRateLimited() && isLoadBelow(OPTIONAL_SHARE);
-  }
-
-  /** Sends a second copy of a message. {@link #hasSpareBudget} must just have returned true. */
-  public void sendOptional(GroupMessage message) {
-    transmit(getRoute(), message);
+  /** {@link #shouldRepeatReserve} must just have returned true. */
+  public void repeatReserve(Reserve reserve) {
+    transmit(getRoute(), reserve);
   }
 
   /** Returns the venue, or the replica that reaches it while this node does not. */
@@ -201,8 +187,9 @@ public final class VenueLink {
       overdueSinceNs = NOT_AWAITING;
       silent = false;
     }
-    if (message instanceof Vote vote && !vote.isCopy()) {
-      admission.onVote(vote.sequence(), nowNs);
+    if (message instanceof Vote vote) {
+      inputDelayNs = TimeUnit.MILLISECONDS.toNanos(vote.inputDelayMs());
+      inputDelayReportNs = nowNs;
       budget.onAnswered(vote.sequence(), nowNs);
     } else if (message instanceof Resolved
         || message instanceof BallotReply
@@ -221,19 +208,20 @@ public final class VenueLink {
       budget.inheritUsage(reply.windowUsage(), nowNs);
     }
     budget.onHeartbeatAnswered(reply.logonSentNs(), nowNs);
-    admission.onHeartbeatAnswered(reply.logonSentNs(), nowNs);
+    answerTimes.onAnswered(reply.logonSentNs(), nowNs);
     sessionCount = reply.sessionCount();
     capacity = (long) sessionCount * reply.windowLimit();
     accepting = reply.accepting();
   }
 
   public void onDisconnect() {
+    accepting = false;
     silent = true;
   }
 
   boolean isIdle() {
     return isAvailable()
-        && !admission.isSlow()
+        && !isLateFor(0)
         && !usedSinceLogon
         && budget.getUsage(lane.getNowNs()) == 0;
   }
@@ -254,11 +242,15 @@ public final class VenueLink {
       sendThrough(relay, logon);
     }
     usedSinceLogon = false;
+    answerTimes.onSent(lane.getNowNs());
     awaitAnswer();
   }
 
-  void poll() {
+  void poll(long logDelayNs) {
     long nowNs = lane.getNowNs();
+    budget.setLogDelay(logDelayNs);
+    // With no later vote, the reported queue is assumed to drain.
+    rateLimit.refillTokens(Math.max(0, inputDelayNs - (nowNs - inputDelayReportNs)), nowNs);
     // A later poll confirms the timeout, since after this node's own pause the answer may be
     // unread.
     silent |= nowNs - overdueSinceNs >= UNREAD_INPUT_NS;

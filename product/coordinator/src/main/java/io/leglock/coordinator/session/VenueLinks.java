@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A shard leader's links to all venues, and their heartbeat. */
@@ -21,8 +22,8 @@ public final class VenueLinks {
   private final List<VenueLink> links = new ArrayList<>();
   private final long heartbeatIntervalNs;
   private long nextHeartbeatNs;
+  private long nextProbeNs;
   private long heartbeatCount;
-  private boolean hasPendingLogon = true;
 
   public VenueLinks(ShardContext context, int term) {
     this.context = context;
@@ -46,11 +47,6 @@ public final class VenueLinks {
     return links.get(venue);
   }
 
-  /** Returns whether any link awaited the answer to its first logon at the last poll. */
-  public boolean hasPendingLogon() {
-    return hasPendingLogon;
-  }
-
   /** Returns the link to each of {@code venues}, in the same order. */
   public VenueLink[] getLinks(List<Integer> venues) {
     VenueLink[] selected = new VenueLink[venues.size()];
@@ -65,30 +61,34 @@ public final class VenueLinks {
    *
    * @param openGroupSource adds every open group to the watermarks of a heartbeat
    */
-  public long poll(Consumer<Watermarks> openGroupSource) {
+  public long poll(long logDelayNs, Consumer<Watermarks> openGroupSource) {
     long nowNs = context.lane().getNowNs();
-    hasPendingLogon = false;
+    boolean hasLateLink = false;
     for (VenueLink link : links) {
-      link.poll();
-      hasPendingLogon |= link.isLoggingOn();
+      link.poll(logDelayNs);
+      hasLateLink |= link.isLateFor(0);
     }
-    // A heartbeat that waited for a paced write would make its venue look slow.
-    if (nowNs >= nextHeartbeatNs && context.lane().getNetwork().isWriteDue()) {
+    if (nowNs >= nextHeartbeatNs) {
       // Aligned, so that the logons of a lane's shards share their writes.
       nextHeartbeatNs = (nowNs / heartbeatIntervalNs + 1) * heartbeatIntervalNs;
-      Watermarks watermarks = new Watermarks(links.size(), context.state().getNextSequence());
-      openGroupSource.accept(watermarks);
-      // Until its verification is applied, the next leader would compare a venue with its bound.
-      context.state().getVenueBounds().listVenues().forEach(watermarks::withholdWatermark);
-      sendLogons(watermarks, heartbeatCount++ % HEARTBEATS_PER_IDLE_LOGON == 0);
+      boolean includeIdleLinks = heartbeatCount++ % HEARTBEATS_PER_IDLE_LOGON == 0;
+      sendLogons(openGroupSource, link -> includeIdleLinks || !link.isIdle());
+    } else if (hasLateLink && nowNs >= nextProbeNs) {
+      // A late link takes no group, so only a heartbeat can show that it has recovered.
+      sendLogons(openGroupSource, link -> link.isLateFor(0));
     }
     return nextHeartbeatNs;
   }
 
-  private void sendLogons(Watermarks watermarks, boolean includeIdleLinks) {
+  private void sendLogons(Consumer<Watermarks> openGroupSource, Predicate<VenueLink> filter) {
+    nextProbeNs = context.lane().getNowNs() + TimeUnit.MILLISECONDS.toNanos(MIN_HEARTBEAT_INTERVAL_MS);
+    Watermarks watermarks = new Watermarks(links.size(), context.state().getNextSequence());
+    openGroupSource.accept(watermarks);
+    // Until its verification is applied, the next leader would compare a venue with its bound.
+    context.state().getVenueBounds().listVenues().forEach(watermarks::withholdWatermark);
     List<Integer> replicaNodes = context.replica().getStatus().votingNodes();
     for (VenueLink link : links) {
-      if (includeIdleLinks || !link.isIdle()) {
+      if (filter.test(link)) {
         link.sendLogon(watermarks, replicaNodes);
       }
     }

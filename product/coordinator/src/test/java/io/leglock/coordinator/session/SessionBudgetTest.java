@@ -19,6 +19,15 @@ class SessionBudgetTest {
   }
 
   @Test
+  void forecastLooksFurtherAheadWithASlowerLog() {
+    budget.inheritUsage(10, 1_000 * MILLISECOND_NS);
+    budget.setAside(14);
+    budget.setLogDelay(40 * MILLISECOND_NS);
+    assertThat(budget.getForecastUsage(1_021 * MILLISECOND_NS)).isEqualTo(24);
+    assertThat(budget.getForecastUsage(1_022 * MILLISECOND_NS)).isEqualTo(14);
+  }
+
+  @Test
   void forecastAddsSetAsideMessagesAndOmitsExpiringOnes() {
     budget.inheritUsage(10, 1_000 * MILLISECOND_NS);
     budget.setAside(14);

@@ -12,17 +12,13 @@ import org.jspecify.annotations.Nullable;
  * Venue to shard: yes with the locked {@code fills} if {@code refusal} is null, and otherwise no. A
  * no vote permits an ABORT decision, but is not an outcome.
  *
- * @param isCopy whether this is a second answer to one RESERVE, which frees no session budget
+ * @param inputDelayMs how long messages now wait for the venue's thread, which paces admission
  */
 public record Vote(
-    int shard, long sequence, @Nullable AbortReason refusal, List<Fill> fills, boolean isCopy)
+    int shard, long sequence, @Nullable AbortReason refusal, List<Fill> fills, int inputDelayMs)
     implements GroupMessage {
   public Vote(int shard, long sequence, @Nullable AbortReason refusal, List<Fill> fills) {
-    this(shard, sequence, refusal, fills, /* isCopy= */ false);
-  }
-
-  public Vote createCopy() {
-    return new Vote(shard, sequence, refusal, fills, /* isCopy= */ true);
+    this(shard, sequence, refusal, fills, /* inputDelayMs= */ 0);
   }
 
   @Override
@@ -36,7 +32,7 @@ public record Vote(
         .writeLong(sequence)
         .writeNullable(refusal)
         .writeList(fills)
-        .writeBoolean(isCopy);
+        .writeInt(inputDelayMs);
   }
 
   public static Vote decode(Decoder in) {
@@ -45,6 +41,6 @@ public record Vote(
         in.readLong(),
         in.readNullable(AbortReason::decode),
         in.readList(Fill::decode),
-        in.readBoolean());
+        in.readInt());
   }
 }

@@ -1,0 +1,79 @@
+package io.leglock.coordinator.leader;
+
+import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.session.Priority;
+import io.leglock.coordinator.session.StartRateLimit;
+import io.leglock.coordinator.state.ShardState;
+import io.leglock.protocol.message.client.ErrorCode;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The capacity of the leader's own thread, log and memory. */
+final class ShardResource implements Resource {
+  /** The log has stalled if its delay exceeds twice its usual delay by this much. */
+  private static final long MIN_LOG_STALL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final long MAX_USUAL_LOG_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(150);
+  private static final long LOG_AVERAGING_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A longer tick is a pause, which says little about the load. */
+  private static final long MAX_TICK_NS = TimeUnit.MILLISECONDS.toNanos(8);
+
+  private static final long TICK_AVERAGING_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  private static final Refusal LOG_DELAYED =
+      new Refusal(ErrorCode.OVERLOADED, "the shard's log is delayed", "LOG_DELAYED");
+  private static final Refusal SHARD_CONGESTED =
+      new Refusal(ErrorCode.OVERLOADED, "the shard is at its capacity", "SHARD_CONGESTED");
+  private static final Refusal SHARD_FULL =
+      new Refusal(
+          ErrorCode.OVERLOADED, "the shard has " + ShardState.MAX_OPEN_GROUPS + " open groups");
+
+  private final ShardContext context;
+  private final CommandLog log;
+  private final IntSupplier openGroupCount;
+  private final StartRateLimit rateLimit;
+  private double usualLogDelayNs;
+  private double meanTickDelayNs;
+  private long lastPollNs;
+
+  ShardResource(ShardContext context, CommandLog log, IntSupplier openGroupCount) {
+    this.context = context;
+    this.log = log;
+    this.openGroupCount = openGroupCount;
+    this.lastPollNs = context.lane().getNowNs();
+    this.rateLimit = new StartRateLimit(context.lane().getSettings().getLeaseNs(), lastPollNs);
+  }
+
+  @Override
+  public @Nullable Refusal findShortage(Priority priority) {
+    if (log.getDelayNs() > MIN_LOG_STALL_NS + 2 * usualLogDelayNs
+        || context.archive().isBacklogged()) {
+      return LOG_DELAYED;
+    }
+    if (openGroupCount.getAsInt() >= ShardState.MAX_OPEN_GROUPS) {
+      return SHARD_FULL;
+    }
+    return rateLimit.allowsStart(priority) ? null : SHARD_CONGESTED;
+  }
+
+  void countStart() {
+    rateLimit.countStart();
+  }
+
+  /** {@code tickDelayNs} is how late the leader's timer ran. */
+  void poll(long tickDelayNs) {
+    long nowNs = context.lane().getNowNs();
+    double tickWeight = (double) Math.min(nowNs - lastPollNs, MAX_TICK_NS) / TICK_AVERAGING_PERIOD_NS;
+    meanTickDelayNs += tickWeight * (Math.min(tickDelayNs, MAX_TICK_NS) - meanTickDelayNs);
+    // A message waits for one iteration of a busy loop, and its answer for the end of the next.
+    rateLimit.refillTokens((long) (2 * meanTickDelayNs), nowNs);
+    if (!log.isEmpty()) {
+      double weight = Math.min(1, (double) (nowNs - lastPollNs) / LOG_AVERAGING_PERIOD_NS);
+      usualLogDelayNs +=
+          weight * (Math.min(log.getDelayNs(), MAX_USUAL_LOG_DELAY_NS) - usualLogDelayNs);
+    }
+    lastPollNs = nowNs;
+  }
+}

@@ -1,0 +1,181 @@
+package io.leglock.coordinator.leader;
+
+import io.leglock.coordinator.LaneContext;
+import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.session.Priority;
+import io.leglock.coordinator.session.VenueLink;
+import io.leglock.coordinator.session.VenueLinks;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Leg;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a group starts: at once if each {@link Resource} that it needs has room, and else
+ * after a wait in the {@link StartQueue} of the first that has none. A new group overtakes the
+ * queues, so only a backlog itself is late, and a full venue delays no group that avoids it.
+ */
+final class StartScheduler {
+  private static final int MAX_QUEUED_GROUPS = 65_536;
+  private static final long EXPIRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final LaneContext lane;
+  private final Attempts attempts;
+  private final VenueLinks venueLinks;
+  private final FloodDetector floodDetector;
+  private final BiConsumer<Attempt, @Nullable Refusal> waitEndHandler;
+  private final ShardResource shard;
+  private final Int2ObjectHashMap<VenueResource> venues = new Int2ObjectHashMap<>();
+  private final Map<Resource, StartQueue> ordinaryQueues = new LinkedHashMap<>();
+  private final Map<Resource, StartQueue> floodQueues = new LinkedHashMap<>();
+  private int queuedCount;
+  private long nextExpiryNs;
+
+  /** {@code waitEndHandler} gets each queued attempt with its refusal, or null if it may start. */
+  StartScheduler(
+      ShardContext context,
+      CommandLog log,
+      Attempts attempts,
+      VenueLinks venueLinks,
+      FloodDetector floodDetector,
+      BiConsumer<Attempt, @Nullable Refusal> waitEndHandler) {
+    this.lane = context.lane();
+    this.attempts = attempts;
+    this.venueLinks = venueLinks;
+    this.floodDetector = floodDetector;
+    this.waitEndHandler = waitEndHandler;
+    this.shard = new ShardResource(context, log, this::countOpenGroups);
+  }
+
+  /** Returns the number of attempts that are in no queue. */
+  int countOpenGroups() {
+    return attempts.size() - queuedCount;
+  }
+
+  /** Returns why a venue of {@code group} is not worth waiting for, or null. */
+  @Nullable Refusal findOutage(Group group) {
+    for (Leg leg : group.legs()) {
+      Refusal outage = getVenue(leg.venue()).findOutage();
+      if (outage != null) {
+        return outage;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the queue in which a new {@code group} must wait, or null if it can start now. */
+  @Nullable StartQueue findQueue(Group group) {
+    return findQueue(group, Priority.NEW_GROUP);
+  }
+
+  private @Nullable StartQueue findQueue(Group group, Priority ordinaryPriority) {
+    boolean isFlooding = floodDetector.isFlooding(group.id().account());
+    Resource resource =
+        findFullResource(group, isFlooding ? Priority.FLOODING_ACCOUNT : ordinaryPriority);
+    return resource == null ? null : getQueue(resource, isFlooding);
+  }
+
+  /** Returns null if a new group may wait in {@code queue}. */
+  @Nullable Refusal requestEntry(StartQueue queue) {
+    return queue.requestEntry(lane.getNowNs()) && queuedCount < MAX_QUEUED_GROUPS
+        ? null
+        : queue.getRefusal();
+  }
+
+  void enqueueAttempt(StartQueue queue, Attempt attempt) {
+    queuedCount++;
+    queue.addAttempt(attempt, lane.getNowNs());
+  }
+
+  /** Takes the tokens and the session budget of an attempt that starts. */
+  void acquireCapacity(Attempt attempt) {
+    shard.countStart();
+    for (VenueLink link : attempt.links) {
+      link.acquireGroupCapacity();
+    }
+    attempt.hasBudget = true;
+  }
+
+  void poll(long tickDelayNs) {
+    shard.poll(tickDelayNs);
+    if (queuedCount == 0) {
+      return;
+    }
+    boolean isExpiryDue = lane.getNowNs() >= nextExpiryNs;
+    if (isExpiryDue) {
+      nextExpiryNs = lane.getNowNs() + EXPIRY_INTERVAL_NS;
+    }
+    for (StartQueue queue : listQueues()) {
+      drainQueue(queue);
+      if (isExpiryDue) {
+        endWaits(queue, queue.hasOutage() ? Long.MAX_VALUE : lane.getNowNs());
+      }
+    }
+  }
+
+  void endAllWaits() {
+    listQueues().forEach(queue -> endWaits(queue, Long.MAX_VALUE));
+  }
+
+  private void endWaits(StartQueue queue, long maxDeadlineNs) {
+    for (Attempt attempt : queue.takeExpiredAttempts(maxDeadlineNs)) {
+      endWait(attempt, queue.getRefusal());
+    }
+  }
+
+  private void drainQueue(StartQueue queue) {
+    // Without the check of the shard, a whole backlog would move to the shard's queue and back.
+    while (queue.hasReadyAttempt() && shard.findShortage(queue.getPriority()) == null) {
+      Attempt attempt = queue.takeNewestAttempt();
+      StartQueue nextQueue = findQueue(attempt.group, Priority.QUEUED_GROUP);
+      if (nextQueue == null) {
+        endWait(attempt, null);
+      } else {
+        nextQueue.addAttempt(attempt, lane.getNowNs());
+      }
+    }
+  }
+
+  private void endWait(Attempt attempt, @Nullable Refusal refusal) {
+    queuedCount--;
+    waitEndHandler.accept(attempt, refusal);
+  }
+
+  /** Returns a copy in priority order, because draining one queue can create another. */
+  private List<StartQueue> listQueues() {
+    List<StartQueue> queues = new ArrayList<>(ordinaryQueues.values());
+    queues.addAll(floodQueues.values());
+    return queues;
+  }
+
+  private @Nullable Resource findFullResource(Group group, Priority priority) {
+    for (Leg leg : group.legs()) {
+      VenueResource venue = getVenue(leg.venue());
+      if (venue.findShortage(priority) != null) {
+        return venue;
+      }
+    }
+    return shard.findShortage(priority) == null ? null : shard;
+  }
+
+  private StartQueue getQueue(Resource resource, boolean isFlooding) {
+    Priority priority = isFlooding ? Priority.FLOODING_ACCOUNT : Priority.QUEUED_GROUP;
+    return (isFlooding ? floodQueues : ordinaryQueues)
+        .computeIfAbsent(resource, unused -> new StartQueue(resource, priority));
+  }
+
+  private VenueResource getVenue(int venue) {
+    VenueResource resource = venues.get(venue);
+    if (resource == null) {
+      resource = new VenueResource(venueLinks.getLink(venue));
+      venues.put(venue, resource);
+    }
+    return resource;
+  }
+}

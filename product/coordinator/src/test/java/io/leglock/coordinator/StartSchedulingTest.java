@@ -1,0 +1,181 @@
+package io.leglock.coordinator;
+
+import static io.leglock.coordinator.ScriptedShard.createGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.Vote;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which groups start, wait or are refused when a resource is short. */
+class StartSchedulingTest {
+  private final ScriptedShard script = new ScriptedShard().electLeader();
+  private int groupCount;
+
+  @Test
+  void groupWaitsThroughALogStall() {
+    submitGroups(1, 1);
+    advanceWithHeartbeats(100);
+    submitGroups(2, 1);
+    assertThat(takeStartedAccounts()).containsExactly(1);
+
+    advanceWithHeartbeats(10);
+    assertThat(takeStartedAccounts()).containsExactly(2);
+    assertThat(script.takeErrorCodes()).isEmpty();
+  }
+
+  @Test
+  void noGroupWaitsForAUniformlySlowLog() {
+    for (int entry = 0; entry < 10; entry++) {
+      takeStartedAccounts();
+      submitGroups(1, 1);
+      advanceWithHeartbeats(100);
+    }
+    submitGroups(2, 1);
+    assertThat(takeStartedAccounts()).contains(2);
+  }
+
+  @Test
+  void backlogStartsNewestFirstAndAfterNewGroups() {
+    setWindowLimit(1);
+    submitGroups(1, 1);
+    submitGroups(2, 1);
+    setWindowLimit(500);
+    submitGroups(3, 1);
+    advanceWithHeartbeats(10);
+    assertThat(takeStartedAccounts()).containsExactly(3, 2, 1);
+  }
+
+  @Test
+  void groupThatGetsNoBudgetIsRefusedAtItsTimeoutAndCounted() {
+    setWindowLimit(1);
+    submitGroups(1, 1);
+    advanceIdleShard(990);
+    assertThat(script.takeErrorCodes()).isEmpty();
+
+    advanceIdleShard(30);
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
+    assertThat(
+            script
+                .lane
+                .getMetrics()
+                .getCounter("groups_refused", "reason", "OVERLOADED", "cause", "VENUE_NO_BUDGET"))
+        .hasValue(1);
+  }
+
+  @Test
+  void lastingOverloadRefusesAtOnceUntilItEnds() {
+    setWindowLimit(1);
+    for (int index = 0; index < 12; index++) {
+      advanceIdleShard(100);
+      script.discardMessages();
+      submitGroups(1, 1);
+    }
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
+
+    advanceIdleShard(1_000);
+    script.discardMessages();
+    submitGroups(1, 1);
+    assertThat(script.takeErrorCodes()).isEmpty();
+  }
+
+  @Test
+  void lateVenueDelaysOnlyItsOwnGroupsAndThenHasThemRefused() {
+    submitGroups(1, 4);
+    takeStartedAccounts();
+    script.receiveYesVote(0, 0);
+    script.advanceTime(50);
+    takeStartedAccounts();
+    script.discardMessages();
+
+    submitGroups(2, 1);
+    Group group = createGroup(3, "one-venue");
+    script.submitGroup(new Group(group.id(), List.of(group.legs().get(0), group.legs().get(0))));
+    assertThat(takeStartedAccounts()).containsExactly(3);
+    assertThat(script.takeErrorCodes()).isEmpty();
+
+    script.advanceTime(260);
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.VENUE_UNAVAILABLE);
+    script.answerLogons();
+    submitGroups(2, 1);
+    assertThat(takeStartedAccounts()).containsExactly(2);
+  }
+
+  @Test
+  void backlogWaitsWhileAVenueReportsAnInputDelay() {
+    submitGroups(1, 1);
+    takeStartedAccounts();
+    setWindowLimit(1);
+    submitGroups(2, 1);
+    setWindowLimit(500);
+    script.receiveFrom(0, new Vote(0, 0, null, List.of(ScriptedShard.createFill(0)), 20));
+    advanceWithHeartbeats(10);
+    assertThat(takeStartedAccounts()).isEmpty();
+    advanceWithHeartbeats(10);
+    assertThat(takeStartedAccounts()).containsExactly(2);
+  }
+
+  @Test
+  void floodingAccountLeavesBudgetToTheOthers() {
+    script.shard.onVenueDisconnect(1);
+    submitGroups(1, 100);
+    submitGroups(2, 1);
+    advanceIdleShard(10);
+
+    submitGroups(1, 300);
+    submitGroups(2, 20);
+    assertThat(takeStartedAccounts()).contains(1).filteredOn(account -> account == 2).hasSize(20);
+  }
+
+  @Test
+  void abortsForLackOfLiquidityCauseNoRefusal() {
+    submitGroups(1, 100);
+    submitGroups(2, 1);
+    takeStartedAccounts();
+    for (int sequence = 0; sequence < 100; sequence++) {
+      script.receiveFrom(
+          1, new Vote(0, sequence, new AbortReason(AbortCode.NO_LIQUIDITY, 1, 1), List.of()));
+    }
+    advanceIdleShard(100);
+    takeStartedAccounts();
+
+    submitGroups(1, 10);
+    assertThat(takeStartedAccounts()).hasSize(10);
+  }
+
+  private void submitGroups(int account, int count) {
+    for (int index = 0; index < count; index++) {
+      script.submitGroup(createGroup(account, "group-" + groupCount++));
+    }
+  }
+
+  private void setWindowLimit(int windowLimit) {
+    script.windowLimit = windowLimit;
+    script.answerLogons();
+  }
+
+  private void advanceWithHeartbeats(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+      script.advanceTime(1);
+      script.answerLogons();
+    }
+  }
+
+  private void advanceIdleShard(int durationMs) {
+    script.commitLog();
+    advanceWithHeartbeats(durationMs);
+  }
+
+  private List<Integer> takeStartedAccounts() {
+    script.commitLog();
+    return script.takeVenueMessages(0).stream()
+        .filter(Reserve.class::isInstance)
+        .map(message -> ((Reserve) message).order().id().account())
+        .toList();
+  }
+}
