@@ -1,12 +1,11 @@
-import io.leglock.storage.archive.ArchivedGroup;
-import java.util.function.Predicate;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.storage.archive.ArchivedGroup;
 import io.leglock.storage.archive.OutcomeArchive;
 import java.util.List;
-
+import java.util.function.Predicate;
 
 /** Stores no group, which suffices because the model repeats no ID and restarts no process. */
 final class CountingArchive implements OutcomeArchive {

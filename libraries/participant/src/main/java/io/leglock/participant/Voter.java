@@ -79,7 +79,8 @@ final class Voter {
     LockTable lockTable = context.lockTable();
     if (result instanceof Liquidity.Refusal refusal) {
       lockTable.addRejection(shard, reserve, nowNs);
-      return new Vote(shard.index, reserve.sequence(), refusal.reason(), List.of(), backlog.getDelayMs());
+      return new Vote(
+          shard.index, reserve.sequence(), refusal.reason(), List.of(), backlog.getDelayMs());
     }
     Liquidity.Hold hold = (Liquidity.Hold) result;
     LockTerms terms = new LockTerms(reserve.order(), hold.fills(), reserve.venues());

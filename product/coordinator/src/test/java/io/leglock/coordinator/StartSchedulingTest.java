@@ -107,17 +107,17 @@ class StartSchedulingTest {
   }
 
   @Test
-  void backlogWaitsWhileAVenueReportsAnInputDelay() {
+  void backlogDrainsSlowlyWhileAVenueReportsAnInputDelay() {
     submitGroups(1, 1);
     takeStartedAccounts();
     setWindowLimit(1);
-    submitGroups(2, 1);
+    submitGroups(2, 100);
     setWindowLimit(500);
-    script.receiveFrom(0, new Vote(0, 0, null, List.of(ScriptedShard.createFill(0)), 20));
+    script.receiveFrom(0, new Vote(0, 0, null, List.of(ScriptedShard.createFill(0)), 35));
     advanceWithHeartbeats(10);
-    assertThat(takeStartedAccounts()).isEmpty();
-    advanceWithHeartbeats(10);
-    assertThat(takeStartedAccounts()).containsExactly(2);
+    assertThat(takeStartedAccounts()).hasSizeBetween(1, 20);
+    advanceWithHeartbeats(25);
+    assertThat(takeStartedAccounts()).hasSizeGreaterThanOrEqualTo(80);
   }
 
   @Test

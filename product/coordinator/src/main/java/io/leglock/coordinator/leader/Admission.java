@@ -16,7 +16,6 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +62,8 @@ final class Admission {
     this.tradeDates = tradeDates;
     this.attempts = attempts;
     this.venueLinks = venueLinks;
-    this.scheduler = new StartScheduler(context, log, attempts, venueLinks, floodDetector, this::onWaitEnd);
+    this.scheduler =
+        new StartScheduler(context, log, attempts, venueLinks, floodDetector, this::onWaitEnd);
     this.metrics = metrics;
     this.ratePermits = ratePermits;
     this.rollbackDetector = rollbackDetector;

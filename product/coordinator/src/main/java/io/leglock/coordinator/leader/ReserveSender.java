@@ -43,7 +43,8 @@ final class ReserveSender {
     this.firstChecks =
         new TimeoutQueue((long) (leaseNs * FIRST_CHECK_LEASE_SHARE), this::repeatOvertakenReserves);
     this.laterChecks =
-        new TimeoutQueue((long) (leaseNs * CHECK_INTERVAL_LEASE_SHARE), this::repeatOvertakenReserves);
+        new TimeoutQueue(
+            (long) (leaseNs * CHECK_INTERVAL_LEASE_SHARE), this::repeatOvertakenReserves);
   }
 
   /** Call it at the start of the lease. */
@@ -81,7 +82,8 @@ final class ReserveSender {
    */
   static boolean takeRepeatRefusal(Attempt attempt, int participant, AbortReason refusal) {
     if (refusal.code() != AbortCode.LOCK_EXPIRED
-        || !Attempt.hasParticipant(attempt.repeatedMask & ~attempt.repeatRefusalMask, participant)) {
+        || !Attempt.hasParticipant(
+            attempt.repeatedMask & ~attempt.repeatRefusalMask, participant)) {
       return false;
     }
     attempt.repeatRefusalMask |= 1 << participant;

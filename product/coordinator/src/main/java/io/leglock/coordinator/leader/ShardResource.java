@@ -65,7 +65,8 @@ final class ShardResource implements Resource {
   /** {@code tickDelayNs} is how late the leader's timer ran. */
   void poll(long tickDelayNs) {
     long nowNs = context.lane().getNowNs();
-    double tickWeight = (double) Math.min(nowNs - lastPollNs, MAX_TICK_NS) / TICK_AVERAGING_PERIOD_NS;
+    double tickWeight =
+        (double) Math.min(nowNs - lastPollNs, MAX_TICK_NS) / TICK_AVERAGING_PERIOD_NS;
     meanTickDelayNs += tickWeight * (Math.min(tickDelayNs, MAX_TICK_NS) - meanTickDelayNs);
     // A message waits for one iteration of a busy loop, and its answer for the end of the next.
     rateLimit.refillTokens((long) (2 * meanTickDelayNs), nowNs);

@@ -3,9 +3,9 @@ package io.leglock.coordinator.leader;
 import io.leglock.coordinator.session.Priority;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The groups of one priority that wait for one resource. The newest starts first, because it can
@@ -21,7 +21,9 @@ final class StartQueue {
   private static final long RECOVERY_NS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final Refusal FAIR_SHARE =
       new Refusal(
-          ErrorCode.RATE_LIMITED, "the account exceeds its share of a full shard or venue", "FAIR_SHARE");
+          ErrorCode.RATE_LIMITED,
+          "the account exceeds its share of a full shard or venue",
+          "FAIR_SHARE");
 
   private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
   private final Resource resource;

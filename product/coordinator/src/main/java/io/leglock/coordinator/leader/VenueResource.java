@@ -25,7 +25,9 @@ final class VenueResource implements Resource {
         new Refusal(ErrorCode.VENUE_UNAVAILABLE, name + " is unreachable or takes no new locks");
     slow =
         new Refusal(
-            ErrorCode.VENUE_UNAVAILABLE, name + " does not answer within the lock TTL", "VENUE_SLOW");
+            ErrorCode.VENUE_UNAVAILABLE,
+            name + " does not answer within the lock TTL",
+            "VENUE_SLOW");
     noBudget =
         new Refusal(ErrorCode.OVERLOADED, name + " has no session budget left", "VENUE_NO_BUDGET");
     congested = new Refusal(ErrorCode.OVERLOADED, name + " is at its capacity", "VENUE_CONGESTED");

@@ -12,7 +12,6 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Vote;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 
 /**
@@ -63,6 +62,7 @@ final class Voting {
       return;
     }
     if (refusal != null) {
+      reserves.recordRefusal(attempt, refusal);
       abortIfUndecided(attempt, refusal);
     } else if (lane.getNowNs() >= attempt.leaseDeadlineNs) {
       abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.LEASE_EXPIRED, participant));

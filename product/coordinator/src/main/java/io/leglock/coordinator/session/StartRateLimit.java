@@ -38,10 +38,12 @@ public final class StartRateLimit {
     this.lastUpdateNs = nowNs;
   }
 
-  /** Only new groups may raise the input delay to its target. */
   public boolean allowsStart(Priority priority) {
-    return usedTokenCount < priority.burstShare * recentStartsPerMs * BURST_MS
-        && (priority == Priority.NEW_GROUP || delayRatio < priority.burstShare);
+    if (priority == Priority.NEW_GROUP || delayRatio < priority.burstShare) {
+      return usedTokenCount < priority.burstShare * recentStartsPerMs * BURST_MS;
+    }
+    // Other processes can cause the delay, so a backlog still drains slowly into a full bucket.
+    return priority != Priority.REPEATED_RESERVE && usedTokenCount < MIN_STARTS_PER_MS * BURST_MS;
   }
 
   public void countStart() {

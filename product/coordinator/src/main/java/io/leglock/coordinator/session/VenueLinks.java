@@ -81,7 +81,8 @@ public final class VenueLinks {
   }
 
   private void sendLogons(Consumer<Watermarks> openGroupSource, Predicate<VenueLink> filter) {
-    nextProbeNs = context.lane().getNowNs() + TimeUnit.MILLISECONDS.toNanos(MIN_HEARTBEAT_INTERVAL_MS);
+    nextProbeNs =
+        context.lane().getNowNs() + TimeUnit.MILLISECONDS.toNanos(MIN_HEARTBEAT_INTERVAL_MS);
     Watermarks watermarks = new Watermarks(links.size(), context.state().getNextSequence());
     openGroupSource.accept(watermarks);
     // Until its verification is applied, the next leader would compare a venue with its bound.
