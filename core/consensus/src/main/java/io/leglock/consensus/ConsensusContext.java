@@ -12,7 +12,7 @@ record ConsensusContext(
     Random random,
     Metrics metrics,
     ConsensusSettings settings,
-    LaneClock clock) {
+    LaneClock clock, LaneDelay delay) {
   int getNode() {
     return self.index();
   }

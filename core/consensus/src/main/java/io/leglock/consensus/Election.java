@@ -33,13 +33,12 @@ final class Election {
   private final ReplicatedStateMachine machine;
   private final ShardLog log;
   private final IntHashSet preVotes = new IntHashSet();
-  private long leaderContactTick;
+  private long leaderContactRunningNs;
   private long campaignDeadlineNs;
   private int preVoteCount;
   private int leaderlessTermCount;
   private int lastTerm;
   private boolean isPreVoting;
-  private boolean hasRepeatedElection;
   private int disconnectedNode = -1;
   private long disconnectNs;
 
@@ -65,17 +64,14 @@ final class Election {
   }
 
   void onLeaderContact() {
-    leaderContactTick = clock.getTick();
+    leaderContactRunningNs = clock.getRunningNs();
     earlyPreVote = null;
     preVoteCount = 0;
     leaderlessTermCount = 0;
-    hasRepeatedElection = false;
     isPreVoting = false;
   }
 
-  boolean isLeaderSilent() {
-    return clock.getTick() - leaderContactTick >= clock.getTimeoutTicks();
-  }
+  
 
   void onLeaderDisconnect(List<Integer> desiredNodes) {
     context.metrics().countEvent("raft_leader_disconnected");
@@ -114,9 +110,19 @@ final class Election {
     }
   }
 
-  /** Starts a pre-vote if one is due, and returns the time of the next. */
-  long poll() {
-    if (core.getLeaderNode() >= 0 || !canCampaign()) {
+  /** Drops a silent leader and starts a pre-vote if either is due, and returns the next deadline. */
+long poll(List<Integer> desiredNodes) {
+if (core.getLeaderNode() >= 0 && !core.isLeader()) {
+long silenceNs = clock.getRunningNs() - leaderContactRunningNs;
+long remainingNs = clock.getTimeoutTicks() * LaneClock.TICK_NS - silenceNs;
+if (remainingNs > 0) {
+return clock.getNowNs() + remainingNs;
+}
+context.metrics().countEvent("raft_leader_timeout");
+clock.recordSuspicion(core.getLeaderNode());
+dropLeader(desiredNodes);
+}
+if (core.isLeader() || !canCampaign()) {
       return Actor.NO_DEADLINE;
     }
     if (clock.getNowNs() >= campaignDeadlineNs) {
@@ -124,7 +130,6 @@ final class Election {
           PRE_VOTE_RETRY_NS
               << Math.min(preVoteCount++ / PRE_VOTES_PER_DOUBLING, MAX_PRE_VOTE_DOUBLINGS));
       isPreVoting = true;
-      hasRepeatedElection = false;
       core.becomeFollower(core.getTerm());
       preVotes.clear();
       requestVotes(core.getTerm() + 1, /* isPreVote= */ true);
@@ -161,10 +166,10 @@ final class Election {
     }
   }
 
-  void onVoteReply(int voter, VoteReply reply, boolean isCurrentEpoch) {
+  void onVoteReply(int voter, VoteReply reply, boolean isCurrentChallenge) {
     if (reply.isPreVote() && isPreVoting && reply.term() == core.getTerm() + 1) {
       countPreVote(voter);
-    } else if (!reply.isPreVote() && isCurrentEpoch) {
+    } else if (!reply.isPreVote() && isCurrentChallenge) {
       core.countVote(voter, reply.term());
     }
   }
@@ -177,25 +182,16 @@ final class Election {
     }
   }
 
-  /**
-   * Discards the votes received so far, since a voter may have forgotten its vote. A campaign
-   * repeats its election only once, and then waits for its timer.
-   */
-  void onPeerRestart() {
-    if (!core.isCandidate()) {
-      return;
-    }
-    context.metrics().countEvent("raft_votes_discarded");
-    leaderlessTermCount = Math.max(0, leaderlessTermCount - 1);
-    if (hasRepeatedElection) {
-      core.becomeFollower(core.getTerm());
-    } else {
-      hasRepeatedElection = true;
-      startElection();
-    }
-  }
+  /** Asks again for the votes received so far, since a voter may have forgotten its vote. */
+void onPeerRestart() {
+if (core.isCandidate()) {
+context.metrics().countEvent("raft_votes_discarded");
+core.forgetVotes();
+requestVotes(core.getTerm(), /* isPreVote= */ false);
+}
+}
 
-  private void countPreVote(int voter) {
+private void countPreVote(int voter) {
     preVotes.add(voter);
     if (core.hasQuorum(preVotes::contains)) {
       startElection();

@@ -6,18 +6,22 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.replica.ConsensusMessage;
 
 /** The payload of a {@code ConsensusMessage}. {@link ReplyFence} explains the first two fields. */
-record Envelope(long restartToken, long epoch, PeerMessage message) {
+record Envelope(long restartToken, long challenge, Health health, PeerMessage message) {
+byte[] encodePayload() {
+Encoder out = new Encoder().writeFixedLong(restartToken).writeFixedLong(challenge);
+return out.writeInt(health.delayMicros()).write(message).toByteArray();
+}
+
   void send(ConsensusContext context, int shard, int node) {
-    Encoder out = new Encoder().writeFixedLong(restartToken).writeFixedLong(epoch).write(message);
     context
         .network()
         .send(
             Address.ofCoordinator(node, context.self().lane()),
-            new ConsensusMessage(shard, out.toByteArray()));
+            new ConsensusMessage(shard, encodePayload()));
   }
 
   static Envelope decode(byte[] payload) {
     Decoder in = new Decoder(payload);
-    return new Envelope(in.readFixedLong(), in.readFixedLong(), PeerMessage.decode(in));
+    return new Envelope(in.readFixedLong(), in.readFixedLong(), new Health(in.readInt()), PeerMessage.decode(in));
   }
 }

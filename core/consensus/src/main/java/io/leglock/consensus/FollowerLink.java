@@ -23,7 +23,9 @@ final class FollowerLink {
   private static final int MAX_APPEND_BYTES = 256 << 10;
   private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
   private static final int RESPONSIVE_TICKS = 4;
-  private static final int DEFERRAL_TICKS = 40;
+  
+/** An append replaces a tick's heartbeat only if it is this recent, which bounds a silence. */
+private static final long RECENT_APPEND_NS = 10_000_000;
 
   private record SentAppend(long lastIndex, int byteCount) {}
 
@@ -42,10 +44,10 @@ final class FollowerLink {
   private long rewindSequence;
 
   private long contactTick;
-  private long deferralEndTick;
+  private long lastAppendNs;
+private Health health = Health.UNFIT;
   private boolean isConnected;
   private boolean isStreaming;
-  private boolean hasSentSinceTick;
   private boolean hasAcceptedSinceTick;
 
   /** Creates a link whose first append carries the last of {@code entries}. */
@@ -83,15 +85,15 @@ final class FollowerLink {
     return answeredSequence;
   }
 
-  void deferLeadership() {
-    deferralEndTick = context.clock().getTick() + DEFERRAL_TICKS;
-  }
+  Health getHealth() {
+return isResponsive() ? health : Health.UNFIT;
+}
 
-  boolean isLeadershipDeferred() {
-    return context.clock().getTick() < deferralEndTick;
-  }
+void setHealth(Health health) {
+this.health = health;
+}
 
-  void onDisconnect() {
+void onDisconnect() {
     isConnected = false;
     sentIndex = getReceivedIndex();
     isStreaming = false;
@@ -134,10 +136,9 @@ final class FollowerLink {
 
   void onTick() {
     // Acknowledgements wait for the follower's disk, so appends alone do not prove contact.
-    if (!hasSentSinceTick || !hasAcceptedSinceTick) {
+    if (context.clock().getNowNs() - lastAppendNs > RECENT_APPEND_NS || !hasAcceptedSinceTick) {
       sendHeartbeat();
     }
-    hasSentSinceTick = false;
     hasAcceptedSinceTick = false;
   }
 
@@ -156,10 +157,10 @@ final class FollowerLink {
     }
   }
 
-  /** An acceptance counts only if it {@code isCurrentEpoch}; see {@link ReplyFence}. */
-  void onAppendReply(AppendReply reply, boolean isCurrentEpoch) {
+  /** An acceptance counts only if it {@code isCurrentChallenge}; see {@link ReplyFence}. */
+  void onAppendReply(AppendReply reply, boolean isCurrentChallenge) {
     recordContact(reply.sequence());
-    if (!isCurrentEpoch || reply.sequence() <= rewindSequence) {
+    if (!isCurrentChallenge || reply.sequence() <= rewindSequence) {
       return;
     }
     if (!reply.isSuccess()) {
@@ -194,7 +195,7 @@ final class FollowerLink {
 
   private Append sendAppend() {
     lastAppendSequence = sender.takeSequence();
-    hasSentSinceTick = true;
+    lastAppendNs = context.clock().getNowNs();
     Append append =
         new Append(
             core.getTerm(),

@@ -3,14 +3,12 @@ package io.leglock.consensus;
 /**
  * The lane's time, and its failure timeout.
  *
- * <p>Silence is counted in ticks, and a late tick counts once. So a node that wakes from its own
- * pause reads its pending messages before it suspects a peer. All shards share the tick, so their
- * heartbeats share one wake-up and one write.
+ * <p>Silence is counted in running time, which stops while a tick is overdue. So a node that wakes from its own pause reads its pending messages before it suspects a peer. All shards share the tick, so their heartbeats share one wake-up and one write.
  */
 final class LaneClock {
   static final long TICK_NS = 25_000_000;
 
-  private static final int MIN_TIMEOUT_TICKS = 6;
+  private static final int MIN_TIMEOUT_TICKS = 4;
   private static final int MAX_PENALTY_TICKS = 24;
   private static final int PENALTY_STEP_TICKS = 3;
   private static final int PENALTY_DECAY_TICKS = 40;
@@ -48,7 +46,15 @@ final class LaneClock {
     return nextTickNs;
   }
 
-  /** Starts the next tick if it is due, and returns whether it did. */
+  long getRunningNs() {
+return tick * TICK_NS - Math.max(0, nextTickNs - nowNs);
+}
+
+long getMeanLatenessNs() {
+return meanLatenessNs;
+}
+
+/** Starts the next tick if it is due, and returns whether it did. */
   boolean advanceTick() {
     if (nowNs < nextTickNs) {
       return false;

@@ -20,6 +20,7 @@ final class Leadership {
   private final PeerSender sender;
   private final ShardLog log;
   private final Applier applier;
+private final ReplicaHealth health;
   private final int term;
   private final long termStartIndex;
   private final List<FollowerLink> links = new ArrayList<>();
@@ -37,13 +38,15 @@ final class Leadership {
       EntryBuffer entries,
       PeerSender sender,
       ShardLog log,
-      Applier applier) {
+      Applier applier, ReplicaHealth health) {
     this.context = context;
     this.core = core;
     this.entries = entries;
     this.sender = sender;
     this.log = log;
     this.applier = applier;
+this.health = health;
+health.onLeadershipStarted();
     term = core.getTerm();
     termStartIndex = entries.getLastIndex();
     recentCommitIndex = termStartIndex;
@@ -131,6 +134,7 @@ final class Leadership {
         && core.getCommitIndex() == lastIndex
         && core.getMatchIndex(transferNode) == lastIndex) {
       isTimeoutNowSent = true;
+health.onTransferStarted(Objects.requireNonNull(findLink(transferNode)).getHealth());
       sender.send(transferNode, new TimeoutNow(term, entries.getLastPosition()));
     }
   }
@@ -140,7 +144,10 @@ final class Leadership {
     if (log.isBacklogged()) {
       // This leader refuses proposals until its disk recovers, so a follower takes over.
       desiredNodes.forEach(this::startTransfer);
-    } else if (canAppend() && core.canChangeMembership()) {
+    } else if (!core.mayLead()) {
+// It was elected to commit its own removal (thesis 4.2.2).
+core.getEffectiveMembership().voters().forEach(this::startTransfer);
+} else if (canAppend() && core.canChangeMembership()) {
       changeMembership(desiredNodes);
     }
     if (transferNode >= 0 && context.clock().getNowNs() >= transferDeadlineNs) {

@@ -19,8 +19,7 @@ sealed interface PeerMessage extends Encodable {
     TIMEOUT_NOW,
     SNAPSHOT_TRANSFER,
     PROBE,
-    PROBE_REPLY,
-    DEFER_LEADERSHIP
+    PROBE_REPLY
   }
 
   /** Raft's AppendEntries. The reply echoes {@code sequence}. */
@@ -91,14 +90,6 @@ sealed interface PeerMessage extends Encodable {
     }
   }
 
-  /** Tells the leader that the sender is not yet a suitable target of a leadership transfer. */
-  record DeferLeadership() implements PeerMessage {
-    @Override
-    public void encode(Encoder out) {
-      out.writeEnum(Type.DEFER_LEADERSHIP);
-    }
-  }
-
   record SnapshotTransfer(int term, SnapshotImage image) implements PeerMessage {
     @Override
     public void encode(Encoder out) {
@@ -156,7 +147,7 @@ sealed interface PeerMessage extends Encodable {
       case VOTE_REPLY -> new VoteReply(in.readInt(), in.readBoolean());
       case TIMEOUT_NOW -> new TimeoutNow(in.readInt(), LogPosition.decode(in));
       case SNAPSHOT_TRANSFER -> new SnapshotTransfer(in.readInt(), SnapshotImage.decode(in));
-      case DEFER_LEADERSHIP -> new DeferLeadership();
+      
       case PROBE -> new Probe(in.readFixedLong());
       case PROBE_REPLY ->
           new ProbeReply(

@@ -13,19 +13,21 @@ final class PeerSender {
   private final int shard;
   private final ShardLog log;
   private final ReplyFence fence;
-  private long requestEpoch;
+private final ReplicaHealth health;
+  private long requestChallenge;
   private long lastSequence;
 
-  PeerSender(ConsensusContext context, int shard, ShardLog log, ReplyFence fence) {
+  PeerSender(ConsensusContext context, int shard, ShardLog log, ReplyFence fence, ReplicaHealth health) {
     this.context = context;
     this.shard = shard;
     this.log = log;
     this.fence = fence;
+this.health = health;
   }
 
-  /** Sets the epoch that replies echo, from the request that is being handled. */
-  void setRequestEpoch(long epoch) {
-    requestEpoch = epoch;
+  /** Sets the challenge that replies echo, from the request that is being handled. */
+  void setRequestChallenge(long challenge) {
+    requestChallenge = challenge;
   }
 
   /** Returns a positive number that is higher than that of every request so far. */
@@ -36,10 +38,10 @@ final class PeerSender {
   void send(int node, PeerMessage message) {
     boolean isPromise = message instanceof AppendReply || message instanceof VoteReply;
     Envelope envelope =
-        new Envelope(fence.getRestartToken(), isPromise ? requestEpoch : fence.getEpoch(), message);
-    // A leader's messages need no sync: its term was durable before it asked for votes.
+        new Envelope(fence.getRestartToken(), isPromise ? requestChallenge : fence.getChallenge(), health.getReportedHealth(), message);
+    // Requests need no sync: a candidate wins only once its term and its own vote are durable.
     boolean needsSync =
-        isPromise || message instanceof VoteRequest || message instanceof ProbeReply;
+        isPromise  || message instanceof ProbeReply;
     if (!needsSync) {
       envelope.send(context, shard, node);
     } else if (log.isBacklogged()) {

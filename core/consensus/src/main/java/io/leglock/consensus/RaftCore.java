@@ -161,12 +161,13 @@ final class RaftCore {
     return request.term() == term && votedNode == candidate;
   }
 
-  void countVote(int voter, int voteTerm) {
+  /** A candidate needs its own vote, even outside the membership: it proves the term durable. */
+void countVote(int voter, int voteTerm) {
     if (role != Role.CANDIDATE || voteTerm != term) {
       return;
     }
     votes.add(voter);
-    if (hasQuorum(votes::contains)) {
+    if (votes.contains(localNode) && hasQuorum(votes::contains)) {
       role = Role.LEADER;
       leaderNode = localNode;
       matchIndexByNode.clear();
@@ -175,7 +176,12 @@ final class RaftCore {
     }
   }
 
-  /** Follows {@code leader}, or returns false if {@code leaderTerm} has ended. */
+  /** Discards the votes of other nodes, which may have lost them. */
+void forgetVotes() {
+votes.removeIfInt(voter -> voter != localNode);
+}
+
+/** Follows {@code leader}, or returns false if {@code leaderTerm} has ended. */
   boolean followLeader(int leader, int leaderTerm) {
     if (leaderTerm < term) {
       return false;
@@ -214,7 +220,16 @@ final class RaftCore {
     }
   }
 
-  /** Adopts the state of {@code image}, which has replaced the whole log. */
+  /** Commits up to the {@code committed} entry of a peer that need not lead, if the log has it. */
+void acceptStoredCommit(int peerTerm, LogPosition committed) {
+if (committed.index() > commitIndex && containsEntry(committed) && peerTerm > term) {
+// The leader of an earlier term may lack that entry, and would overwrite it.
+becomeFollower(peerTerm);
+}
+acceptCommit(committed);
+}
+
+/** Adopts the state of {@code image}, which has replaced the whole log. */
   void onSnapshotInstalled(SnapshotImage image) {
     effectiveMembership = image.membership();
     commitUpTo(image.position().index());

@@ -2,7 +2,6 @@ package io.leglock.consensus;
 
 import io.leglock.consensus.PeerMessage.Append;
 import io.leglock.consensus.PeerMessage.AppendReply;
-import io.leglock.consensus.PeerMessage.DeferLeadership;
 import io.leglock.consensus.PeerMessage.Heartbeat;
 import io.leglock.consensus.PeerMessage.HeartbeatReply;
 import io.leglock.consensus.PeerMessage.Probe;
@@ -28,7 +27,8 @@ final class RaftReplica implements Replica {
   private final EntryBuffer entries;
   private final Applier applier;
   private final ReplyFence fence;
-  private final PeerSender sender;
+  private final ReplicaHealth health;
+private final PeerSender sender;
   private final RestartProbe probe;
   private final RaftCore core;
   private final Election election;
@@ -55,7 +55,8 @@ final class RaftReplica implements Replica {
     applier =
         new Applier(machine, entries, log, stored, validateNodes(shard, placement.initialNodes()));
     fence = new ReplyFence(context.random());
-    sender = new PeerSender(context, shard, log, fence);
+    health = new ReplicaHealth(context);
+sender = new PeerSender(context, shard, log, fence, health);
     boolean isLogLost = stored.isLogLost(machine.hasJoined());
     if (isLogLost) {
       context.metrics().countEvent("raft_log_lost");
@@ -101,16 +102,17 @@ final class RaftReplica implements Replica {
   }
 
   @Override
-  public void deferLeadership() {
-    if (core.getLeaderNode() >= 0 && !core.isLeader()) {
-      sender.send(core.getLeaderNode(), new DeferLeadership());
-    }
-  }
+  public void setFitToLead(boolean isFit) {
+health.setFit(isFit);
+}
 
-  @Override
-  public boolean isLeadershipDeferred(int node) {
-    FollowerLink link = findLink(node);
-    return link != null && link.isLeadershipDeferred();
+@Override
+public Health getHealth(int node) {
+if (node == context.getNode()) {
+return health.getReportedHealth();
+}
+FollowerLink link = findLink(node);
+return link == null ? Health.UNFIT : link.getHealth();
   }
 
   @Override
@@ -190,7 +192,7 @@ final class RaftReplica implements Replica {
         current.verifyMatches();
       }
     }
-    sender.setRequestEpoch(envelope.epoch());
+    sender.setRequestChallenge(envelope.challenge());
     if (envelope.message() instanceof Probe request) {
       exchange.answerProbe(node, request);
     } else if (envelope.message() instanceof ProbeReply reply) {
@@ -198,7 +200,8 @@ final class RaftReplica implements Replica {
     } else if (probe.isProbing()) {
       probe.addTarget(node);
     } else if (!election.isFromDisconnectedLeader(node)) {
-      onRaftMessage(node, envelope.message(), envelope.epoch());
+      onRaftMessage(node, envelope.message(), envelope.challenge());
+recordHealth(node, envelope.health());
     }
   }
 
@@ -231,10 +234,6 @@ final class RaftReplica implements Replica {
     } else if (core.getLeaderNode() < 0) {
       exchange.sendProbesIfDue(desiredNodes);
       evaluateProbe();
-    } else if (election.isLeaderSilent()) {
-      context.metrics().countEvent("raft_leader_timeout");
-      context.clock().recordSuspicion(core.getLeaderNode());
-      election.dropLeader(desiredNodes);
     }
   }
 
@@ -259,7 +258,7 @@ final class RaftReplica implements Replica {
     if (current != null) {
       current.poll();
     }
-    return election.poll();
+    return election.poll(desiredNodes);
   }
 
   void beginCheckpoint() {
@@ -278,13 +277,13 @@ final class RaftReplica implements Replica {
     return isStopped || applier.tryFinishCheckpoint();
   }
 
-  private void onRaftMessage(int node, PeerMessage message, long epoch) {
+  private void onRaftMessage(int node, PeerMessage message, long challenge) {
     if (message instanceof Append append) {
       onAppend(node, append);
     } else if (message instanceof AppendReply reply) {
       FollowerLink link = acceptReply(node, reply.term());
       if (link != null) {
-        link.onAppendReply(reply, epoch == fence.getEpoch());
+        link.onAppendReply(reply, challenge == fence.getChallenge());
       }
     } else if (message instanceof Heartbeat heartbeat) {
       if (followLeader(node, heartbeat.term())) {
@@ -304,14 +303,9 @@ final class RaftReplica implements Replica {
       }
       election.onVoteRequest(node, request);
     } else if (message instanceof VoteReply reply) {
-      election.onVoteReply(node, reply, epoch == fence.getEpoch());
+      election.onVoteReply(node, reply, challenge == fence.getChallenge());
     } else if (message instanceof TimeoutNow request) {
       election.onTimeoutNow(request);
-    } else if (message instanceof DeferLeadership) {
-      FollowerLink link = findLink(node);
-      if (link != null) {
-        link.deferLeadership();
-      }
     } else if (message instanceof SnapshotTransfer transfer
         && followLeader(node, transfer.term())) {
       // If the log has the snapshot's last entry, this commits it and no install is needed.
@@ -320,7 +314,16 @@ final class RaftReplica implements Replica {
     }
   }
 
-  private void onAppend(int node, Append append) {
+  private void recordHealth(int node, Health reported) {
+FollowerLink link = findLink(node);
+if (link != null) {
+link.setHealth(reported);
+} else if (node == core.getLeaderNode()) {
+health.onLeaderHealth(reported);
+}
+}
+
+private void onAppend(int node, Append append) {
     if (!followLeader(node, append.term())
         || log.isBacklogged()
         || (incomingSnapshot != null && incomingSnapshot.term() == append.term())) {
@@ -384,7 +387,7 @@ final class RaftReplica implements Replica {
       return;
     }
     // The sender may have the only log that can win, and need what these entries produce to open.
-    core.acceptCommit(reply.storedCommit());
+    core.acceptStoredCommit(reply.summary().term(), reply.storedCommit());
     LogSummary tombstone = exchange.detectRemoval(reply, desiredNodes);
     if (tombstone != null) {
       isStopped = true;
@@ -449,7 +452,7 @@ final class RaftReplica implements Replica {
       if (core.isLeader()) {
         Leadership current = getLeadership();
         if (current == null) {
-          current = new Leadership(context, core, entries, sender, log, applier);
+          current = new Leadership(context, core, entries, sender, log, applier, health);
           leadership = current;
         }
         current.onEntryWritten(entry);

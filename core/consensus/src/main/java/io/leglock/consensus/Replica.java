@@ -32,11 +32,11 @@ public interface Replica {
   /** Returns whether this replica leads, and {@code node} is a responsive, caught-up voter. */
   boolean canTransferLeadership(int node);
 
-  /** Asks the leader not to choose this replica for an optional transfer in the next second. */
-  void deferLeadership();
+  /** While {@code isFit} is false, this replica reports {@link Health#UNFIT}. */
+void setFitToLead(boolean isFit);
 
-  /** Returns whether this replica leads, and {@code node} has called {@link #deferLeadership}. */
-  boolean isLeadershipDeferred(int node);
+/** Returns the health of this replica or of a responsive follower, and otherwise {@code UNFIT}. */
+Health getHealth(int node);
 
   /** Starts a transfer, which either ends this leadership or is abandoned within 300 ms. */
   void transferLeadership(int node);

@@ -10,8 +10,8 @@ import org.agrona.collections.LongHashSet;
  * <p>With five replicas a restarted one can finish its probe without the leader, which still counts
  * its earlier acknowledgement. But any quorum also needs a replica that answered the probe. That
  * replica changed its restart token when it answered, and every message carries the token. On
- * seeing a changed token, the leader or candidate discards the replies it holds and starts a new
- * epoch. Only replies that echo the current epoch count.
+ * seeing a changed token, the leader or candidate discards the replies it holds and draws a new
+ * challenge. Only replies that echo the current challenge count.
  */
 final class ReplyFence {
   private static final int MAX_SEEN_COUNT = 1024;
@@ -19,12 +19,12 @@ final class ReplyFence {
   private final Random random;
   private final LongHashSet seenValues = new LongHashSet();
   private long restartToken;
-  private long epoch;
+  private long challenge;
 
   ReplyFence(Random random) {
     this.random = random;
     restartToken = createNonce(random);
-    epoch = createNonce(random);
+    challenge = createNonce(random);
   }
 
   static long createNonce(Random random) {
@@ -35,11 +35,11 @@ final class ReplyFence {
     return restartToken;
   }
 
-  long getEpoch() {
-    return epoch;
+  long getChallenge() {
+    return challenge;
   }
 
-  /** Starts a new epoch and returns true if {@code envelope} is the first sign of a restart. */
+  /** Draws a new challenge and returns true if {@code envelope} is the first sign of a restart. */
   boolean detectRestart(int sender, Envelope envelope) {
     boolean isRestart = recordValue(envelope.restartToken());
     if (envelope.message() instanceof Probe probe && recordValue(probe.nonce())) {
@@ -47,14 +47,14 @@ final class ReplyFence {
       isRestart = true;
     }
     if (isRestart) {
-      epoch = createNonce(random);
+      challenge = createNonce(random);
     }
     return isRestart;
   }
 
   /**
-   * Returns whether a token or nonce is new. Old ones are kept, so that delayed messages start no
-   * epoch. Forgetting them costs one needless epoch each.
+   * Returns whether a token or nonce is new. Old ones are kept, so that delayed messages draw no
+   * challenge. Forgetting them costs one needless challenge each.
    */
   private boolean recordValue(long value) {
     if (seenValues.size() >= MAX_SEEN_COUNT) {

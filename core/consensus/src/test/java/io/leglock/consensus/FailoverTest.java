@@ -29,7 +29,20 @@ class FailoverTest {
   }
 
   @Test
-  void diskStallOfBothFollowersCausesNoElection() {
+void pauseOf60MsAfterAnyEntryCausesNoElection() {
+cluster.setLoadedShardCount(0);
+for (int round = 0; round < 300; round++) {
+cluster.runFor(2000 + cluster.getRandom().nextInt(25));
+leader.generateLoad(1);
+cluster.runFor(cluster.getRandom().nextInt(50));
+leader.pause(60);
+}
+cluster.setLoadedShardCount(1);
+
+assertConvergesInSameTerm();
+}
+
+@Test void diskStallOfBothFollowersCausesNoElection() {
     for (int round = 0; round < 10; round++) {
       nodes.subList(1, 3).forEach(node -> cluster.getNode(node).stallDisk(1000));
       assertConvergesInSameTerm();
@@ -114,7 +127,7 @@ class FailoverTest {
   void pausedLeaderIsReplaced() {
     leader.pause(2000);
 
-    assertThat(cluster.awaitNewLeader()).isLessThan(200);
+    assertThat(cluster.awaitNewLeader()).isLessThan(115);
     cluster.awaitConvergence();
     assertThat(cluster.getStatus(nodes.get(0)).term()).isEqualTo(term + 1);
   }
@@ -123,7 +136,7 @@ class FailoverTest {
   void leaderThatReceivesNothingIsReplaced() {
     cluster.setFilter((sender, receiver, message) -> receiver == nodes.get(0));
 
-    assertThat(cluster.awaitNewLeader()).isLessThan(300);
+    assertThat(cluster.awaitNewLeader()).isLessThan(200);
     assertThat(cluster.getStatus(nodes.get(0)).waitReason()).contains("needs 2 of C0, C1, C2");
   }
 
@@ -152,16 +165,18 @@ class FailoverTest {
   }
 
   @Test
-  void deferralOfLeadershipExpiresAndPreventsNoTransfer() {
-    Replica replica = leader.getMember(0).replica();
+  void unfitFollowerIsReportedAndPreventsNoTransfer() {
+Replica replica = leader.getMember(0).replica();
+Replica follower = cluster.getNode(nodes.get(2)).getMember(0).replica();
 
-    cluster.getNode(nodes.get(2)).getMember(0).replica().deferLeadership();
-    cluster.runFor(100);
+follower.setFitToLead(false);
+cluster.runFor(100);
 
-    assertThat(nodes).filteredOn(replica::isLeadershipDeferred).containsExactly(nodes.get(2));
-    assertThat(replica.canTransferLeadership(nodes.get(2))).isTrue();
-    cluster.runFor(1100);
-    assertThat(nodes).noneMatch(replica::isLeadershipDeferred);
+assertThat(nodes).filteredOn(node -> replica.getHealth(node).equals(Health.UNFIT)).containsExactly(nodes.get(2));
+assertThat(replica.canTransferLeadership(nodes.get(2))).isTrue();
+follower.setFitToLead(true);
+cluster.runFor(100);
+assertThat(nodes).map(replica::getHealth).doesNotContain(Health.UNFIT);
   }
 
   @Test
@@ -218,11 +233,13 @@ class FailoverTest {
   }
 
   @Test
-  void alternatingRestartTokensRepeatAnElectionOnce() {
-    isolateCandidate(nodes.get(2));
-    deliverAlternatingTokens(nodes.get(2));
+  void candidateAsksAgainInItsTermOncePerDistinctRestartToken() {
+isolateCandidate(nodes.get(2));
+long messageCount = cluster.getMessageCount();
+deliverAlternatingTokens(nodes.get(2));
 
-    assertThat(cluster.getStatus(nodes.get(2)).term()).isEqualTo(term + 2);
+assertThat(cluster.getMessageCount() - messageCount).isEqualTo(4);
+assertThat(cluster.getStatus(nodes.get(2)).term()).isEqualTo(term + 1);
   }
 
   @Test
@@ -235,9 +252,8 @@ class FailoverTest {
 
   private void deliverAlternatingTokens(int receiver) {
     for (int count = 0; count < 100; count++) {
-      Encoder payload = new Encoder().writeFixedLong(count % 2).writeFixedLong(0);
-      cluster.deliverPayload(
-          nodes.get(1), receiver, payload.write(new HeartbeatReply(term, 0, false)).toByteArray());
+      Envelope envelope = new Envelope(count % 2, 0, Health.BEST, new HeartbeatReply(term, 0, false));
+cluster.deliverPayload(nodes.get(1), receiver, envelope.encodePayload());
     }
   }
 

@@ -29,7 +29,7 @@ class InvalidMessageTest {
     LogPosition last = new LogPosition(status.term(), status.appliedIndex());
     Entry entryAfterGap = new Entry(last.term(), last.index() + 2, null, null);
     Append append = new Append(last.term(), last, List.of(entryAfterGap), last.index(), 1);
-    byte[] payload = new Encoder().writeFixedLong(0).writeFixedLong(0).write(append).toByteArray();
+    byte[] payload = new Envelope(0, 0, Health.BEST, append).encodePayload();
 
     assertThatThrownBy(() -> deliverPayload(payload))
         .hasMessageStartingWith("entry index " + entryAfterGap.index() + " is outside");

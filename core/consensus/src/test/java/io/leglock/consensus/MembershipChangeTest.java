@@ -3,6 +3,8 @@ package io.leglock.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.storage.log.MemoryLog;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,8 +55,31 @@ class MembershipChangeTest {
     cluster.awaitConvergence();
   }
 
-  @Test
-  void rejectsDuplicateDesiredNodes() {
+  /** Section 4.2.2 of Ongaro's thesis. */
+@Test
+void leaderThatCommitsItsOwnRemovalHandsOver() {
+moveShard(List.of(0, 1));
+cluster.setLoadedShardCount(0);
+cluster.runFor(100);
+ShardStatus status = cluster.getStatus(0);
+cluster.getNodes().forEach(SimulatedNode::losePower);
+Membership removal = new Membership(status.appliedIndex() + 1, List.of(1), List.of());
+MemoryLog log = cluster.getNode(0).getDisk().log();
+new ShardLog(log, 0).writeEntry(new Entry(status.term(), removal.index(), null, removal), 0);
+log.flush();
+log.completeSync();
+
+cluster.setDesiredNodes(0, List.of(1));
+cluster.startAll();
+cluster.awaitNewLeader();
+assertThat(cluster.getStatus(0).leaderNode()).isZero();
+assertThat(cluster.getStatus(0).votingNodes()).containsExactly(1);
+
+cluster.setLoadedShardCount(1);
+cluster.awaitConvergence();
+}
+
+@Test void rejectsDuplicateDesiredNodes() {
     Replica replica = cluster.getNode(0).getMember(0).replica();
 
     assertThatThrownBy(() -> replica.setDesiredNodes(List.of(1, 1)))

@@ -25,12 +25,14 @@ final class SimulatedCluster {
   private static final ConsensusSettings SETTINGS = new ConsensusSettings(24 << 10, 16, 32 << 10);
   private static final long TIMEOUT_MS = 30_000;
 
-  /** Selects the messages to drop. */
+  /** Selects the messages to drop or to hold. */
   interface MessageFilter {
-    boolean isDropped(int sender, int receiver, PeerMessage message);
+    boolean isSelected(int sender, int receiver, PeerMessage message);
   }
 
-  private record Event(long timeNs, long sequence, Runnable action) {}
+  record HeldMessage(int sender, int receiver, ConsensusMessage message) {}
+
+private record Event(long timeNs, long sequence, Runnable action) {}
 
   private final Random random;
   private final Metrics metrics = new Metrics();
@@ -41,13 +43,16 @@ final class SimulatedCluster {
   private final List<ShardHistory> histories = new ArrayList<>();
   private final List<ShardPlacement> placements = new ArrayList<>();
   private MessageFilter filter = (sender, receiver, message) -> false;
-  private long nowNs = 1;
+  private MessageFilter holdFilter = filter;
+private final List<HeldMessage> heldMessages = new ArrayList<>();
+private long nowNs = 1;
   private long eventCount;
   private long messageCount;
   private long messageHash;
   private double faultProbability;
   private int loadedShardCount;
   private long minSyncMs;
+private long linkDelayNs = NS_PER_MS / 5;
 
   /** Places every shard on the first {@code replicaCount} nodes. No node is running yet. */
   SimulatedCluster(long seed, int nodeCount, int replicaCount, int shardCount) {
@@ -127,7 +132,19 @@ final class SimulatedCluster {
     this.filter = filter;
   }
 
-  void isolateNodes(List<Integer> side) {
+  /** Holds the selected messages in the returned list, which a test may edit. */
+List<HeldMessage> holdMessages(MessageFilter selection) {
+holdFilter = selection;
+return heldMessages;
+}
+
+void releaseMessages() {
+holdFilter = (sender, receiver, message) -> false;
+heldMessages.forEach(held -> deliverMessage(held.sender(), held.receiver(), held.message()));
+heldMessages.clear();
+}
+
+void isolateNodes(List<Integer> side) {
     setFilter((sender, receiver, message) -> side.contains(sender) != side.contains(receiver));
   }
 
@@ -144,7 +161,11 @@ final class SimulatedCluster {
     loadedShardCount = count;
   }
 
-  void setMinSyncMs(long durationMs) {
+  void setRoundTripMs(long durationMs) {
+linkDelayNs = durationMs * NS_PER_MS / 2;
+}
+
+void setMinSyncMs(long durationMs) {
     minSyncMs = durationMs;
   }
 
@@ -266,12 +287,16 @@ final class SimulatedCluster {
   private void sendMessage(int sender, int receiver, ConsensusMessage message) {
     messageCount++;
     messageHash = 31 * messageHash + nowNs + Arrays.hashCode(message.payload());
-    if (filter.isDropped(sender, receiver, Envelope.decode(message.payload()).message())
-        || drawFault()) {
-      return;
-    }
+    PeerMessage decoded = Envelope.decode(message.payload()).message();
+if (filter.isSelected(sender, receiver, decoded) || drawFault()) {
+return;
+}
+if (holdFilter.isSelected(sender, receiver, decoded)) {
+heldMessages.add(new HeldMessage(sender, receiver, message));
+return;
+}
     for (int copyCount = drawFault() ? 2 : 1; copyCount > 0; copyCount--) {
-      long delayNs = drawFault() ? drawDelayNs(drawFault() ? 2000 : 50) : NS_PER_MS / 5;
+      long delayNs = drawFault() ? drawDelayNs(drawFault() ? 2000 : 50) : linkDelayNs;
       scheduleAt(nowNs + delayNs, () -> deliverMessage(sender, receiver, message));
     }
   }

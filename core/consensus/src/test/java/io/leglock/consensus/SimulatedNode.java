@@ -119,7 +119,7 @@ final class SimulatedNode {
           if (shard < shardCount
               && member.machine().isLeader()
               && cluster.getNowNs() >= pausedUntilNs) {
-            member.machine().proposeEntry(member.replica());
+            member.machine().proposeEntry(member.replica(), 0);
             if (cluster.getRandom().nextInt(20) == 0) {
               member.machine().startRead(member.replica());
             }

@@ -309,9 +309,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   private void maintainLeadership(Replica openReplica, boolean isWarmingUp, boolean isIntact) {
-    if (isWarmingUp || !isIntact) {
-      openReplica.deferLeadership();
-    }
+    openReplica.setFitToLead(!isWarmingUp && isIntact && lane.hasDiskSpace());
     if (leader != null) {
       leader.runMaintenance();
     } else if (hasLeadership && (stop == null || !isIntact)) {

@@ -3,6 +3,7 @@ package io.leglock.coordinator;
 import static io.leglock.coordinator.ScriptedShard.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.consensus.Health;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
 import java.util.List;
@@ -11,7 +12,9 @@ import org.junit.jupiter.api.Test;
 
 /** Node 0 leads a shard that prefers node 1 and then node 2. */
 class HandoverTest {
-  private final ScriptedShard script = new ScriptedShard().electLeader();
+  private static final Health SLOW = new Health(5_000);
+
+private final ScriptedShard script = new ScriptedShard().electLeader();
 
   @BeforeEach
   void preferOtherNodes() {
@@ -30,11 +33,11 @@ class HandoverTest {
 
   @Test
   void waitsUntilThePreferredNodeHasWarmedUp() {
-    script.deferringNode = 1;
+    script.healthByNode[1] = Health.UNFIT;
     runFor(70_000);
     assertThat(script.transferTargets).isEmpty();
 
-    script.deferringNode = -1;
+    script.healthByNode[1] = Health.BEST;
     runFor(500);
     assertThat(script.transferTargets).containsExactly(1);
   }
@@ -51,7 +54,7 @@ class HandoverTest {
 
   @Test
   void stoppingLeaderDecidesItsGroupsAndIgnoresAWarmUp() {
-    script.deferringNode = 1;
+    script.healthByNode[1] = Health.UNFIT;
     script.submitGroup(createGroup(1, "a"));
     script.commitLog();
     script.lane.shuttingDown = true;
@@ -64,7 +67,48 @@ class HandoverTest {
     assertThat(script.transferTargets).containsExactly(1);
   }
 
-  private void runFor(int durationMs) {
+  @Test
+void slowLeaderHandsOverToAFitNodeAfterOneSecond() {
+script.healthByNode[0] = SLOW;
+script.healthByNode[1] = Health.UNFIT;
+runFor(900);
+assertThat(script.transferTargets).isEmpty();
+
+runFor(200);
+assertThat(script.transferTargets).containsExactly(2);
+}
+
+@Test
+void slowLeaderStaysIfAnotherReplicaIsAsSlow() {
+script.healthByNode[0] = SLOW;
+script.healthByNode[2] = SLOW;
+runFor(2_900);
+
+assertThat(script.transferTargets).isEmpty();
+}
+
+@Test
+void doesNotReturnToASlowPreferredNode() {
+script.healthByNode[1] = SLOW;
+runFor(10_000);
+
+assertThat(script.transferTargets).isEmpty();
+}
+
+@Test
+void leaderWithLowDiskSpaceHandsOverOnceAnotherNodeIsFit() {
+script.diskFaults.setDiskFull(true);
+script.healthByNode[1] = Health.UNFIT;
+script.healthByNode[2] = Health.UNFIT;
+runFor(10_000);
+assertThat(script.transferTargets).isEmpty();
+
+script.healthByNode[2] = SLOW;
+runFor(1_100);
+assertThat(script.transferTargets).containsExactly(2);
+}
+
+private void runFor(int durationMs) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
       script.shard.runMaintenance(/* isWarmingUp= */ false);
       script.advanceTime(10);

@@ -1,5 +1,6 @@
 package io.leglock.coordinator;
 
+import io.leglock.consensus.Health;
 import io.leglock.consensus.Replica;
 import io.leglock.consensus.ReplicaHost;
 import io.leglock.consensus.ReplicatedStateMachine;
@@ -30,7 +31,9 @@ import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.archive.ArchiveStore;
+import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.log.MemoryLog;
+import io.leglock.storage.memory.MemoryDisk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,7 +53,8 @@ final class ScriptedShard implements ReplicaHost, Replica {
   private final ArrayDeque<byte[]> proposedEntries = new ArrayDeque<>();
   private final ArrayDeque<Runnable> pendingReads = new ArrayDeque<>();
   final Map<Integer, Logon> lastLogonByVenue = new HashMap<>();
-  final MemoryLog log = new MemoryLog();
+  final DiskFaults diskFaults = new DiskFaults();
+final MemoryLog log = new MemoryLog(new MemoryDisk(), "log", diskFaults);
   final LaneContext lane;
   final ShardReplica shard;
   private ShardStop replicaStop;
@@ -58,7 +62,8 @@ final class ScriptedShard implements ReplicaHost, Replica {
   int term;
   boolean hasResigned;
   List<Integer> caughtUpNodes = List.of();
-  int deferringNode = -1;
+  boolean isFitToLead = true;
+final Health[] healthByNode = {Health.BEST, Health.BEST, Health.BEST};
   final List<Integer> transferTargets = new ArrayList<>();
   int windowLimit = 500;
 
@@ -215,11 +220,13 @@ final class ScriptedShard implements ReplicaHost, Replica {
   }
 
   @Override
-  public void deferLeadership() {}
+  public void setFitToLead(boolean isFit) {
+isFitToLead = isFit;
+}
 
-  @Override
-  public boolean isLeadershipDeferred(int node) {
-    return node == deferringNode;
+@Override
+public Health getHealth(int node) {
+return node < 0 || (node == 0 && !isFitToLead) ? Health.UNFIT : healthByNode[node];
   }
 
   @Override

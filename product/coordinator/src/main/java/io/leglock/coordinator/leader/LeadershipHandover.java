@@ -1,5 +1,6 @@
 package io.leglock.coordinator.leader;
 
+import io.leglock.consensus.Health;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.Attempt.Proposal;
@@ -7,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Moves a leadership to the shard's preferred node, or off a node that is stopping. A new leader
+ * Moves a leadership to the shard's preferred node, or off a node that is slow or stopping. A new leader
  * aborts undecided groups, so admission is suspended until there are none.
  *
  * <pre>
@@ -21,7 +22,8 @@ final class LeadershipHandover {
   /** Longer than a restart of the preferred node, after which the shard would move once more. */
   private static final long MIN_STABLE_SUBSTITUTE_NS = TimeUnit.SECONDS.toNanos(60);
 
-  private static final long STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long MIN_SLOW_NS = TimeUnit.SECONDS.toNanos(1);
+private static final long STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int STAGGER_STEPS = 8;
   private static final long STEP_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(350);
 
@@ -40,7 +42,8 @@ final class LeadershipHandover {
   private Step step = Step.LEADING;
   private int successor = -1;
   private long successorSinceNs;
-  private long stepDeadlineNs;
+  private long lastHealthyNs;
+private long stepDeadlineNs;
 
   LeadershipHandover(
       ShardContext context,
@@ -54,6 +57,7 @@ final class LeadershipHandover {
     this.attempts = attempts;
     this.admission = admission;
     this.announcer = announcer;
+lastHealthyNs = lane.getNowNs();
   }
 
   /** Starts a handover if a better leader has been available for long enough. */
@@ -62,29 +66,55 @@ final class LeadershipHandover {
       return;
     }
     List<Integer> nodes = lane.getTopology().shards().get(context.shard()).nodes();
-    boolean mustLeave = lane.isShuttingDown() || !nodes.contains(lane.getNode());
-    List<Integer> candidates = mustLeave ? nodes : nodes.subList(0, nodes.indexOf(lane.getNode()));
-    int candidate =
-        candidates.stream()
-            .filter(node -> node != lane.getNode() && context.replica().canTransferLeadership(node))
-            .findFirst()
-            .orElse(-1);
-    if (candidate != successor) {
-      successor = candidate;
-      successorSinceNs = lane.getNowNs();
-    }
-    long minStableNs = successor == nodes.get(0) ? MIN_STABLE_NS : MIN_STABLE_SUBSTITUTE_NS;
-    if (context.replica().isLeadershipDeferred(successor)) {
-      successorSinceNs = Math.max(successorSinceNs, lane.getNowNs() + STAGGER_NS - minStableNs);
-    }
-    // Shards move at different times, so that only a small part of the traffic waits at once.
-    long stableNs = mustLeave ? 0 : minStableNs + context.shard() % STAGGER_STEPS * STAGGER_NS;
-    if (successor >= 0 && lane.getNowNs() - successorSinceNs >= stableNs) {
-      enterStep(Step.DRAINING);
-    }
-  }
+    Health ownHealth = getHealth(lane.getNode());
+List<Integer> fitNodes = nodes.stream().filter(node -> node != lane.getNode() && !getHealth(node).equals(Health.UNFIT)).toList();
+// If another replica is as slow, the cause is shared and would follow the leadership.
+if (fitNodes.isEmpty() || !fitNodes.stream().map(this::getHealth).allMatch(ownHealth::isMuchWorseThan)) {
+lastHealthyNs = lane.getNowNs();
+}
+if (lane.isShuttingDown() || !nodes.contains(lane.getNode())) {
+startHandover(findSuccessor(nodes));
+} else if (lane.getNowNs() - lastHealthyNs >= MIN_SLOW_NS) {
+startHandover(findSuccessor(fitNodes));
+} else {
+checkPreferredNodes(nodes, ownHealth);
+}
+}
 
-  boolean isInProgress() {
+private void checkPreferredNodes(List<Integer> nodes, Health ownHealth) {
+int candidate = findSuccessor(nodes.subList(0, nodes.indexOf(lane.getNode())));
+if (candidate != successor) {
+successor = candidate;
+successorSinceNs = lane.getNowNs();
+}
+long minStableNs = successor == nodes.get(0) ? MIN_STABLE_NS : MIN_STABLE_SUBSTITUTE_NS;
+Health health = getHealth(successor);
+if (health.equals(Health.UNFIT) || health.isMuchWorseThan(ownHealth)) {
+successorSinceNs = Math.max(successorSinceNs, lane.getNowNs() + STAGGER_NS - minStableNs);
+}
+// Shards move at different times, so that only a small part of the traffic waits at once.
+long stableNs = minStableNs + context.shard() % STAGGER_STEPS * STAGGER_NS;
+if (lane.getNowNs() - successorSinceNs >= stableNs) {
+startHandover(successor);
+}
+}
+
+private int findSuccessor(List<Integer> candidates) {
+return candidates.stream().filter(context.replica()::canTransferLeadership).findFirst().orElse(-1);
+}
+
+private Health getHealth(int node) {
+return context.replica().getHealth(node);
+}
+
+private void startHandover(int node) {
+if (node >= 0) {
+successor = node;
+enterStep(Step.DRAINING);
+}
+}
+
+boolean isInProgress() {
     return step != Step.LEADING;
   }
 
@@ -98,7 +128,8 @@ final class LeadershipHandover {
       lane.getMetrics().countEvent("leadership_handover_abandoned");
       enterStep(Step.LEADING);
       successorSinceNs = lane.getNowNs();
-      announcer.run();
+lastHealthyNs = lane.getNowNs();
+announcer.run();
     }
   }
 
