@@ -12,7 +12,8 @@ record ConsensusContext(
     Random random,
     Metrics metrics,
     ConsensusSettings settings,
-    LaneClock clock, LaneDelay delay) {
+    LaneClock clock,
+    LaneDelay delay) {
   int getNode() {
     return self.index();
   }

@@ -71,8 +71,6 @@ final class Election {
     isPreVoting = false;
   }
 
-  
-
   void onLeaderDisconnect(List<Integer> desiredNodes) {
     context.metrics().countEvent("raft_leader_disconnected");
     disconnectedNode = core.getLeaderNode();
@@ -110,19 +108,21 @@ final class Election {
     }
   }
 
-  /** Drops a silent leader and starts a pre-vote if either is due, and returns the next deadline. */
-long poll(List<Integer> desiredNodes) {
-if (core.getLeaderNode() >= 0 && !core.isLeader()) {
-long silenceNs = clock.getRunningNs() - leaderContactRunningNs;
-long remainingNs = clock.getTimeoutTicks() * LaneClock.TICK_NS - silenceNs;
-if (remainingNs > 0) {
-return clock.getNowNs() + remainingNs;
-}
-context.metrics().countEvent("raft_leader_timeout");
-clock.recordSuspicion(core.getLeaderNode());
-dropLeader(desiredNodes);
-}
-if (core.isLeader() || !canCampaign()) {
+  /**
+   * Drops a silent leader and starts a pre-vote if either is due, and returns the next deadline.
+   */
+  long poll(List<Integer> desiredNodes) {
+    if (core.getLeaderNode() >= 0 && !core.isLeader()) {
+      long silenceNs = clock.getRunningNs() - leaderContactRunningNs;
+      long remainingNs = clock.getTimeoutTicks() * LaneClock.TICK_NS - silenceNs;
+      if (remainingNs > 0) {
+        return clock.getNowNs() + remainingNs;
+      }
+      context.metrics().countEvent("raft_leader_timeout");
+      clock.recordSuspicion(core.getLeaderNode());
+      dropLeader(desiredNodes);
+    }
+    if (core.isLeader() || !canCampaign()) {
       return Actor.NO_DEADLINE;
     }
     if (clock.getNowNs() >= campaignDeadlineNs) {
@@ -183,15 +183,15 @@ if (core.isLeader() || !canCampaign()) {
   }
 
   /** Asks again for the votes received so far, since a voter may have forgotten its vote. */
-void onPeerRestart() {
-if (core.isCandidate()) {
-context.metrics().countEvent("raft_votes_discarded");
-core.forgetVotes();
-requestVotes(core.getTerm(), /* isPreVote= */ false);
-}
-}
+  void onPeerRestart() {
+    if (core.isCandidate()) {
+      context.metrics().countEvent("raft_votes_discarded");
+      core.forgetVotes();
+      requestVotes(core.getTerm(), /* isPreVote= */ false);
+    }
+  }
 
-private void countPreVote(int voter) {
+  private void countPreVote(int voter) {
     preVotes.add(voter);
     if (core.hasQuorum(preVotes::contains)) {
       startElection();

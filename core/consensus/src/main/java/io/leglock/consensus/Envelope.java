@@ -7,10 +7,10 @@ import io.leglock.protocol.message.replica.ConsensusMessage;
 
 /** The payload of a {@code ConsensusMessage}. {@link ReplyFence} explains the first two fields. */
 record Envelope(long restartToken, long challenge, Health health, PeerMessage message) {
-byte[] encodePayload() {
-Encoder out = new Encoder().writeFixedLong(restartToken).writeFixedLong(challenge);
-return out.writeInt(health.delayMicros()).write(message).toByteArray();
-}
+  byte[] encodePayload() {
+    Encoder out = new Encoder().writeFixedLong(restartToken).writeFixedLong(challenge);
+    return out.writeInt(health.delayMicros()).write(message).toByteArray();
+  }
 
   void send(ConsensusContext context, int shard, int node) {
     context
@@ -22,6 +22,7 @@ return out.writeInt(health.delayMicros()).write(message).toByteArray();
 
   static Envelope decode(byte[] payload) {
     Decoder in = new Decoder(payload);
-    return new Envelope(in.readFixedLong(), in.readFixedLong(), new Health(in.readInt()), PeerMessage.decode(in));
+    return new Envelope(
+        in.readFixedLong(), in.readFixedLong(), new Health(in.readInt()), PeerMessage.decode(in));
   }
 }

@@ -23,9 +23,9 @@ final class FollowerLink {
   private static final int MAX_APPEND_BYTES = 256 << 10;
   private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
   private static final int RESPONSIVE_TICKS = 4;
-  
-/** An append replaces a tick's heartbeat only if it is this recent, which bounds a silence. */
-private static final long RECENT_APPEND_NS = 10_000_000;
+
+  /** An append replaces a tick's heartbeat only if it is this recent, which bounds a silence. */
+  private static final long RECENT_APPEND_NS = 10_000_000;
 
   private record SentAppend(long lastIndex, int byteCount) {}
 
@@ -45,7 +45,7 @@ private static final long RECENT_APPEND_NS = 10_000_000;
 
   private long contactTick;
   private long lastAppendNs;
-private Health health = Health.UNFIT;
+  private Health health = Health.UNFIT;
   private boolean isConnected;
   private boolean isStreaming;
   private boolean hasAcceptedSinceTick;
@@ -86,14 +86,14 @@ private Health health = Health.UNFIT;
   }
 
   Health getHealth() {
-return isResponsive() ? health : Health.UNFIT;
-}
+    return isResponsive() ? health : Health.UNFIT;
+  }
 
-void setHealth(Health health) {
-this.health = health;
-}
+  void setHealth(Health health) {
+    this.health = health;
+  }
 
-void onDisconnect() {
+  void onDisconnect() {
     isConnected = false;
     sentIndex = getReceivedIndex();
     isStreaming = false;

@@ -3,7 +3,9 @@ package io.leglock.consensus;
 /**
  * The lane's time, and its failure timeout.
  *
- * <p>Silence is counted in running time, which stops while a tick is overdue. So a node that wakes from its own pause reads its pending messages before it suspects a peer. All shards share the tick, so their heartbeats share one wake-up and one write.
+ * <p>Silence is counted in running time, which stops while a tick is overdue. So a node that wakes
+ * from its own pause reads its pending messages before it suspects a peer. All shards share the
+ * tick, so their heartbeats share one wake-up and one write.
  */
 final class LaneClock {
   static final long TICK_NS = 25_000_000;
@@ -47,14 +49,14 @@ final class LaneClock {
   }
 
   long getRunningNs() {
-return tick * TICK_NS - Math.max(0, nextTickNs - nowNs);
-}
+    return tick * TICK_NS - Math.max(0, nextTickNs - nowNs);
+  }
 
-long getMeanLatenessNs() {
-return meanLatenessNs;
-}
+  long getMeanLatenessNs() {
+    return meanLatenessNs;
+  }
 
-/** Starts the next tick if it is due, and returns whether it did. */
+  /** Starts the next tick if it is due, and returns whether it did. */
   boolean advanceTick() {
     if (nowNs < nextTickNs) {
       return false;

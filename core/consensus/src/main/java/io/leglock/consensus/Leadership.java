@@ -20,7 +20,7 @@ final class Leadership {
   private final PeerSender sender;
   private final ShardLog log;
   private final Applier applier;
-private final ReplicaHealth health;
+  private final ReplicaHealth health;
   private final int term;
   private final long termStartIndex;
   private final List<FollowerLink> links = new ArrayList<>();
@@ -38,15 +38,16 @@ private final ReplicaHealth health;
       EntryBuffer entries,
       PeerSender sender,
       ShardLog log,
-      Applier applier, ReplicaHealth health) {
+      Applier applier,
+      ReplicaHealth health) {
     this.context = context;
     this.core = core;
     this.entries = entries;
     this.sender = sender;
     this.log = log;
     this.applier = applier;
-this.health = health;
-health.onLeadershipStarted();
+    this.health = health;
+    health.onLeadershipStarted();
     term = core.getTerm();
     termStartIndex = entries.getLastIndex();
     recentCommitIndex = termStartIndex;
@@ -134,7 +135,7 @@ health.onLeadershipStarted();
         && core.getCommitIndex() == lastIndex
         && core.getMatchIndex(transferNode) == lastIndex) {
       isTimeoutNowSent = true;
-health.onTransferStarted(Objects.requireNonNull(findLink(transferNode)).getHealth());
+      health.onTransferStarted(Objects.requireNonNull(findLink(transferNode)).getHealth());
       sender.send(transferNode, new TimeoutNow(term, entries.getLastPosition()));
     }
   }
@@ -145,9 +146,9 @@ health.onTransferStarted(Objects.requireNonNull(findLink(transferNode)).getHealt
       // This leader refuses proposals until its disk recovers, so a follower takes over.
       desiredNodes.forEach(this::startTransfer);
     } else if (!core.mayLead()) {
-// It was elected to commit its own removal (thesis 4.2.2).
-core.getEffectiveMembership().voters().forEach(this::startTransfer);
-} else if (canAppend() && core.canChangeMembership()) {
+      // It was elected to commit its own removal (thesis 4.2.2).
+      core.getEffectiveMembership().voters().forEach(this::startTransfer);
+    } else if (canAppend() && core.canChangeMembership()) {
       changeMembership(desiredNodes);
     }
     if (transferNode >= 0 && context.clock().getNowNs() >= transferDeadlineNs) {

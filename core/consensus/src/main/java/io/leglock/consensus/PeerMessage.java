@@ -147,7 +147,7 @@ sealed interface PeerMessage extends Encodable {
       case VOTE_REPLY -> new VoteReply(in.readInt(), in.readBoolean());
       case TIMEOUT_NOW -> new TimeoutNow(in.readInt(), LogPosition.decode(in));
       case SNAPSHOT_TRANSFER -> new SnapshotTransfer(in.readInt(), SnapshotImage.decode(in));
-      
+
       case PROBE -> new Probe(in.readFixedLong());
       case PROBE_REPLY ->
           new ProbeReply(

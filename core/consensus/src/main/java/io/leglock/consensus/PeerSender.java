@@ -3,7 +3,6 @@ package io.leglock.consensus;
 import io.leglock.consensus.PeerMessage.AppendReply;
 import io.leglock.consensus.PeerMessage.ProbeReply;
 import io.leglock.consensus.PeerMessage.VoteReply;
-import io.leglock.consensus.PeerMessage.VoteRequest;
 
 /**
  * Sends a replica's messages. Votes, acknowledgements and probe replies wait for the log's sync.
@@ -13,16 +12,17 @@ final class PeerSender {
   private final int shard;
   private final ShardLog log;
   private final ReplyFence fence;
-private final ReplicaHealth health;
+  private final ReplicaHealth health;
   private long requestChallenge;
   private long lastSequence;
 
-  PeerSender(ConsensusContext context, int shard, ShardLog log, ReplyFence fence, ReplicaHealth health) {
+  PeerSender(
+      ConsensusContext context, int shard, ShardLog log, ReplyFence fence, ReplicaHealth health) {
     this.context = context;
     this.shard = shard;
     this.log = log;
     this.fence = fence;
-this.health = health;
+    this.health = health;
   }
 
   /** Sets the challenge that replies echo, from the request that is being handled. */
@@ -38,10 +38,13 @@ this.health = health;
   void send(int node, PeerMessage message) {
     boolean isPromise = message instanceof AppendReply || message instanceof VoteReply;
     Envelope envelope =
-        new Envelope(fence.getRestartToken(), isPromise ? requestChallenge : fence.getChallenge(), health.getReportedHealth(), message);
+        new Envelope(
+            fence.getRestartToken(),
+            isPromise ? requestChallenge : fence.getChallenge(),
+            health.getReportedHealth(),
+            message);
     // Requests need no sync: a candidate wins only once its term and its own vote are durable.
-    boolean needsSync =
-        isPromise  || message instanceof ProbeReply;
+    boolean needsSync = isPromise || message instanceof ProbeReply;
     if (!needsSync) {
       envelope.send(context, shard, node);
     } else if (log.isBacklogged()) {

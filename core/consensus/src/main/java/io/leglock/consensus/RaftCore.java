@@ -162,7 +162,7 @@ final class RaftCore {
   }
 
   /** A candidate needs its own vote, even outside the membership: it proves the term durable. */
-void countVote(int voter, int voteTerm) {
+  void countVote(int voter, int voteTerm) {
     if (role != Role.CANDIDATE || voteTerm != term) {
       return;
     }
@@ -177,11 +177,11 @@ void countVote(int voter, int voteTerm) {
   }
 
   /** Discards the votes of other nodes, which may have lost them. */
-void forgetVotes() {
-votes.removeIfInt(voter -> voter != localNode);
-}
+  void forgetVotes() {
+    votes.removeIfInt(voter -> voter != localNode);
+  }
 
-/** Follows {@code leader}, or returns false if {@code leaderTerm} has ended. */
+  /** Follows {@code leader}, or returns false if {@code leaderTerm} has ended. */
   boolean followLeader(int leader, int leaderTerm) {
     if (leaderTerm < term) {
       return false;
@@ -221,15 +221,15 @@ votes.removeIfInt(voter -> voter != localNode);
   }
 
   /** Commits up to the {@code committed} entry of a peer that need not lead, if the log has it. */
-void acceptStoredCommit(int peerTerm, LogPosition committed) {
-if (committed.index() > commitIndex && containsEntry(committed) && peerTerm > term) {
-// The leader of an earlier term may lack that entry, and would overwrite it.
-becomeFollower(peerTerm);
-}
-acceptCommit(committed);
-}
+  void acceptStoredCommit(int peerTerm, LogPosition committed) {
+    if (committed.index() > commitIndex && containsEntry(committed) && peerTerm > term) {
+      // The leader of an earlier term may lack that entry, and would overwrite it.
+      becomeFollower(peerTerm);
+    }
+    acceptCommit(committed);
+  }
 
-/** Adopts the state of {@code image}, which has replaced the whole log. */
+  /** Adopts the state of {@code image}, which has replaced the whole log. */
   void onSnapshotInstalled(SnapshotImage image) {
     effectiveMembership = image.membership();
     commitUpTo(image.position().index());

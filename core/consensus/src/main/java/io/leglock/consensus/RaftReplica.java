@@ -28,7 +28,7 @@ final class RaftReplica implements Replica {
   private final Applier applier;
   private final ReplyFence fence;
   private final ReplicaHealth health;
-private final PeerSender sender;
+  private final PeerSender sender;
   private final RestartProbe probe;
   private final RaftCore core;
   private final Election election;
@@ -56,7 +56,7 @@ private final PeerSender sender;
         new Applier(machine, entries, log, stored, validateNodes(shard, placement.initialNodes()));
     fence = new ReplyFence(context.random());
     health = new ReplicaHealth(context);
-sender = new PeerSender(context, shard, log, fence, health);
+    sender = new PeerSender(context, shard, log, fence, health);
     boolean isLogLost = stored.isLogLost(machine.hasJoined());
     if (isLogLost) {
       context.metrics().countEvent("raft_log_lost");
@@ -103,16 +103,16 @@ sender = new PeerSender(context, shard, log, fence, health);
 
   @Override
   public void setFitToLead(boolean isFit) {
-health.setFit(isFit);
-}
+    health.setFit(isFit);
+  }
 
-@Override
-public Health getHealth(int node) {
-if (node == context.getNode()) {
-return health.getReportedHealth();
-}
-FollowerLink link = findLink(node);
-return link == null ? Health.UNFIT : link.getHealth();
+  @Override
+  public Health getHealth(int node) {
+    if (node == context.getNode()) {
+      return health.getReportedHealth();
+    }
+    FollowerLink link = findLink(node);
+    return link == null ? Health.UNFIT : link.getHealth();
   }
 
   @Override
@@ -201,7 +201,7 @@ return link == null ? Health.UNFIT : link.getHealth();
       probe.addTarget(node);
     } else if (!election.isFromDisconnectedLeader(node)) {
       onRaftMessage(node, envelope.message(), envelope.challenge());
-recordHealth(node, envelope.health());
+      recordHealth(node, envelope.health());
     }
   }
 
@@ -315,15 +315,15 @@ recordHealth(node, envelope.health());
   }
 
   private void recordHealth(int node, Health reported) {
-FollowerLink link = findLink(node);
-if (link != null) {
-link.setHealth(reported);
-} else if (node == core.getLeaderNode()) {
-health.onLeaderHealth(reported);
-}
-}
+    FollowerLink link = findLink(node);
+    if (link != null) {
+      link.setHealth(reported);
+    } else if (node == core.getLeaderNode()) {
+      health.onLeaderHealth(reported);
+    }
+  }
 
-private void onAppend(int node, Append append) {
+  private void onAppend(int node, Append append) {
     if (!followLeader(node, append.term())
         || log.isBacklogged()
         || (incomingSnapshot != null && incomingSnapshot.term() == append.term())) {

@@ -51,7 +51,9 @@ public final class RaftReplicaHost implements ReplicaHost {
       ConsensusSettings settings) {
     this.log = log;
     clock = new LaneClock(nowNs);
-    context = new ConsensusContext(self, network, random, metrics, settings, clock, new LaneDelay(log, clock));
+    context =
+        new ConsensusContext(
+            self, network, random, metrics, settings, clock, new LaneDelay(log, clock));
     closedShards = StoredShard.readShards(log, metrics);
     storedShards =
         closedShards.entrySet().stream()
@@ -145,7 +147,7 @@ public final class RaftReplicaHost implements ReplicaHost {
   /** Starts the sync and the replication of new entries before the poll applies earlier ones. */
   @Override
   public void onInputEnd(long nowNs) {
- clock.setNowNs(nowNs);
+    clock.setNowNs(nowNs);
     log.flush();
     replicas.forEach(RaftReplica::sendOutput);
   }
@@ -170,9 +172,10 @@ public final class RaftReplicaHost implements ReplicaHost {
     }
     if (isTick) {
       checkpointer.onTick(replicas, closedShards);
-context.delay().onTick(); }
- log.flush();
-context.delay().onLogFlushed();
+      context.delay().onTick();
+    }
+    log.flush();
+    context.delay().onLogFlushed();
     return deadlineNs;
   }
 
@@ -186,7 +189,11 @@ context.delay().onLogFlushed();
       boolean isLogLost = stored.isLogLost(/* hasJoined= */ true);
       new Envelope(
               0,
-              0, Health.UNFIT, new ProbeReply(probe.nonce(), openingSummary,
+              0,
+              Health.UNFIT,
+              new ProbeReply(
+                  probe.nonce(),
+                  openingSummary,
                   false,
                   isLogLost,
                   null,
@@ -195,7 +202,10 @@ context.delay().onLogFlushed();
     } else if (!stored.hasReplica()) {
       LogSummary summary = Objects.requireNonNullElse(stored.getTombstone(), LogSummary.EMPTY);
       new Envelope(
-              0, 0, Health.UNFIT, new ProbeReply(probe.nonce(), summary, false, false, null, LogPosition.ORIGIN))
+              0,
+              0,
+              Health.UNFIT,
+              new ProbeReply(probe.nonce(), summary, false, false, null, LogPosition.ORIGIN))
           .send(context, shard, node);
     }
   }

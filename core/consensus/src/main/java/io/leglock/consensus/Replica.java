@@ -33,10 +33,12 @@ public interface Replica {
   boolean canTransferLeadership(int node);
 
   /** While {@code isFit} is false, this replica reports {@link Health#UNFIT}. */
-void setFitToLead(boolean isFit);
+  void setFitToLead(boolean isFit);
 
-/** Returns the health of this replica or of a responsive follower, and otherwise {@code UNFIT}. */
-Health getHealth(int node);
+  /**
+   * Returns the health of this replica or of a responsive follower, and otherwise {@code UNFIT}.
+   */
+  Health getHealth(int node);
 
   /** Starts a transfer, which either ends this leadership or is abandoned within 300 ms. */
   void transferLeadership(int node);

@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
  * The {@link Health} that one replica reports.
  *
  * <p>A slow leader looks healthy as soon as it has handed over its load. So it keeps reporting the
- * health that it had as leader, until its successor has had under half that delay for the hold time. If the
- * load was the cause, the successor is as slow, and the leadership does not circulate.
+ * health that it had as leader, until its successor has had under half that delay for the hold
+ * time. If the load was the cause, the successor is as slow, and the leadership does not circulate.
  */
 final class ReplicaHealth {
   private static final long MIN_HOLD_NS = TimeUnit.SECONDS.toNanos(10);
@@ -36,7 +36,7 @@ final class ReplicaHealth {
   }
 
   void onLeadershipStarted() {
- holdEndNs = Math.min(holdEndNs, context.clock().getNowNs());
+    holdEndNs = Math.min(holdEndNs, context.clock().getNowNs());
   }
 
   /** Starts a hold if slowness explains the transfer. Each repetition doubles the hold time. */

@@ -39,13 +39,13 @@ final class CheckedMachine implements ReplicatedStateMachine {
   }
 
   boolean proposeEntry(Replica replica, int paddingBytes) {
-Encoder entry = new Encoder().writeLong(((long) leaderTerm << 32) + proposalCount);
-boolean isAccepted = replica.propose(entry.writeBytes(new byte[paddingBytes]).toByteArray());
-if (isAccepted) {
-assertThat(isLeader()).as("only a leader's proposal is accepted").isTrue();
-proposalCount++;
-}
-return isAccepted;
+    Encoder entry = new Encoder().writeLong(((long) leaderTerm << 32) + proposalCount);
+    boolean isAccepted = replica.propose(entry.writeBytes(new byte[paddingBytes]).toByteArray());
+    if (isAccepted) {
+      assertThat(isLeader()).as("only a leader's proposal is accepted").isTrue();
+      proposalCount++;
+    }
+    return isAccepted;
   }
 
   void startRead(Replica replica) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.consensus.PeerMessage.HeartbeatReply;
 import io.leglock.consensus.PeerMessage.VoteRequest;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.codec.Encoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,20 +28,21 @@ class FailoverTest {
   }
 
   @Test
-void pauseOf60MsAfterAnyEntryCausesNoElection() {
-cluster.setLoadedShardCount(0);
-for (int round = 0; round < 300; round++) {
-cluster.runFor(2000 + cluster.getRandom().nextInt(25));
-leader.generateLoad(1);
-cluster.runFor(cluster.getRandom().nextInt(50));
-leader.pause(60);
-}
-cluster.setLoadedShardCount(1);
+  void pauseOf60MsAfterAnyEntryCausesNoElection() {
+    cluster.setLoadedShardCount(0);
+    for (int round = 0; round < 300; round++) {
+      cluster.runFor(2000 + cluster.getRandom().nextInt(25));
+      leader.generateLoad(1);
+      cluster.runFor(cluster.getRandom().nextInt(50));
+      leader.pause(60);
+    }
+    cluster.setLoadedShardCount(1);
 
-assertConvergesInSameTerm();
-}
+    assertConvergesInSameTerm();
+  }
 
-@Test void diskStallOfBothFollowersCausesNoElection() {
+  @Test
+  void diskStallOfBothFollowersCausesNoElection() {
     for (int round = 0; round < 10; round++) {
       nodes.subList(1, 3).forEach(node -> cluster.getNode(node).stallDisk(1000));
       assertConvergesInSameTerm();
@@ -166,17 +166,19 @@ assertConvergesInSameTerm();
 
   @Test
   void unfitFollowerIsReportedAndPreventsNoTransfer() {
-Replica replica = leader.getMember(0).replica();
-Replica follower = cluster.getNode(nodes.get(2)).getMember(0).replica();
+    Replica replica = leader.getMember(0).replica();
+    Replica follower = cluster.getNode(nodes.get(2)).getMember(0).replica();
 
-follower.setFitToLead(false);
-cluster.runFor(100);
+    follower.setFitToLead(false);
+    cluster.runFor(100);
 
-assertThat(nodes).filteredOn(node -> replica.getHealth(node).equals(Health.UNFIT)).containsExactly(nodes.get(2));
-assertThat(replica.canTransferLeadership(nodes.get(2))).isTrue();
-follower.setFitToLead(true);
-cluster.runFor(100);
-assertThat(nodes).map(replica::getHealth).doesNotContain(Health.UNFIT);
+    assertThat(nodes)
+        .filteredOn(node -> replica.getHealth(node).equals(Health.UNFIT))
+        .containsExactly(nodes.get(2));
+    assertThat(replica.canTransferLeadership(nodes.get(2))).isTrue();
+    follower.setFitToLead(true);
+    cluster.runFor(100);
+    assertThat(nodes).map(replica::getHealth).doesNotContain(Health.UNFIT);
   }
 
   @Test
@@ -234,12 +236,12 @@ assertThat(nodes).map(replica::getHealth).doesNotContain(Health.UNFIT);
 
   @Test
   void candidateAsksAgainInItsTermOncePerDistinctRestartToken() {
-isolateCandidate(nodes.get(2));
-long messageCount = cluster.getMessageCount();
-deliverAlternatingTokens(nodes.get(2));
+    isolateCandidate(nodes.get(2));
+    long messageCount = cluster.getMessageCount();
+    deliverAlternatingTokens(nodes.get(2));
 
-assertThat(cluster.getMessageCount() - messageCount).isEqualTo(4);
-assertThat(cluster.getStatus(nodes.get(2)).term()).isEqualTo(term + 1);
+    assertThat(cluster.getMessageCount() - messageCount).isEqualTo(4);
+    assertThat(cluster.getStatus(nodes.get(2)).term()).isEqualTo(term + 1);
   }
 
   @Test
@@ -252,8 +254,9 @@ assertThat(cluster.getStatus(nodes.get(2)).term()).isEqualTo(term + 1);
 
   private void deliverAlternatingTokens(int receiver) {
     for (int count = 0; count < 100; count++) {
-      Envelope envelope = new Envelope(count % 2, 0, Health.BEST, new HeartbeatReply(term, 0, false));
-cluster.deliverPayload(nodes.get(1), receiver, envelope.encodePayload());
+      Envelope envelope =
+          new Envelope(count % 2, 0, Health.BEST, new HeartbeatReply(term, 0, false));
+      cluster.deliverPayload(nodes.get(1), receiver, envelope.encodePayload());
     }
   }
 

@@ -82,7 +82,9 @@ class HealthTest {
   }
 
   private boolean isMuchWorse(int node, int otherNode) {
-    return getLeaderReplica().getHealth(node).isMuchWorseThan(getLeaderReplica().getHealth(otherNode));
+    return getLeaderReplica()
+        .getHealth(node)
+        .isMuchWorseThan(getLeaderReplica().getHealth(otherNode));
   }
 
   private Replica getLeaderReplica() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.consensus.PeerMessage.Append;
 import io.leglock.protocol.cluster.ShardStatus;
-import io.leglock.protocol.codec.Encoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -43,7 +43,8 @@ class LeadershipTest {
   /** Section 6.4. */
   @Test
   void newLeaderServesNoReadBeforeACommitInItsTerm() {
-    cluster.setFilter((sender, receiver, message) -> message instanceof AppendReply reply && reply.term() > term);
+    cluster.setFilter(
+        (sender, receiver, message) -> message instanceof AppendReply reply && reply.term() > term);
     member.replica().transferLeadership(successor);
     cluster.runUntil("the election", () -> cluster.getStatus(successor).leaderNode() == successor);
     SimulatedNode.Member elected = cluster.getNode(successor).getMember(0);
@@ -58,7 +59,8 @@ class LeadershipTest {
   /** Section 3.10. */
   @Test
   void transferRefusesProposalsAndWaitsForItsTargetsLog() {
-    cluster.holdMessages((sender, receiver, message) -> receiver == successor && message instanceof Append);
+    cluster.holdMessages(
+        (sender, receiver, message) -> receiver == successor && message instanceof Append);
     assertThat(member.machine().proposeEntry(member.replica(), 0)).isTrue();
     member.replica().transferLeadership(successor);
     cluster.runFor(50);
@@ -100,8 +102,11 @@ class LeadershipTest {
   @Test
   void candidateDiscardsAVoteThatItsSenderForgot() {
     int voter = nodes.get(2);
-    cluster.holdMessages((sender, receiver, message) -> sender == successor && receiver == nodes.get(3));
-    cluster.setFilter((sender, receiver, message) -> message instanceof VoteRequest && (receiver == leader || receiver == nodes.get(4)));
+    cluster.holdMessages(
+        (sender, receiver, message) -> sender == successor && receiver == nodes.get(3));
+    cluster.setFilter(
+        (sender, receiver, message) ->
+            message instanceof VoteRequest && (receiver == leader || receiver == nodes.get(4)));
     member.replica().transferLeadership(successor);
     cluster.runUntil("a vote", () -> cluster.getStatus(voter).term() > term);
     cluster.isolateNodes(List.of(successor, voter));
@@ -131,7 +136,10 @@ class LeadershipTest {
       SimulatedNode current = cluster.getNode(cluster.listNodesLeaderFirst().get(0));
       current.deliverEvent(host -> current.getMember(0).replica().transferLeadership(target));
 
-      assertThat(cluster.runUntil("the election", () -> cluster.getStatus(target).leaderNode() == target)).isBetween(50L, 55L);
+      assertThat(
+              cluster.runUntil(
+                  "the election", () -> cluster.getStatus(target).leaderNode() == target))
+          .isBetween(50L, 55L);
     }
   }
 

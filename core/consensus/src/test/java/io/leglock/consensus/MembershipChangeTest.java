@@ -56,30 +56,31 @@ class MembershipChangeTest {
   }
 
   /** Section 4.2.2 of Ongaro's thesis. */
-@Test
-void leaderThatCommitsItsOwnRemovalHandsOver() {
-moveShard(List.of(0, 1));
-cluster.setLoadedShardCount(0);
-cluster.runFor(100);
-ShardStatus status = cluster.getStatus(0);
-cluster.getNodes().forEach(SimulatedNode::losePower);
-Membership removal = new Membership(status.appliedIndex() + 1, List.of(1), List.of());
-MemoryLog log = cluster.getNode(0).getDisk().log();
-new ShardLog(log, 0).writeEntry(new Entry(status.term(), removal.index(), null, removal), 0);
-log.flush();
-log.completeSync();
+  @Test
+  void leaderThatCommitsItsOwnRemovalHandsOver() {
+    moveShard(List.of(0, 1));
+    cluster.setLoadedShardCount(0);
+    cluster.runFor(100);
+    ShardStatus status = cluster.getStatus(0);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    Membership removal = new Membership(status.appliedIndex() + 1, List.of(1), List.of());
+    MemoryLog log = cluster.getNode(0).getDisk().log();
+    new ShardLog(log, 0).writeEntry(new Entry(status.term(), removal.index(), null, removal), 0);
+    log.flush();
+    log.completeSync();
 
-cluster.setDesiredNodes(0, List.of(1));
-cluster.startAll();
-cluster.awaitNewLeader();
-assertThat(cluster.getStatus(0).leaderNode()).isZero();
-assertThat(cluster.getStatus(0).votingNodes()).containsExactly(1);
+    cluster.setDesiredNodes(0, List.of(1));
+    cluster.startAll();
+    cluster.awaitNewLeader();
+    assertThat(cluster.getStatus(0).leaderNode()).isZero();
+    assertThat(cluster.getStatus(0).votingNodes()).containsExactly(1);
 
-cluster.setLoadedShardCount(1);
-cluster.awaitConvergence();
-}
+    cluster.setLoadedShardCount(1);
+    cluster.awaitConvergence();
+  }
 
-@Test void rejectsDuplicateDesiredNodes() {
+  @Test
+  void rejectsDuplicateDesiredNodes() {
     Replica replica = cluster.getNode(0).getMember(0).replica();
 
     assertThatThrownBy(() -> replica.setDesiredNodes(List.of(1, 1)))

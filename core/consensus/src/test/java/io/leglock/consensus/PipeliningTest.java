@@ -20,7 +20,8 @@ class PipeliningTest {
   private final List<Integer> nodes = cluster.listNodesLeaderFirst();
   private final SimulatedNode leader = cluster.getNode(nodes.get(0));
   private final int follower = nodes.get(1);
-  private final MessageFilter isAppend = (sender, receiver, message) -> receiver == follower && message instanceof Append;
+  private final MessageFilter isAppend =
+      (sender, receiver, message) -> receiver == follower && message instanceof Append;
   private final List<Append> sentAppends = new ArrayList<>();
   private int initialCount;
 
@@ -29,8 +30,8 @@ class PipeliningTest {
     cluster.setLoadedShardCount(0);
     cluster.runFor(100);
     long messageCount = cluster.getMessageCount();
-cluster.runUntil("a heartbeat", () -> cluster.getMessageCount() > messageCount);
-cluster.getNode(nodes.get(2)).pause(60_000);
+    cluster.runUntil("a heartbeat", () -> cluster.getMessageCount() > messageCount);
+    cluster.getNode(nodes.get(2)).pause(60_000);
     initialCount = cluster.getHistory(0).getSize();
     cluster.setFilter(
         (sender, receiver, message) -> {

@@ -56,21 +56,22 @@ class RaftCoreTest {
   }
 
   @Test
-void commitFromAPeerEndsTheTermsOfLeadersThatLackIt() {
-ScriptedGroup group = new ScriptedGroup(5, 5);
-group.runElection(0, 1, 1, 2);
-group.replicateLog(0, 1);
-group.runElection(4, 2, 2, 3);
-group.runElection(0, 3, 2, 3);
-group.replicateLog(0, 2, 3);
+  void commitFromAPeerEndsTheTermsOfLeadersThatLackIt() {
+    ScriptedGroup group = new ScriptedGroup(5, 5);
+    group.runElection(0, 1, 1, 2);
+    group.replicateLog(0, 1);
+    group.runElection(4, 2, 2, 3);
+    group.runElection(0, 3, 2, 3);
+    group.replicateLog(0, 2, 3);
 
-group.getCore(1).acceptStoredCommit(3, new LogPosition(1, toIndex(1)));
+    group.getCore(1).acceptStoredCommit(3, new LogPosition(1, toIndex(1)));
 
-assertThat(group.getCommittedCount(1)).isOne();
-assertThat(group.deliverAppend(4, 1, group.createAppend(4, 0, 1))).isFalse();
-}
+    assertThat(group.getCommittedCount(1)).isOne();
+    assertThat(group.deliverAppend(4, 1, group.createAppend(4, 0, 1))).isFalse();
+  }
 
-@Test void voterRepeatsItsOnlyVoteOfATerm() {
+  @Test
+  void voterRepeatsItsOnlyVoteOfATerm() {
     RaftCore voter = new ScriptedGroup(3, 3).getCore(0);
     VoteRequest request = new VoteRequest(2, LogPosition.ORIGIN, false);
 
@@ -187,7 +188,8 @@ assertThat(group.deliverAppend(4, 1, group.createAppend(4, 0, 1))).isFalse();
     group.replicateLog(0, 1, 2, 3);
     group.changeVoters(0, 0, 1, 2, 3, 4);
     // As in a stored log, the commit index precedes both memberships.
-    group.deliverAppend(0, 4, new Append(1, LogPosition.ORIGIN, group.createAppend(0, 0, 3).entries(), 0, 0));
+    group.deliverAppend(
+        0, 4, new Append(1, LogPosition.ORIGIN, group.createAppend(0, 0, 3).entries(), 0, 0));
     group.runElection(1, 2, 2, 3);
     group.replicateLog(1, 4);
 
@@ -204,7 +206,8 @@ assertThat(group.deliverAppend(4, 1, group.createAppend(4, 0, 1))).isFalse();
     group.replicateLog(1, 2);
 
     // Nodes 1, 2 and 5 would commit this, and nodes 0, 3 and 4 would then overwrite it.
-    assertThatThrownBy(() -> group.changeVoters(1, 0, 1, 2, 3, 5)).hasMessageContaining("precedes a commit in term 2");
+    assertThatThrownBy(() -> group.changeVoters(1, 0, 1, 2, 3, 5))
+        .hasMessageContaining("precedes a commit in term 2");
     group.replicateLog(1, 3);
     group.changeVoters(1, 0, 1, 2, 3, 5);
     group.replicateLog(1, 2, 5);
@@ -241,7 +244,10 @@ assertThat(group.deliverAppend(4, 1, group.createAppend(4, 0, 1))).isFalse();
     group.replicateLog(0, 1, 2);
     LogPosition position = group.getLog(0).getLastPosition();
     group.getLog(3).reset(position);
-    group.getCore(3).onSnapshotInstalled(new SnapshotImage(position, group.getCore(0).getCommittedMembership(), DATA));
+    group
+        .getCore(3)
+        .onSnapshotInstalled(
+            new SnapshotImage(position, group.getCore(0).getCommittedMembership(), DATA));
     group.getCore(0).replicate(DATA);
 
     assertThat(group.deliverAppend(0, 3, group.createAppend(0, 0, 3))).isTrue();
@@ -249,7 +255,9 @@ assertThat(group.deliverAppend(4, 1, group.createAppend(4, 0, 1))).isFalse();
     assertThat(group.getCore(3).getCommittedMembership().voters()).contains(3);
   }
 
-  /** Returns a group in which node 0 leads term 1, and all voters have committed its first entry. */
+  /**
+   * Returns a group in which node 0 leads term 1, and all voters have committed its first entry.
+   */
   private static ScriptedGroup startGroup(int nodeCount, int voterCount) {
     ScriptedGroup group = new ScriptedGroup(nodeCount, voterCount);
     int[] followers = IntStream.range(1, voterCount).toArray();

@@ -42,7 +42,10 @@ final class ScriptedGroup implements RaftCore.Listener {
 
   /** Gives {@code node} one uncommitted entry for each of {@code terms}. */
   void fillLog(int node, int... terms) {
-    List<Entry> entries = IntStream.range(0, terms.length).mapToObj(offset -> new Entry(terms[offset], toIndex(offset + 1), null, null)).toList();
+    List<Entry> entries =
+        IntStream.range(0, terms.length)
+            .mapToObj(offset -> new Entry(terms[offset], toIndex(offset + 1), null, null))
+            .toList();
     int lastTerm = terms[terms.length - 1];
     getCore(node).becomeFollower(lastTerm);
     getCore(node).acceptEntries(new Append(lastTerm, LogPosition.ORIGIN, entries, 0, 0));
@@ -65,15 +68,22 @@ final class ScriptedGroup implements RaftCore.Listener {
     return grantingVoters;
   }
 
-  /** Returns the append of the entries after the first {@code startCount}, up to {@code endCount}. */
+  /**
+   * Returns the append of the entries after the first {@code startCount}, up to {@code endCount}.
+   */
   Append createAppend(int leader, int startCount, int endCount) {
-    return new Append(getCore(leader).getTerm(), getLog(leader).getPosition(toIndex(startCount)),
-        getLog(leader).listEntriesAfter(toIndex(0)).subList(startCount, endCount), getCore(leader).getCommitIndex(), 0);
+    return new Append(
+        getCore(leader).getTerm(),
+        getLog(leader).getPosition(toIndex(startCount)),
+        getLog(leader).listEntriesAfter(toIndex(0)).subList(startCount, endCount),
+        getCore(leader).getCommitIndex(),
+        0);
   }
 
   /** Delivers {@code append} and its acknowledgement, or returns false if it is rejected. */
   boolean deliverAppend(int leader, int follower, Append append) {
-    if (!getCore(follower).followLeader(leader, append.term()) || !getCore(follower).acceptEntries(append)) {
+    if (!getCore(follower).followLeader(leader, append.term())
+        || !getCore(follower).acceptEntries(append)) {
       return false;
     }
     getCore(leader).recordMatch(follower, append.getLastIndex());
@@ -93,7 +103,9 @@ final class ScriptedGroup implements RaftCore.Listener {
   }
 
   void changeVoters(int leader, Integer... voters) {
-    getCore(leader).changeMembership(new Membership(getLog(leader).getLastIndex() + 1, List.of(voters), List.of()));
+    getCore(leader)
+        .changeMembership(
+            new Membership(getLog(leader).getLastIndex() + 1, List.of(voters), List.of()));
   }
 
   @Override

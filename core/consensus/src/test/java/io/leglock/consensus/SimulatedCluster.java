@@ -32,7 +32,7 @@ final class SimulatedCluster {
 
   record HeldMessage(int sender, int receiver, ConsensusMessage message) {}
 
-private record Event(long timeNs, long sequence, Runnable action) {}
+  private record Event(long timeNs, long sequence, Runnable action) {}
 
   private final Random random;
   private final Metrics metrics = new Metrics();
@@ -44,15 +44,15 @@ private record Event(long timeNs, long sequence, Runnable action) {}
   private final List<ShardPlacement> placements = new ArrayList<>();
   private MessageFilter filter = (sender, receiver, message) -> false;
   private MessageFilter holdFilter = filter;
-private final List<HeldMessage> heldMessages = new ArrayList<>();
-private long nowNs = 1;
+  private final List<HeldMessage> heldMessages = new ArrayList<>();
+  private long nowNs = 1;
   private long eventCount;
   private long messageCount;
   private long messageHash;
   private double faultProbability;
   private int loadedShardCount;
   private long minSyncMs;
-private long linkDelayNs = NS_PER_MS / 5;
+  private long linkDelayNs = NS_PER_MS / 5;
 
   /** Places every shard on the first {@code replicaCount} nodes. No node is running yet. */
   SimulatedCluster(long seed, int nodeCount, int replicaCount, int shardCount) {
@@ -133,18 +133,18 @@ private long linkDelayNs = NS_PER_MS / 5;
   }
 
   /** Holds the selected messages in the returned list, which a test may edit. */
-List<HeldMessage> holdMessages(MessageFilter selection) {
-holdFilter = selection;
-return heldMessages;
-}
+  List<HeldMessage> holdMessages(MessageFilter selection) {
+    holdFilter = selection;
+    return heldMessages;
+  }
 
-void releaseMessages() {
-holdFilter = (sender, receiver, message) -> false;
-heldMessages.forEach(held -> deliverMessage(held.sender(), held.receiver(), held.message()));
-heldMessages.clear();
-}
+  void releaseMessages() {
+    holdFilter = (sender, receiver, message) -> false;
+    heldMessages.forEach(held -> deliverMessage(held.sender(), held.receiver(), held.message()));
+    heldMessages.clear();
+  }
 
-void isolateNodes(List<Integer> side) {
+  void isolateNodes(List<Integer> side) {
     setFilter((sender, receiver, message) -> side.contains(sender) != side.contains(receiver));
   }
 
@@ -162,10 +162,10 @@ void isolateNodes(List<Integer> side) {
   }
 
   void setRoundTripMs(long durationMs) {
-linkDelayNs = durationMs * NS_PER_MS / 2;
-}
+    linkDelayNs = durationMs * NS_PER_MS / 2;
+  }
 
-void setMinSyncMs(long durationMs) {
+  void setMinSyncMs(long durationMs) {
     minSyncMs = durationMs;
   }
 
@@ -288,13 +288,13 @@ void setMinSyncMs(long durationMs) {
     messageCount++;
     messageHash = 31 * messageHash + nowNs + Arrays.hashCode(message.payload());
     PeerMessage decoded = Envelope.decode(message.payload()).message();
-if (filter.isSelected(sender, receiver, decoded) || drawFault()) {
-return;
-}
-if (holdFilter.isSelected(sender, receiver, decoded)) {
-heldMessages.add(new HeldMessage(sender, receiver, message));
-return;
-}
+    if (filter.isSelected(sender, receiver, decoded) || drawFault()) {
+      return;
+    }
+    if (holdFilter.isSelected(sender, receiver, decoded)) {
+      heldMessages.add(new HeldMessage(sender, receiver, message));
+      return;
+    }
     for (int copyCount = drawFault() ? 2 : 1; copyCount > 0; copyCount--) {
       long delayNs = drawFault() ? drawDelayNs(drawFault() ? 2000 : 50) : linkDelayNs;
       scheduleAt(nowNs + delayNs, () -> deliverMessage(sender, receiver, message));

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class HandoverTest {
   private static final Health SLOW = new Health(5_000);
 
-private final ScriptedShard script = new ScriptedShard().electLeader();
+  private final ScriptedShard script = new ScriptedShard().electLeader();
 
   @BeforeEach
   void preferOtherNodes() {
@@ -68,47 +68,47 @@ private final ScriptedShard script = new ScriptedShard().electLeader();
   }
 
   @Test
-void slowLeaderHandsOverToAFitNodeAfterOneSecond() {
-script.healthByNode[0] = SLOW;
-script.healthByNode[1] = Health.UNFIT;
-runFor(900);
-assertThat(script.transferTargets).isEmpty();
+  void slowLeaderHandsOverToAFitNodeAfterOneSecond() {
+    script.healthByNode[0] = SLOW;
+    script.healthByNode[1] = Health.UNFIT;
+    runFor(900);
+    assertThat(script.transferTargets).isEmpty();
 
-runFor(200);
-assertThat(script.transferTargets).containsExactly(2);
-}
+    runFor(200);
+    assertThat(script.transferTargets).containsExactly(2);
+  }
 
-@Test
-void slowLeaderStaysIfAnotherReplicaIsAsSlow() {
-script.healthByNode[0] = SLOW;
-script.healthByNode[2] = SLOW;
-runFor(2_900);
+  @Test
+  void slowLeaderStaysIfAnotherReplicaIsAsSlow() {
+    script.healthByNode[0] = SLOW;
+    script.healthByNode[2] = SLOW;
+    runFor(2_900);
 
-assertThat(script.transferTargets).isEmpty();
-}
+    assertThat(script.transferTargets).isEmpty();
+  }
 
-@Test
-void doesNotReturnToASlowPreferredNode() {
-script.healthByNode[1] = SLOW;
-runFor(10_000);
+  @Test
+  void doesNotReturnToASlowPreferredNode() {
+    script.healthByNode[1] = SLOW;
+    runFor(10_000);
 
-assertThat(script.transferTargets).isEmpty();
-}
+    assertThat(script.transferTargets).isEmpty();
+  }
 
-@Test
-void leaderWithLowDiskSpaceHandsOverOnceAnotherNodeIsFit() {
-script.diskFaults.setDiskFull(true);
-script.healthByNode[1] = Health.UNFIT;
-script.healthByNode[2] = Health.UNFIT;
-runFor(10_000);
-assertThat(script.transferTargets).isEmpty();
+  @Test
+  void leaderWithLowDiskSpaceHandsOverOnceAnotherNodeIsFit() {
+    script.diskFaults.setDiskFull(true);
+    script.healthByNode[1] = Health.UNFIT;
+    script.healthByNode[2] = Health.UNFIT;
+    runFor(10_000);
+    assertThat(script.transferTargets).isEmpty();
 
-script.healthByNode[2] = SLOW;
-runFor(1_100);
-assertThat(script.transferTargets).containsExactly(2);
-}
+    script.healthByNode[2] = SLOW;
+    runFor(1_100);
+    assertThat(script.transferTargets).containsExactly(2);
+  }
 
-private void runFor(int durationMs) {
+  private void runFor(int durationMs) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
       script.shard.runMaintenance(/* isWarmingUp= */ false);
       script.advanceTime(10);

@@ -54,7 +54,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   private final ArrayDeque<Runnable> pendingReads = new ArrayDeque<>();
   final Map<Integer, Logon> lastLogonByVenue = new HashMap<>();
   final DiskFaults diskFaults = new DiskFaults();
-final MemoryLog log = new MemoryLog(new MemoryDisk(), "log", diskFaults);
+  final MemoryLog log = new MemoryLog(new MemoryDisk(), "log", diskFaults);
   final LaneContext lane;
   final ShardReplica shard;
   private ShardStop replicaStop;
@@ -63,7 +63,7 @@ final MemoryLog log = new MemoryLog(new MemoryDisk(), "log", diskFaults);
   boolean hasResigned;
   List<Integer> caughtUpNodes = List.of();
   boolean isFitToLead = true;
-final Health[] healthByNode = {Health.BEST, Health.BEST, Health.BEST};
+  final Health[] healthByNode = {Health.BEST, Health.BEST, Health.BEST};
   final List<Integer> transferTargets = new ArrayList<>();
   int windowLimit = 500;
 
@@ -221,12 +221,12 @@ final Health[] healthByNode = {Health.BEST, Health.BEST, Health.BEST};
 
   @Override
   public void setFitToLead(boolean isFit) {
-isFitToLead = isFit;
-}
+    isFitToLead = isFit;
+  }
 
-@Override
-public Health getHealth(int node) {
-return node < 0 || (node == 0 && !isFitToLead) ? Health.UNFIT : healthByNode[node];
+  @Override
+  public Health getHealth(int node) {
+    return node < 0 || (node == 0 && !isFitToLead) ? Health.UNFIT : healthByNode[node];
   }
 
   @Override

@@ -18,7 +18,15 @@ record Mutant(String name, boolean isRare, List<SourcePatch> patches) {
 
   /** Reads mutants.txt, whose first paragraph gives its format. */
   static List<Mutant> readMutants() throws IOException {
-    String text = Files.readString(Path.of("src/test/resources/mutants.txt"));
+    return readFile("mutants.txt");
+  }
+
+  static List<Mutant> readConsensusMutants() throws IOException {
+    return readFile("consensus-mutants.txt");
+  }
+
+  private static List<Mutant> readFile(String fileName) throws IOException {
+    String text = Files.readString(Path.of("src/test/resources", fileName));
     return Arrays.stream(text.split("\n\n")).skip(1).map(Mutant::parseParagraph).toList();
   }
 

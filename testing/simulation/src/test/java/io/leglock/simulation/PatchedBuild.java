@@ -12,6 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import javax.tools.ToolProvider;
+import org.junit.platform.engine.discovery.DiscoverySelectors;
+import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
+import org.junit.platform.launcher.core.LauncherFactory;
+import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
 
 /**
  * The product with source patches, compiled and loaded apart from the real classes. So no unsafe
@@ -25,6 +29,19 @@ final class PatchedBuild implements AutoCloseable {
     public static Optional<String> findViolation(long seed) {
       return Optional.ofNullable(Simulation.runSeed(seed, null).violation())
           .map(Violation::getMessage);
+    }
+
+    public static Optional<String> findFailedTest(String className) {
+      SummaryGeneratingListener listener = new SummaryGeneratingListener();
+      LauncherFactory.create()
+          .execute(
+              LauncherDiscoveryRequestBuilder.request()
+                  .selectors(DiscoverySelectors.selectClass(className))
+                  .build(),
+              listener);
+      return listener.getSummary().getFailures().stream()
+          .map(failure -> failure.getTestIdentifier().getLegacyReportingName())
+          .findFirst();
     }
 
     public static Map<String, Long> countDamage(long seed) {
@@ -57,13 +74,18 @@ final class PatchedBuild implements AutoCloseable {
   }
 
   Optional<String> findViolation(long seed) {
-    return ((Optional<?>) callEntryPoint("findViolation", seed))
+    return ((Optional<?>) callEntryPoint("findViolation", long.class, seed))
         .map(message -> "seed " + seed + " violates " + message);
+  }
+
+  Optional<String> findFailedTest(String className) {
+    return ((Optional<?>) callEntryPoint("findFailedTest", String.class, className))
+        .map(testName -> className + "." + testName);
   }
 
   @SuppressWarnings("unchecked")
   Map<String, Long> countDamage(long seed) {
-    return (Map<String, Long>) callEntryPoint("countDamage", seed);
+    return (Map<String, Long>) callEntryPoint("countDamage", long.class, seed);
   }
 
   @Override
@@ -71,14 +93,20 @@ final class PatchedBuild implements AutoCloseable {
     loader.close();
   }
 
-  private Object callEntryPoint(String methodName, long seed) {
+  private Object callEntryPoint(String methodName, Class<?> parameterType, Object argument) {
+    // JUnit loads its engine and the test classes with the thread's loader.
+    Thread thread = Thread.currentThread();
+    ClassLoader originalLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(loader);
     try {
       return loader
           .loadClass(EntryPoints.class.getName())
-          .getMethod(methodName, long.class)
-          .invoke(null, seed);
+          .getMethod(methodName, parameterType)
+          .invoke(null, argument);
     } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException(methodName + " failed for seed " + seed, e);
+      throw new IllegalStateException(methodName + " failed for " + argument, e);
+    } finally {
+      thread.setContextClassLoader(originalLoader);
     }
   }
 }

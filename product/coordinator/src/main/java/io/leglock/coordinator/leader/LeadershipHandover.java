@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Moves a leadership to the shard's preferred node, or off a node that is slow or stopping. A new leader
- * aborts undecided groups, so admission is suspended until there are none.
+ * Moves a leadership to the shard's preferred node, or off a node that is slow or stopping. A new
+ * leader aborts undecided groups, so admission is suspended until there are none.
  *
  * <pre>
  * LEADING -> DRAINING -> TRANSFERRING -> leadership ends
@@ -23,7 +23,7 @@ final class LeadershipHandover {
   private static final long MIN_STABLE_SUBSTITUTE_NS = TimeUnit.SECONDS.toNanos(60);
 
   private static final long MIN_SLOW_NS = TimeUnit.SECONDS.toNanos(1);
-private static final long STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int STAGGER_STEPS = 8;
   private static final long STEP_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(350);
 
@@ -43,7 +43,7 @@ private static final long STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(300);
   private int successor = -1;
   private long successorSinceNs;
   private long lastHealthyNs;
-private long stepDeadlineNs;
+  private long stepDeadlineNs;
 
   LeadershipHandover(
       ShardContext context,
@@ -57,7 +57,7 @@ private long stepDeadlineNs;
     this.attempts = attempts;
     this.admission = admission;
     this.announcer = announcer;
-lastHealthyNs = lane.getNowNs();
+    lastHealthyNs = lane.getNowNs();
   }
 
   /** Starts a handover if a better leader has been available for long enough. */
@@ -67,54 +67,61 @@ lastHealthyNs = lane.getNowNs();
     }
     List<Integer> nodes = lane.getTopology().shards().get(context.shard()).nodes();
     Health ownHealth = getHealth(lane.getNode());
-List<Integer> fitNodes = nodes.stream().filter(node -> node != lane.getNode() && !getHealth(node).equals(Health.UNFIT)).toList();
-// If another replica is as slow, the cause is shared and would follow the leadership.
-if (fitNodes.isEmpty() || !fitNodes.stream().map(this::getHealth).allMatch(ownHealth::isMuchWorseThan)) {
-lastHealthyNs = lane.getNowNs();
-}
-if (lane.isShuttingDown() || !nodes.contains(lane.getNode())) {
-startHandover(findSuccessor(nodes));
-} else if (lane.getNowNs() - lastHealthyNs >= MIN_SLOW_NS) {
-startHandover(findSuccessor(fitNodes));
-} else {
-checkPreferredNodes(nodes, ownHealth);
-}
-}
+    List<Integer> fitNodes =
+        nodes.stream()
+            .filter(node -> node != lane.getNode() && !getHealth(node).equals(Health.UNFIT))
+            .toList();
+    // If another replica is as slow, the cause is shared and would follow the leadership.
+    if (fitNodes.isEmpty()
+        || !fitNodes.stream().map(this::getHealth).allMatch(ownHealth::isMuchWorseThan)) {
+      lastHealthyNs = lane.getNowNs();
+    }
+    if (lane.isShuttingDown() || !nodes.contains(lane.getNode())) {
+      startHandover(findSuccessor(nodes));
+    } else if (lane.getNowNs() - lastHealthyNs >= MIN_SLOW_NS) {
+      startHandover(findSuccessor(fitNodes));
+    } else {
+      checkPreferredNodes(nodes, ownHealth);
+    }
+  }
 
-private void checkPreferredNodes(List<Integer> nodes, Health ownHealth) {
-int candidate = findSuccessor(nodes.subList(0, nodes.indexOf(lane.getNode())));
-if (candidate != successor) {
-successor = candidate;
-successorSinceNs = lane.getNowNs();
-}
-long minStableNs = successor == nodes.get(0) ? MIN_STABLE_NS : MIN_STABLE_SUBSTITUTE_NS;
-Health health = getHealth(successor);
-if (health.equals(Health.UNFIT) || health.isMuchWorseThan(ownHealth)) {
-successorSinceNs = Math.max(successorSinceNs, lane.getNowNs() + STAGGER_NS - minStableNs);
-}
-// Shards move at different times, so that only a small part of the traffic waits at once.
-long stableNs = minStableNs + context.shard() % STAGGER_STEPS * STAGGER_NS;
-if (lane.getNowNs() - successorSinceNs >= stableNs) {
-startHandover(successor);
-}
-}
+  private void checkPreferredNodes(List<Integer> nodes, Health ownHealth) {
+    int candidate = findSuccessor(nodes.subList(0, nodes.indexOf(lane.getNode())));
+    if (candidate != successor) {
+      successor = candidate;
+      successorSinceNs = lane.getNowNs();
+    }
+    long minStableNs = successor == nodes.get(0) ? MIN_STABLE_NS : MIN_STABLE_SUBSTITUTE_NS;
+    Health health = getHealth(successor);
+    if (health.equals(Health.UNFIT) || health.isMuchWorseThan(ownHealth)) {
+      successorSinceNs = Math.max(successorSinceNs, lane.getNowNs() + STAGGER_NS - minStableNs);
+    }
+    // Shards move at different times, so that only a small part of the traffic waits at once.
+    long stableNs = minStableNs + context.shard() % STAGGER_STEPS * STAGGER_NS;
+    if (lane.getNowNs() - successorSinceNs >= stableNs) {
+      startHandover(successor);
+    }
+  }
 
-private int findSuccessor(List<Integer> candidates) {
-return candidates.stream().filter(context.replica()::canTransferLeadership).findFirst().orElse(-1);
-}
+  private int findSuccessor(List<Integer> candidates) {
+    return candidates.stream()
+        .filter(context.replica()::canTransferLeadership)
+        .findFirst()
+        .orElse(-1);
+  }
 
-private Health getHealth(int node) {
-return context.replica().getHealth(node);
-}
+  private Health getHealth(int node) {
+    return context.replica().getHealth(node);
+  }
 
-private void startHandover(int node) {
-if (node >= 0) {
-successor = node;
-enterStep(Step.DRAINING);
-}
-}
+  private void startHandover(int node) {
+    if (node >= 0) {
+      successor = node;
+      enterStep(Step.DRAINING);
+    }
+  }
 
-boolean isInProgress() {
+  boolean isInProgress() {
     return step != Step.LEADING;
   }
 
@@ -128,8 +135,8 @@ boolean isInProgress() {
       lane.getMetrics().countEvent("leadership_handover_abandoned");
       enterStep(Step.LEADING);
       successorSinceNs = lane.getNowNs();
-lastHealthyNs = lane.getNowNs();
-announcer.run();
+      lastHealthyNs = lane.getNowNs();
+      announcer.run();
     }
   }
 
