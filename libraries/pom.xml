@@ -14,6 +14,7 @@
     <module>client</module>
     <module>participant</module>
     <module>runtime</module>
+    <module>venue-sdk</module>
   </modules>
 
   <build>

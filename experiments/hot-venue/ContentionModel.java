@@ -21,10 +21,12 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueSettings;
+import io.leglock.sdk.VenueEngine;
+import io.leglock.sdk.VenueSetup;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.ShardArchive;
 import io.leglock.venue.SimulatedVenue;
-import io.leglock.venue.VenueEngine;
+import io.leglock.venue.book.Market;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -166,16 +168,13 @@ public final class ContentionModel {
                       random.nextLong(),
                       (output, engineMetrics) ->
                           new VenueEngine(
-                              venue,
-                              topology,
-                              settings,
+                              new VenueSetup(
+                                  venue, topology, settings, random, engineMetrics, Runnable::run, nowNs),
+                              Market::open,
                               ParticipantSettings.DEFAULT,
                               output,
                               log,
-                              random,
-                              engineMetrics,
-                              clock,
-                              nowNs)));
+                              clock)));
     } else {
       cluster.addActor(
           address,

@@ -7,17 +7,12 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>leglock-venue-simulator</artifactId>
-  <description>Order books, throttles and latency around a participant</description>
+  <description>Simulated order books and latency on the venue SDK</description>
 
   <dependencies>
     <dependency>
       <groupId>io.leglock</groupId>
-      <artifactId>leglock-runtime</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.leglock</groupId>
-      <artifactId>leglock-participant</artifactId>
+      <artifactId>leglock-venue-sdk</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

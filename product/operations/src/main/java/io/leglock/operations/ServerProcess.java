@@ -53,13 +53,7 @@ public final class ServerProcess {
     if (owner == null) {
       command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "setsid" : "nohup");
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JvmOptions.listLocalClusterOptions(config));
-    if (owner != null) {
-      // Covers a parent that dies before the watchdog has this PID.
-      command.add("-D" + ServerRunner.OWNER_PID_PROPERTY + "=" + ProcessHandle.current().pid());
-    }
-    command.add(config.isCoordinator() ? ServerMain.class.getName() : SIMULATOR_MAIN_CLASS);
+    command.addAll(createCommand(owner != null));
     command.addAll(List.of(directory.configFile().toString(), config.name()));
     Path logFile = directory.getLogFile(config.name());
     ProcessBuilder builder =
@@ -85,6 +79,23 @@ public final class ServerProcess {
     earlierCpuTime = earlierCpuTime.plus(currentCpuTime);
     currentCpuTime = Duration.ZERO;
     return child.toHandle();
+  }
+
+  /** The variable {@code LEGLOCK_V01_COMMAND} replaces the simulator of venue V01. */
+  private List<String> createCommand(boolean isOwned) {
+    String venueCommand = System.getenv("LEGLOCK_" + config.name() + "_COMMAND");
+    if (!config.isCoordinator() && venueCommand != null && !venueCommand.isBlank()) {
+      return List.of("sh", "-fc", "exec " + venueCommand + " \"$@\"", "sh");
+    }
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(JvmOptions.listLocalClusterOptions(config));
+    if (isOwned) {
+      // Covers a parent that dies before the watchdog has this PID.
+      command.add("-D" + ServerRunner.OWNER_PID_PROPERTY + "=" + ProcessHandle.current().pid());
+    }
+    command.add(config.isCoordinator() ? ServerMain.class.getName() : SIMULATOR_MAIN_CLASS);
+    return command;
   }
 
   /** Sends SIGKILL or SIGTERM if the process runs, without waiting. */

@@ -1,14 +1,15 @@
 package io.leglock.venue;
 
 import io.leglock.participant.ParticipantSettings;
-import io.leglock.protocol.actor.Actor;
-import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
-import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueSettings;
+import io.leglock.sdk.FilteredEngine;
+import io.leglock.sdk.VenueEngine;
+import io.leglock.sdk.VenueSetup;
 import io.leglock.storage.log.DurableLog;
+import io.leglock.venue.book.Market;
 import io.leglock.venue.link.LatencyInjector;
 import java.util.Random;
 import java.util.function.LongSupplier;
@@ -22,13 +23,9 @@ import java.util.function.LongSupplier;
  * network <-  outbound delay   <-  participant - market
  * </pre>
  */
-public final class SimulatedVenue implements Actor {
+public final class SimulatedVenue extends FilteredEngine {
   /** Work that shares a tick shares one wake-up, one fsync and one socket write. */
   public static final int TICK_NS = 2_000_000;
-
-  private final VenueEngine engine;
-  private final LatencyInjector injector;
-  private long pollNs;
 
   /** Creates a venue with {@link ParticipantSettings#DEFAULT}. */
   public SimulatedVenue(
@@ -65,54 +62,11 @@ public final class SimulatedVenue implements Actor {
       Metrics metrics,
       LongSupplier hostMicros,
       long nowNs) {
-    engine =
-        new VenueEngine(
-            venue,
-            topology,
-            settings,
-            participantSettings,
-            this::sendMessage,
-            log,
-            random,
-            metrics,
-            hostMicros,
-            nowNs);
-    injector =
-        new LatencyInjector(
-            settings.latency(), TICK_NS, network, engine, random.nextLong(), metrics);
-  }
-
-  @Override
-  public void onMessage(Address sender, Message message, long nowNs) {
-    injector.onMessage(sender, message, nowNs);
-  }
-
-  @Override
-  public void onDisconnect(Address peer, long nowNs) {
-    injector.onDisconnect(peer, nowNs);
-  }
-
-  @Override
-  public long poll(long nowNs) {
-    pollNs = nowNs;
-    return injector.poll(nowNs);
-  }
-
-  /** Applies all of {@code settings}, or throws and applies none. Poll the venue afterwards. */
-  public void updateSettings(VenueSettings settings) {
-    engine.updateSettings(settings);
-    injector.updateSettings(settings.latency());
-  }
-
-  public VenueEngine getEngine() {
-    return engine;
-  }
-
-  public LatencyInjector getInjector() {
-    return injector;
-  }
-
-  private void sendMessage(Address receiver, Message message) {
-    injector.sendMessage(receiver, message, pollNs);
+    super(
+        new VenueSetup(venue, topology, settings, random, metrics, Runnable::run, nowNs),
+        LatencyInjector.createFactory(TICK_NS),
+        network,
+        (setup, output) ->
+            new VenueEngine(setup, Market::open, participantSettings, output, log, hostMicros));
   }
 }

@@ -1,19 +1,22 @@
 package io.leglock.venue.book;
 
-import io.leglock.participant.Liquidity;
+import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.runtime.config.VenueSettings;
+import io.leglock.sdk.Venue;
+import io.leglock.sdk.VenueSetup;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToLongFunction;
 
 /**
  * Order books in which makers and outside takers trade. It has no timer: each call first runs, in
  * time order, the events that fell due since the previous call.
  */
-public final class Market implements Liquidity {
+public final class Market implements Venue {
   /** Bounds the work after an idle period. Makers would have replaced any older trade. */
   private static final long MAX_CATCH_UP_NS = 100_000_000;
 
@@ -28,6 +31,7 @@ public final class Market implements Liquidity {
   private double takersPerSecond;
   private long replenishNs;
   private long nextEventNs;
+  private AtomicLong lockedLotsGauge = new AtomicLong();
 
   public Market(
       int symbolCount, VenueSettings.Books settings, SplittableRandom random, long nowNs) {
@@ -39,6 +43,28 @@ public final class Market implements Liquidity {
         Math.min(MID_MOVES_PER_SYMBOL_SECOND * symbolCount, MAX_MID_MOVES_PER_SECOND);
     this.nextEventNs = Long.MAX_VALUE;
     updateSettings(settings, nowNs);
+  }
+
+  public static Market open(VenueSetup setup) {
+    Market market =
+        new Market(
+            setup.topology().catalog().symbolCount(),
+            setup.settings().books(),
+            new SplittableRandom(setup.random().nextLong()),
+            setup.nowNs());
+    market.lockedLotsGauge = setup.metrics().getGauge("locked_lots");
+    return market;
+  }
+
+  @Override
+  public long poll(long nowNs) {
+    lockedLotsGauge.lazySet(getLockedLots());
+    return Actor.NO_DEADLINE;
+  }
+
+  @Override
+  public void updateSettings(VenueSettings venueSettings, long nowNs) {
+    updateSettings(venueSettings.books(), nowNs);
   }
 
   public void updateSettings(VenueSettings.Books settings, long nowNs) {

@@ -8,6 +8,7 @@ import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueSettings;
+import io.leglock.sdk.LinkFilter;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -15,7 +16,7 @@ import java.util.SplittableRandom;
  * Delays everything between the network and a venue's engine. A message between two venues is
  * delayed once, by its receiver.
  */
-public final class LatencyInjector implements Actor {
+public final class LatencyInjector implements LinkFilter {
   /** News of a connection, which crosses the same slow link as a message. */
   private enum LinkEvent {
     DISCONNECTED
@@ -70,6 +71,17 @@ public final class LatencyInjector implements Actor {
     delayLines = List.of(outbound, inbound, disconnects);
   }
 
+  public static LinkFilter.Factory createFactory(int tickNs) {
+    return (network, engine, setup) ->
+        new LatencyInjector(
+            setup.settings().latency(),
+            tickNs,
+            network,
+            engine,
+            setup.random().nextLong(),
+            setup.metrics());
+  }
+
   /** {@code nowNs} may precede the last poll, if the host slept while the message arrived. */
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
@@ -83,7 +95,7 @@ public final class LatencyInjector implements Actor {
     disconnects.addMessage(peer, LinkEvent.DISCONNECTED, nowNs);
   }
 
-  /** Takes a message that the engine sent at {@code sentNs}. */
+  @Override
   public void sendMessage(Address receiver, Message message, long sentNs) {
     if (receiver.role() == Address.Role.VENUE) {
       network.send(receiver, message);
@@ -116,7 +128,8 @@ public final class LatencyInjector implements Actor {
   }
 
   /** Applies to later messages. Those in flight keep their delay. */
-  public void updateSettings(VenueSettings.Latency latency) {
-    delayLines.forEach(line -> line.updateSettings(latency));
+  @Override
+  public void updateSettings(VenueSettings settings) {
+    delayLines.forEach(line -> line.updateSettings(settings.latency()));
   }
 }

@@ -1,6 +1,5 @@
 package io.leglock.venue.warmup;
 
-import io.leglock.participant.Participant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
@@ -10,13 +9,10 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Prices;
 import io.leglock.protocol.group.Side;
-import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueSettings;
 import io.leglock.runtime.warmup.ClassPreloader;
 import io.leglock.runtime.warmup.MemoryCluster;
-import io.leglock.storage.log.DurableLog;
-import io.leglock.transport.ActorHost;
 import io.leglock.venue.SimulatedVenue;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,8 +55,7 @@ public final class VenueWarmUp {
 
   /** Returns whether every lock ended, some by CONFIRM and some by a ballot. */
   public static boolean warmUpVenue() {
-    ClassPreloader.preloadModules(
-        Message.class, ActorHost.class, DurableLog.class, Participant.class, SimulatedVenue.class);
+    ClassPreloader.preloadModules(SimulatedVenue.class);
     return new VenueWarmUp().runTerms();
   }
 

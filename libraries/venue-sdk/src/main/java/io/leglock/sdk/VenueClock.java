@@ -1,4 +1,4 @@
-package io.leglock.venue;
+package io.leglock.sdk;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.runtime.config.VenueSettings;

@@ -1,4 +1,4 @@
-package io.leglock.venue;
+package io.leglock.sdk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.leglock.venue.session;
+package io.leglock.sdk.session;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;

@@ -1,4 +1,4 @@
-package io.leglock.venue.session;
+package io.leglock.sdk.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

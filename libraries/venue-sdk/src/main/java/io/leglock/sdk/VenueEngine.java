@@ -1,4 +1,4 @@
-package io.leglock.venue;
+package io.leglock.sdk;
 
 import io.leglock.participant.Participant;
 import io.leglock.participant.ParticipantSettings;
@@ -9,58 +9,52 @@ import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueSettings;
+import io.leglock.sdk.session.SessionLayer;
 import io.leglock.storage.log.DurableLog;
-import io.leglock.venue.book.Market;
-import io.leglock.venue.session.SessionLayer;
 import java.util.BitSet;
 import java.util.Optional;
-import java.util.Random;
-import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
- * A simulated venue without its latency: sessions, a {@link Participant} and a market. The last two
- * run on the venue's faulty clock. Throttle windows run on the host's.
+ * A venue as an actor: sessions, a {@link Participant} and the {@link Venue}'s books. The last two
+ * run on the venue's clock, which tests can skew. Throttle windows run on the host's.
  */
 public final class VenueEngine implements Actor {
   private final VenueClock clock;
-  private final Market market;
+  private final Venue books;
   private final Participant participant;
   private final SessionLayer sessions;
-  private final AtomicLong lockedLotsGauge;
   private final BitSet waitingShards = new BitSet();
   private volatile int firstWaitingShard;
   private long hostNs;
   private long timerNs;
 
   public VenueEngine(
-      int venue,
-      Topology topology,
-      VenueSettings settings,
+      VenueSetup setup,
+      Venue.Factory factory,
       ParticipantSettings participantSettings,
       Network network,
       DurableLog log,
-      Random random,
-      Metrics metrics,
-      LongSupplier hostMicros,
-      long nowNs) {
+      LongSupplier hostMicros) {
+    Topology topology = setup.topology();
+    VenueSettings settings = setup.settings();
+    Metrics metrics = setup.metrics();
+    long nowNs = setup.nowNs();
     int shardCount = topology.shards().size();
     clock = new VenueClock(settings.clock(), nowNs);
     setTime(nowNs);
-    SplittableRandom marketRandom = new SplittableRandom(random.nextLong());
-    market = new Market(topology.catalog().symbolCount(), settings.books(), marketRandom, timerNs);
+    books = factory.openVenue(setup);
     LongSupplier venueMicros =
         () -> hostMicros.getAsLong() + clock.getWallClockErrorNs(hostNs) / 1_000;
     participant =
         new Participant(
-            venue,
+            setup.venue(),
             topology,
             participantSettings,
-            market,
+            books,
             network,
             log,
-            random,
+            setup.random(),
             metrics,
             hostMicros,
             venueMicros,
@@ -74,7 +68,6 @@ public final class VenueEngine implements Actor {
             participant::getProgress,
             network,
             metrics);
-    lockedLotsGauge = metrics.getGauge("locked_lots");
     waitingShards.set(0, shardCount);
     updateSettings(settings);
   }
@@ -103,17 +96,17 @@ public final class VenueEngine implements Actor {
   public long poll(long nowNs) {
     setTime(nowNs);
     long sessionDeadlineNs = sessions.poll(nowNs);
-    long participantDeadlineNs = clock.toHostDeadlineNs(participant.poll(timerNs), nowNs);
-    lockedLotsGauge.lazySet(market.getLockedLots());
+    long participantDeadlineNs =
+        clock.toHostDeadlineNs(Math.min(participant.poll(timerNs), books.poll(timerNs)), nowNs);
     return Math.min(sessionDeadlineNs, participantDeadlineNs);
   }
 
-  /** Applies all of {@code settings} but the latency, or throws and applies none. */
+  /** Applies all of {@code settings}, or throws and applies none. */
   public void updateSettings(VenueSettings settings) {
     sessions.updateSettings(settings.throttle());
     // Peers are assumed to have the same limit. A stricter peer rejects, and ballots retransmit.
     participant.setPeerWindowLimit(settings.throttle().windowLimit());
-    market.updateSettings(settings.books(), timerNs);
+    books.updateSettings(settings, timerNs);
     clock.updateSettings(settings.clock(), hostNs);
   }
 

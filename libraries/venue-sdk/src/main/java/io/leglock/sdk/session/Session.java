@@ -1,4 +1,4 @@
-package io.leglock.venue.session;
+package io.leglock.sdk.session;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.commit.GroupMessage;

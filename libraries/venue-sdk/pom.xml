@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.leglock</groupId>
+    <artifactId>leglock-libraries</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>leglock-venue-sdk</artifactId>
+  <description>Runs a venue: sessions, throttle, TLS, ledger, recovery, health and metrics</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.leglock</groupId>
+      <artifactId>leglock-participant</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leglock</groupId>
+      <artifactId>leglock-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
