@@ -8,6 +8,7 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
@@ -56,6 +57,9 @@ public final class LeglockClient implements AutoCloseable {
 
   /** Separate, so that the kill switch works while submissions fill the client. */
   private final Semaphore clusterPermits = new Semaphore(MAX_OPEN_CLUSTER_REQUESTS);
+
+  private final MarketCache marketCache =
+      new MarketCache(this::getTopology, this::startClusterRequest);
 
   private LeglockClient(HostSettings hostSettings, ClientSettings settings) {
     resultTimeoutNs = settings.resultTimeout().toNanos();
@@ -123,6 +127,14 @@ public final class LeglockClient implements AutoCloseable {
   public CompletableFuture<Topology> getTopology() {
     return startClusterRequest(ClusterRequest.forTopology(ActorHost.getNowNs() + resultTimeoutNs))
         .thenApply(reply -> Objects.requireNonNull(((Welcome) reply).topology()));
+  }
+
+  /**
+   * Returns the cluster's current markets, which create groups from names. It fetches only the
+   * tables that have changed since the last call.
+   */
+  public CompletableFuture<Markets> getMarkets() {
+    return marketCache.getMarkets(ActorHost.getNowNs() + resultTimeoutNs);
   }
 
   /** Reads one page of each shard's outcomes after {@code cursor}, for the token's accounts. */
@@ -236,7 +248,7 @@ public final class LeglockClient implements AutoCloseable {
       Group group, String tokenName, Duration startTimeout, boolean mayBlock) {
     // A null must fail on the caller's thread, and a retry must send the same legs.
     Objects.requireNonNull(group.id().text(), "id");
-    Group snapshot = new Group(group.id(), List.copyOf(group.legs()));
+    Group snapshot = new Group(group.id(), List.copyOf(group.legs()), group.maxNetCost());
     snapshot.legs().forEach(leg -> Objects.requireNonNull(leg.side(), "side"));
     long startTimeoutNs = TimeUnit.NANOSECONDS.convert(startTimeout);
     long nowNs = ActorHost.getNowNs();

@@ -84,7 +84,7 @@ public final class Participant implements Actor {
     outbox = new Outbox(ledger, network, peerPacer, metrics);
     syncDelay = new SyncDelaySampler(ledger);
     lockTable = new LockTable(liquidity, ledger, settings.maxOpenLocks(), metrics);
-    int witness = Witnesses.findWitness(venue, topology.catalog().venueCount());
+    int witness = Witnesses.findWitness(venue, topology.catalog().manifest().initialVenueCount());
     witnessLink = new WitnessLink(witness, lockTable, outbox, peerPacer, metrics);
     // The time keeps incarnations distinct even if the host reuses the seed of random.
     long incarnation = (random.nextLong() ^ hostMicros.getAsLong()) & Long.MAX_VALUE;

@@ -3,6 +3,7 @@ package io.leglock.runtime;
 import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.FixedSettings;
+import io.leglock.runtime.config.MarketDirectory;
 import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.log.LogQuarantine;
 import java.io.IOException;
@@ -142,6 +143,7 @@ final class DataDirectory implements AutoCloseable {
     return !fileName.startsWith(".")
         && !fileName.startsWith(LogQuarantine.DIRECTORY_PREFIX)
         && !fileName.equals(IDENTITY_FILE)
+        && !fileName.equals(MarketDirectory.NAME)
         && !fileName.equals("lost+found");
   }
 

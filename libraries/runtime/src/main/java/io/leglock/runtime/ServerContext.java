@@ -161,7 +161,6 @@ public final class ServerContext implements AutoCloseable {
     return new NodeInfo(
         self.name(),
         metrics,
-        configStore.getConfig().toTopology().catalog(),
         self.isCoordinator() ? configStore : createVenuePolicy(),
         this::listHttpUrls,
         waitReason,

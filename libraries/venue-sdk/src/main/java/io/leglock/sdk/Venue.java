@@ -2,6 +2,7 @@ package io.leglock.sdk;
 
 import io.leglock.participant.Liquidity;
 import io.leglock.protocol.actor.Actor;
+import io.leglock.protocol.market.MarketTable;
 import io.leglock.runtime.config.VenueSettings;
 
 /**
@@ -21,4 +22,10 @@ public interface Venue extends Liquidity {
   default long poll(long nowNs) {
     return Actor.NO_DEADLINE;
   }
+
+  /**
+   * Receives this venue's named instruments at start and after each config change. A leg's symbol
+   * less {@code Catalog.FIRST_NAMED_INDEX} is the index of its definition.
+   */
+  default void updateInstruments(MarketTable instruments, long nowNs) {}
 }

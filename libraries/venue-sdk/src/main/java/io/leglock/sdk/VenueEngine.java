@@ -6,6 +6,7 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueSettings;
@@ -113,6 +114,10 @@ public final class VenueEngine implements Actor {
   /** Steps the venue's clock forward or backward. Poll the venue afterwards. */
   public void stepClock(long deltaNs) {
     clock.applyStep(deltaNs);
+  }
+
+  public void updateInstruments(MarketTable instruments) {
+    books.updateInstruments(instruments, timerNs);
   }
 
   public void updateTopology(Topology topology) {

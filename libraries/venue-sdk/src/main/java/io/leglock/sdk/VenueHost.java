@@ -6,6 +6,7 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.Server;
@@ -167,7 +168,7 @@ public final class VenueHost implements Server {
 
   @Override
   public Optional<String> findWaitReason() {
-    return engine.actor().findWaitReason();
+    return engine.actor().findWaitReason().or(context.configStore::findMissingTableReason);
   }
 
   @Override
@@ -175,6 +176,9 @@ public final class VenueHost implements Server {
     Topology topology = config.toTopology();
     filter.host().updateTopology(topology);
     engine.runOnActor(actor -> actor.updateTopology(topology));
+    MarketTable instruments =
+        context.configStore.getMarkets().getInstruments(context.self.getIndex());
+    engine.runOnActor(actor -> actor.updateInstruments(instruments));
     VenueSettings settings = config.getProcess(context.self.name()).getVenueSettings();
     if (!settings.equals(configuredSettings)) {
       configuredSettings = settings;

@@ -68,12 +68,13 @@ final class ClusterCommand {
       @Mixin ClusterSizeOptions size,
       @Mixin ProcessSelection selection) {
     ClusterDirectory directory = option.getDirectory();
-    if (!directory.hasConfig() && selection.selectsAll()) {
+    boolean isNewCluster = !directory.hasConfig() && selection.selectsAll();
+    if (isNewCluster) {
       Provisioner.provisionLocal(directory, size.createSpec(1));
     }
     try (LocalCluster cluster = LocalCluster.openDetached(directory)) {
       ClusterConfig config = cluster.getConfig();
-      size.requireMatch(config);
+      size.requireMatch(config, isNewCluster);
       if (selection.selectsAll()) {
         startAllProcesses(cluster);
       } else {

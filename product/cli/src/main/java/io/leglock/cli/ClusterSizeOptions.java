@@ -1,6 +1,7 @@
 package io.leglock.cli;
 
 import io.leglock.operations.ClusterSpec;
+import io.leglock.operations.MarketsFileReader;
 import io.leglock.runtime.config.ClusterConfig;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -14,6 +15,12 @@ import picocli.CommandLine.Option;
 final class ClusterSizeOptions {
   @Option(names = "--venues", paramLabel = "N", description = "Venues (default: 4).")
   private @Nullable Integer venueCount;
+
+  @Option(
+      names = "--markets",
+      paramLabel = "FILE",
+      description = "Named venues, instruments and accounts in YAML or JSON, in place of --venues.")
+  private @Nullable Path marketsFile;
 
   @Option(
       names = "--nodes",
@@ -79,6 +86,13 @@ final class ClusterSizeOptions {
     Optional.ofNullable(lockTtlMs).ifPresent(spec::setLockTtlMs);
     Optional.ofNullable(tls).ifPresent(spec::setTls);
     Optional.ofNullable(fix).ifPresent(spec::setFix);
+    if (marketsFile != null) {
+      if (venueCount != null || scenarioFile != null) {
+        throw new IllegalArgumentException(
+            "--markets lists the venues: omit --venues and --scenario");
+      }
+      spec.setMarkets(MarketsFileReader.readFile(marketsFile).createMarkets());
+    }
     spec.setFaultControl(Objects.requireNonNullElse(faultControl, false));
     return spec;
   }
@@ -105,8 +119,12 @@ final class ClusterSizeOptions {
   }
 
   /** Throws if an option contradicts the existing cluster, in which it could have no effect. */
-  void requireMatch(ClusterConfig config) {
-    requireEqual("--venues", venueCount, config.venues().size());
+  void requireMatch(ClusterConfig config, boolean isNewCluster) {
+    requireEqual("--venues", venueCount, config.toCatalog().manifest().initialVenueCount());
+    if (marketsFile != null && !isNewCluster) {
+      System.err.println(
+          "The existing cluster keeps its markets: `leglock markets apply` changes them.");
+    }
     requireEqual("--nodes", nodeCount, config.coordinators().size());
     requireEqual("--shards", shardCount, config.shards().size());
     requireEqual("--replicas", replicaCount, config.shards().get(0).nodes().size());

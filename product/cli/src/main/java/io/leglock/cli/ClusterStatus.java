@@ -38,11 +38,13 @@ record ClusterStatus(
   /**
    * One process.
    *
+   * @param venue the name under which a venue trades, or null for a coordinator node
    * @param pid null unless {@code cluster up} started it on this machine and it runs
    */
   record ProcessStatus(
       String name,
       String role,
+      @Nullable String venue,
       @Nullable Long pid,
       String httpUrl,
       String dataDirectory,
@@ -119,7 +121,8 @@ record ClusterStatus(
 
   private static String formatAddresses(ProcessStatus process) {
     if (!process.role().equals("coordinator")) {
-      return process.httpUrl();
+      return process.httpUrl()
+          + (process.name().equals(process.venue()) ? "" : "  " + process.venue());
     }
     return process.httpUrl()
         + "  "
@@ -139,6 +142,7 @@ record ClusterStatus(
     return new ProcessStatus(
         process.name(),
         process.getRole(),
+        process.isCoordinator() ? null : cluster.getConfig().getDisplayName(process),
         pid.isPresent() ? pid.getAsLong() : null,
         cluster.getConfig().getHttpUrl(process),
         cluster.getDataDirectory(process.name()).toString(),

@@ -2,13 +2,12 @@ package io.leglock.cli;
 
 import io.leglock.client.LeglockClient;
 import io.leglock.operations.ClusterException;
-import io.leglock.protocol.group.NameFormat;
-import io.leglock.runtime.config.AccountRanges;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +41,12 @@ final class KillSwitchCommand implements Runnable {
   public void run() {
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config = directory.readConfigOrFallback();
-    int accountIndex = LeglockClient.ALL_ACCOUNTS;
-    if (account != null) {
-      accountIndex = NameFormat.ACCOUNT.parse(account.toUpperCase(Locale.ROOT));
-      AccountRanges.requireKnown(account, config.accountCount());
-    }
+
     try (LeglockClient client = directory.connectClient(config, directory.readAdminToken())) {
+      int accountIndex =
+          account == null
+              ? LeglockClient.ALL_ACCOUNTS
+              : parseAccount(client.getMarkets().join(), account);
       Duration age = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
       client.setHalted(accountIndex, position == Position.ON, age).join();
     } catch (CompletionException e) {
@@ -59,5 +58,11 @@ final class KillSwitchCommand implements Runnable {
     System.err.printf(
         "The kill switch for %s is %s.%n",
         Objects.requireNonNullElse(account, "all accounts"), position);
+  }
+
+  private static int parseAccount(Markets markets, String name) {
+    GroupId id = markets.createId(name, name);
+    markets.getCatalog().validateId(id);
+    return id.account();
   }
 }

@@ -26,6 +26,7 @@ import picocli.CommandLine.Command;
       NodeCommand.class,
       TokenCommand.class,
       LimitCommand.class,
+      MarketsCommand.class,
       KillSwitchCommand.class,
       CommandLine.HelpCommand.class,
     })

@@ -2,6 +2,7 @@ package io.leglock.cli;
 
 import io.leglock.operations.ClusterOperator;
 import io.leglock.operations.ConfigClient;
+import io.leglock.operations.MarketOperator;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.time.Duration;
@@ -24,6 +25,10 @@ final class OperatorOptions {
 
   ClusterOperator createOperator() {
     return new ClusterOperator(getDirectory(), getTimeout(), System.err::println);
+  }
+
+  MarketOperator createMarketOperator() {
+    return new MarketOperator(getDirectory(), getTimeout(), System.err::println);
   }
 
   ConfigClient createConfigClient() {

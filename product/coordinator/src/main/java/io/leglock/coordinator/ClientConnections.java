@@ -1,21 +1,26 @@
 package io.leglock.coordinator;
 
 import io.leglock.coordinator.state.ShardState;
+import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.Submitter;
+import io.leglock.protocol.market.MarketTable;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.LeaderNotice;
+import io.leglock.protocol.message.client.MarketTableQuery;
+import io.leglock.protocol.message.client.MarketTableReply;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.Submit;
@@ -80,6 +85,12 @@ final class ClientConnections {
         .forEach((client, credential) -> applyToken(client, credential.token()));
   }
 
+  /** Sends the topology without waiting for each client's next Hello. */
+  void broadcastTopology() {
+    Welcome welcome = new Welcome(0, lane.nowNs, lane.topology);
+    credentials.keySet().forEach(client -> lane.getNetwork().send(client, welcome));
+  }
+
   void broadcastNotice(LeaderNotice notice) {
     credentials.keySet().forEach(client -> lane.getNetwork().send(client, notice));
   }
@@ -115,13 +126,19 @@ final class ClientConnections {
   private void routeRequest(Requester requester, Grant grant, ClientRequest request) {
     Catalog catalog = lane.topology.catalog();
     if (request instanceof Submit submit) {
-      catalog.validateGroup(submit.group());
+      // Expired markets may lack a new name. The client is then redirected.
+      if (!isPolicyExpired()) {
+        catalog.validateGroup(submit.group());
+        lane.policy.markets().validateDefinitions(submit.group());
+      }
       ShardReplica shard = findShardOrReply(requester, grant, submit.group().id());
       if (shard != null) {
         submitGroup(shard, requester, grant, submit);
       }
     } else if (request instanceof StatusQuery query) {
-      catalog.validateId(query.id());
+      if (!isPolicyExpired()) {
+        catalog.validateId(query.id());
+      }
       ShardReplica shard = findShardOrReply(requester, grant, query.id());
       if (shard != null) {
         shard.readStatus(requester, query.id());
@@ -138,12 +155,17 @@ final class ClientConnections {
       if (shard != null) {
         shard.changeTradeDate(requester, dates.change());
       }
+    } else if (request instanceof MarketTableQuery query) {
+      sendMarketTable(requester, grant, query.hash());
     } else if (!grant.admin()) {
       requester.sendError(
           ErrorCode.FORBIDDEN, "token \"" + grant.name() + "\" is not an admin token");
     } else if (request instanceof HaltRequest halt) {
-      requireInRange(
-          "account", halt.account(), ShardState.ALL_ACCOUNTS, catalog.accountCount() - 1L);
+      if (lane.policy.markets().getAccounts().findEntry(halt.account() - Catalog.FIRST_NAMED_INDEX)
+          == null) {
+        requireInRange(
+            "account", halt.account(), ShardState.ALL_ACCOUNTS, catalog.accountCount() - 1L);
+      }
       ShardReplica shard = findShardOrReply(requester, halt.shard());
       if (shard != null) {
         shard.setHalted(requester, halt);
@@ -167,6 +189,26 @@ final class ClientConnections {
     }
   }
 
+  private void sendMarketTable(Requester requester, Grant grant, String hash) {
+    Markets markets = lane.policy.markets();
+    MarketTable table = markets.getTablesByHash().get(hash);
+    if (isPolicyExpired()) {
+      requester.sendError(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
+    } else if (table == null) {
+      requester.sendError(
+          ErrorCode.NOT_FOUND, "the node has other markets than the client's topology");
+    } else {
+      boolean needsMask =
+          table.equals(markets.getAccounts())
+              && !grant.admin()
+              && !grant.accounts().contains(AccountRange.ALL);
+      requester.sendReply(
+          new MarketTableReply(
+              requester.requestId(),
+              needsMask ? table.encodeVisibleAccounts(grant::allowsAccount) : table.getBytes()));
+    }
+  }
+
   private @Nullable ShardReplica findShardOrReply(Requester requester, Grant grant, GroupId id) {
     if (!grant.allowsAccount(id.account()) && !isPolicyExpired()) {
       requester.sendError(
@@ -174,7 +216,7 @@ final class ClientConnections {
           "token \""
               + grant.name()
               + "\" does not cover account "
-              + NameFormat.ACCOUNT.format(id.account()));
+              + lane.policy.markets().formatAccount(id.account()));
       return null;
     }
     return findShardOrReply(requester, id.computeShard(lane.topology.shards().size()));

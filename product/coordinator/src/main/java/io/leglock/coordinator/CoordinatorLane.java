@@ -65,9 +65,13 @@ public final class CoordinatorLane implements Actor {
   }
 
   public void updateConfiguration(Topology topology, AccessPolicy policy) {
+    boolean hasNewCatalog = !topology.catalog().equals(context.topology.catalog());
     context.topology = topology;
     context.policy = policy;
     clients.refreshGrants();
+    if (hasNewCatalog) {
+      clients.broadcastTopology();
+    }
     applyPlacement();
   }
 

@@ -130,7 +130,7 @@ final class ShardReplica implements ReplicatedStateMachine {
       if (localLeader != null) {
         localLeader.submitGroup(requester, submit);
       }
-    } else if (archived.group().equals(submit.group())) {
+    } else if (lane.policy.markets().haveSameTerms(archived.group(), submit.group())) {
       requester.sendOutcome(archived.outcome());
     } else {
       requester.sendConflict(submit.group().id());

@@ -15,7 +15,9 @@ import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Throttled;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -122,9 +124,9 @@ class AdmissionTest {
   void appliesEachPreTradeLimitToItsAccountOnly() {
     ScriptedShard script =
         new ScriptedShard(
-                new AccountLimits(new AccountRange(1, 1), 19, Long.MAX_VALUE, Long.MAX_VALUE),
-                new AccountLimits(new AccountRange(2, 2), 20, 299_749, Long.MAX_VALUE),
-                new AccountLimits(new AccountRange(3, 3), 20, 299_750, 2))
+                createLimits(1, 19, "1000000", Long.MAX_VALUE),
+                createLimits(2, 20, "2997.49", Long.MAX_VALUE),
+                createLimits(3, 20, "2997.50", 2))
             .electLeader();
     // A new leader counts each account's earlier rate permits as spent.
     script.lane.nowNs += 1_000 * ScriptedShard.MILLISECOND_NS;
@@ -140,7 +142,7 @@ class AdmissionTest {
             new Rejection(
                 1,
                 ErrorCode.LIMIT_EXCEEDED,
-                "notional 2997.50 exceeds the account's limit of 2997.49"));
+                "notional 2997.50 exceeds the account's limit of 2997.49 USD"));
 
     script.submitGroup(createGroup(3, "b"));
     script.submitGroup(createGroup(3, "c"));
@@ -178,5 +180,15 @@ class AdmissionTest {
     script.submitGroup(createGroup(1, "a"));
     script.submitGroup(createGroup(2, "a"));
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.HALTED);
+  }
+
+  private static AccountLimits createLimits(
+      int account, long maxQuantity, String maxNotional, long maxRate) {
+    return new AccountLimits(
+        new AccountRange(account, account),
+        BigDecimal.valueOf(maxQuantity),
+        Map.of("USD", new BigDecimal(maxNotional)),
+        null,
+        maxRate);
   }
 }

@@ -117,7 +117,7 @@ public final class AdminClient {
   }
 
   /** A coordinator's host has no admin token, but its service token grants the same. */
-  private String readToken() {
+  String readToken() {
     if (!Files.exists(directory.getAdminTokenFile())) {
       for (ProcessConfig node : config.coordinators()) {
         if (!node.drained() && Files.exists(directory.getServiceTokenFile(node.name()))) {
@@ -128,7 +128,7 @@ public final class AdminClient {
     return directory.readAdminToken();
   }
 
-  private static <T> Map<String, T> callConcurrently(
+  static <T> Map<String, T> callConcurrently(
       List<ProcessConfig> processes, Function<String, T> call) {
     ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_REQUESTS);
     try {

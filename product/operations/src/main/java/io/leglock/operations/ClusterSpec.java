@@ -3,6 +3,8 @@ package io.leglock.operations;
 import static io.leglock.protocol.validation.FieldChecks.requireRange;
 
 import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.VenueSettings;
@@ -25,6 +27,7 @@ public final class ClusterSpec {
   boolean fix;
   @Nullable Boolean tls;
   @Nullable String secret;
+  @Nullable Markets markets;
   private int replicaCount;
   private int shardCount;
   private IntFunction<VenueSettings> venueSettings = venue -> createDefaultSettings();
@@ -74,6 +77,15 @@ public final class ClusterSpec {
   public ClusterSpec setAccountCount(int count) {
     accountCount = count;
     return this;
+  }
+
+  /** Replaces the numbered venues, symbols and accounts with those of {@code newMarkets}. */
+  public ClusterSpec setMarkets(Markets newMarkets) {
+    markets = newMarkets;
+    Catalog catalog = newMarkets.getCatalog();
+    return setVenueCount(catalog.venueCount())
+        .setSymbolCount(catalog.symbolCount())
+        .setAccountCount(catalog.accountCount());
   }
 
   public ClusterSpec setFaultControl(boolean enabled) {

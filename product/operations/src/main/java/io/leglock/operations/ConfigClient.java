@@ -69,7 +69,8 @@ public final class ConfigClient {
 
   /**
    * Commits {@code change} of the cluster's config, repeating it after a concurrent change. If it
-   * revokes a token or changes a limit, returns only once no process can serve the previous one.
+   * revokes a token or changes a limit or the markets, returns only once no process can serve the
+   * previous one.
    */
   public ClusterConfig changeConfig(UnaryOperator<ClusterConfig> change) {
     ClusterConfig current;
@@ -85,6 +86,7 @@ public final class ConfigClient {
     boolean needsCompletion =
         !next.tokens().containsAll(current.tokens())
             || !next.limits().equals(current.limits())
+            || !Objects.equals(next.markets(), current.markets())
             || next.withRevision(current.revision()).equals(current);
     awaitDistribution(next, needsCompletion);
     return next;
@@ -178,7 +180,7 @@ public final class ConfigClient {
               .filter(name -> revisions.getOrDefault(name, 0L) < config.revision())
               .toList();
       if (2 * missing.size() >= nodes.size()) {
-        return "revision %d is committed, but shard %d may use earlier tokens and limits until it reaches %s"
+        return "revision %d is committed, but shard %d may use earlier tokens, limits and markets until it reaches %s"
             .formatted(config.revision(), shard, String.join(", ", missing));
       }
     }

@@ -59,6 +59,11 @@ public final class HostBundles {
     new ClusterDirectory(getBundlePath(directory, host))
         .writeConfig(isTrusted ? config : config.withoutPolicy());
     if (isTrusted) {
+      config
+          .toCatalog()
+          .manifest()
+          .listHashes()
+          .forEach(hash -> files.add(directory.getMarketDirectory().path().resolve(hash)));
 
       config.venues().forEach(venue -> files.add(directory.getVenueTokenFile(venue.name())));
     }

@@ -1,6 +1,7 @@
 package io.leglock.operations;
 
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.market.Manifest;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
@@ -70,7 +71,11 @@ public final class Provisioner {
             venues,
             shards,
             tokens,
-            List.of());
+            List.of(),
+            spec.markets == null ? null : spec.markets.getCatalog().manifest());
+    if (spec.markets != null) {
+      spec.markets.getTablesByHash().values().forEach(directory.getMarketDirectory()::writeTable);
+    }
     issueMissingCredentials(directory, config);
     // The config comes last, so a directory that has one is complete.
     directory.writeConfig(config);
@@ -142,13 +147,9 @@ public final class Provisioner {
 
   /** Writes the credentials of a new node, and returns the revision that includes it. */
   static ClusterConfig provisionNode(ClusterDirectory directory, ClusterConfig config, Host host) {
-    if (ProcessConfig.isLoopback(host.name()) != config.isLoopback()) {
-      throw new IllegalArgumentException(
-          "host %s cannot join a cluster on %s: either every host is loopback or none is"
-              .formatted(host.name(), config.coordinators().get(0).host()));
-    }
+
     List<ProcessConfig> nodes = new ArrayList<>(config.coordinators());
-    PortAllocator ports = new PortAllocator(findNextPort(config, host));
+    PortAllocator ports = new PortAllocator(findNextPort(config, host, config.laneCount() + 2));
     ProcessConfig node =
         createNode(nodes.size(), host, ports, config.laneCount(), nodes.get(0).fixPort() != 0);
     nodes.add(node);
@@ -160,7 +161,42 @@ public final class Provisioner {
     return config.withTokens(tokens).withPlacement(nodes, config.shards());
   }
 
-  private static int findNextPort(ClusterConfig config, Host host) {
+  /** Returns the revision with {@code markets}, and writes the credentials of their new venues. */
+  static ClusterConfig provisionVenues(
+      ClusterDirectory directory, ClusterConfig config, Manifest markets, Host host) {
+    List<ProcessConfig> venues = new ArrayList<>(config.venues());
+    int newCount = markets.venues().size() - venues.size();
+    if (newCount > 0) {
+      PortAllocator ports = new PortAllocator(findNextPort(config, host, 2 * newCount));
+      while (venues.size() < markets.venues().size()) {
+        int port = ports.allocatePorts(host.name(), 2);
+        ProcessConfig venue =
+            new ProcessConfig(
+                NameFormat.VENUE.format(venues.size()),
+                host.name(),
+                port,
+                port + 1,
+                0,
+                host.zone(),
+                false,
+                null,
+                venues.get(venues.size() - 1).settings());
+        if (config.usesTls()) {
+          CertificateAuthority.issueCertificate(directory, venue);
+        }
+        Tokens.issueIfMissing(directory.getVenueTokenFile(venue.name()));
+        venues.add(venue);
+      }
+    }
+    return config.withMarkets(venues, markets);
+  }
+
+  private static int findNextPort(ClusterConfig config, Host host, int portCount) {
+    if (ProcessConfig.isLoopback(host.name()) != config.isLoopback()) {
+      throw new IllegalArgumentException(
+          "host %s cannot join a cluster on %s: either every host is loopback or none is"
+              .formatted(host.name(), config.coordinators().get(0).host()));
+    }
     TreeSet<Integer> assignedPorts = new TreeSet<>();
     for (ProcessConfig process : config.listProcesses()) {
       if (process.host().equals(host.name())) {
@@ -168,7 +204,7 @@ public final class Provisioner {
       }
     }
     if (config.isLoopback()) {
-      return PortAllocator.findFreePorts(config.laneCount() + 2, assignedPorts);
+      return PortAllocator.findFreePorts(portCount, assignedPorts);
     }
     return assignedPorts.isEmpty() ? config.coordinators().get(0).port() : assignedPorts.last() + 1;
   }

@@ -99,7 +99,8 @@ class PlacementPlannerTest {
         List.of(venue),
         PlacementPlanner.planNewCluster(nodes, 2, shardCount, 3),
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   private static List<ProcessConfig> createNodes(int nodeCount, int hostCount, int zoneCount) {

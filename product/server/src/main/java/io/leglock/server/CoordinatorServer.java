@@ -138,7 +138,7 @@ final class CoordinatorServer implements Server {
   @Override
   public void applyConfig(ClusterConfig config) {
     Topology topology = config.toTopology();
-    AccessPolicy policy = config.toAccessPolicy();
+    AccessPolicy policy = context.configStore.getPolicy();
     for (ServerContext.HostedActor<CoordinatorLane> lane : lanes) {
       lane.runOnActor(
           actor -> {

@@ -82,12 +82,10 @@ public final class GatewayServer {
 
   /** The gateway has its own client, so that FIX and HTTP share no in-flight limit. */
   static void startFix(ServerContext context, int port) throws IOException {
-    ClusterConfig config = context.configStore.getConfig();
     FixSettings settings =
         new FixSettings(
             new Endpoint(context.getBindHost(), port),
             context.createHttpSettings(port).serverTls(),
-            config.toTopology().catalog(),
             context.configStore,
             FixSettings.DEFAULT_MAX_LIST_AGE);
     context.addResource(new FixGateway(settings, context.connectClient(), context.metrics));

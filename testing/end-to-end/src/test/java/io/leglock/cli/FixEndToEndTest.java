@@ -239,7 +239,7 @@ class FixEndToEndTest extends TradingFixture {
   @CsvSource({
     "58, x, 4, ABORTED: NO_LIQUIDITY",
     "54, 2, 8, Side(54) is 2",
-    "44, 1.5, 8, Price(44) is 1.5",
+    "20010, x, 8, (20010) is x",
     "100, V00, 8, legs[1].LegSecurityExchange(616) is V01",
     "99, 95, 8, StopPx(99) is 95"
   })

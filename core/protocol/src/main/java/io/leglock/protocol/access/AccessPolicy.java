@@ -1,15 +1,22 @@
 package io.leglock.protocol.access;
 
+import io.leglock.protocol.codec.Sha256;
+import io.leglock.protocol.market.Markets;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The tokens and pre-trade limits of a cluster. It holds only the SHA-256 hash of each token. */
-public record AccessPolicy(Map<String, Grant> grantsByTokenHash, List<AccountLimits> limits) {
+/**
+ * The tokens, pre-trade limits and markets of a cluster. It holds only the SHA-256 hash of each
+ * token.
+ */
+public record AccessPolicy(
+    Map<String, Grant> grantsByTokenHash, List<AccountLimits> limits, Markets markets) {
+  public AccessPolicy(Map<String, Grant> grantsByTokenHash, List<AccountLimits> limits) {
+    this(grantsByTokenHash, limits, Markets.NUMBERED);
+  }
+
   public @Nullable Grant findGrant(String token) {
     return grantsByTokenHash.get(hashToken(token));
   }
@@ -30,11 +37,6 @@ public record AccessPolicy(Map<String, Grant> grantsByTokenHash, List<AccountLim
   }
 
   public static String hashToken(String token) {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      return HexFormat.of().formatHex(digest.digest(token.getBytes(StandardCharsets.UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the JDK has no SHA-256 provider", e);
-    }
+    return Sha256.computeHex(token.getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -1,5 +1,7 @@
 package io.leglock.protocol.access;
 
+import io.leglock.protocol.market.Markets;
+
 /** A process's view of the replicated access policy. It is thread-safe. */
 public interface PolicySource {
   /** Why a process serves no trading request while {@link #hasLease} is false. */
@@ -8,6 +10,10 @@ public interface PolicySource {
 
   /** Returns the last known policy. */
   AccessPolicy getPolicy();
+
+  default Markets getMarkets() {
+    return getPolicy().markets();
+  }
 
   /** Returns whether the next call of {@link #getPolicy} includes every completed change. */
   boolean hasLease();

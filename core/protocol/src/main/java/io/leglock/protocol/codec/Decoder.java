@@ -2,6 +2,7 @@ package io.leglock.protocol.codec;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.math.BigDecimal;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * and no length prefix can exceed the bytes that remain.
  */
 public final class Decoder {
+  public static final int MAX_DECIMAL_DIGITS = 18;
+
   static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -84,6 +87,15 @@ public final class Decoder {
     return constants[ordinal];
   }
 
+  public BigDecimal readDecimal() {
+    BigDecimal value = BigDecimal.valueOf(readLong(), readInt());
+    if (Math.max(value.precision(), value.scale()) > MAX_DECIMAL_DIGITS) {
+      throw new MalformedDataException(
+          "decimal " + value + " has more than " + MAX_DECIMAL_DIGITS + " digits");
+    }
+    return value;
+  }
+
   public String readString() {
     int length = readInt();
     return new String(buffer, skipBytes(length), length, StandardCharsets.UTF_8);
@@ -99,7 +111,10 @@ public final class Decoder {
   }
 
   public <T> List<T> readList(Function<Decoder, T> elementDecoder) {
-    int count = readInt();
+    return readElements(readInt(), elementDecoder);
+  }
+
+  public <T> List<T> readElements(int count, Function<Decoder, T> elementDecoder) {
     requireRemaining(count);
     List<T> values = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {

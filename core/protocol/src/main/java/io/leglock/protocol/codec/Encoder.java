@@ -1,5 +1,6 @@
 package io.leglock.protocol.codec;
 
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -58,6 +59,13 @@ public final class Encoder {
   @SuppressWarnings("EnumOrdinal")
   public Encoder writeEnum(Enum<?> value) {
     return writeInt(value.ordinal());
+  }
+
+  /**
+   * Writes a value of at most {@link Decoder#MAX_DECIMAL_DIGITS} digits and no positive exponent.
+   */
+  public Encoder writeDecimal(BigDecimal value) {
+    return writeLong(value.unscaledValue().longValueExact()).writeInt(value.scale());
   }
 
   public Encoder writeString(String value) {

@@ -27,7 +27,9 @@ public enum AbortCode implements Encodable {
   /** The shard refused the retry of a request whose earlier attempt went unanswered. */
   NOT_ADMITTED,
   /** The fills would have exceeded the account's notional limit. */
-  LIMIT_EXCEEDED;
+  LIMIT_EXCEEDED,
+  /** The fills would have cost more than the group's {@code maxNetCost}. */
+  NET_LIMIT_EXCEEDED;
 
   private static final AbortCode[] VALUES = values();
 

@@ -3,6 +3,7 @@ package io.leglock.protocol.group;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import java.util.function.IntFunction;
 
 /** The cause of an abort. {@code legIndex} and {@code venue} are -1 if no single leg caused it. */
 public record AbortReason(AbortCode code, int legIndex, int venue) implements Encodable {
@@ -12,9 +13,13 @@ public record AbortReason(AbortCode code, int legIndex, int venue) implements En
 
   @Override
   public String toString() {
+    return formatText(NameFormat.VENUE::format);
+  }
+
+  public String formatText(IntFunction<String> venueFormatter) {
     return legIndex < 0
         ? code.name()
-        : code + " on leg " + legIndex + " at " + NameFormat.VENUE.format(venue);
+        : code + " on leg " + legIndex + " at " + venueFormatter.apply(venue);
   }
 
   @Override

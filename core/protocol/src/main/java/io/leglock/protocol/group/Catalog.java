@@ -3,9 +3,28 @@ package io.leglock.protocol.group;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.market.Manifest;
+import io.leglock.protocol.market.MarketTable;
+import java.util.List;
 
-/** The venues, symbols and accounts of a cluster, and the rules of a valid group. */
-public record Catalog(int venueCount, int symbolCount, int accountCount) implements Encodable {
+/**
+ * The venues and the numbered symbols and accounts of a cluster, and the rules of a valid group
+ * that need no instrument definition. {@code Markets} checks the others.
+ */
+public record Catalog(int venueCount, int symbolCount, int accountCount, Manifest manifest)
+    implements Encodable {
+  /** The integer of the first named account, and of each venue's first named instrument. */
+  public static final int FIRST_NAMED_INDEX = 1 << 20;
+
+  /** Creates a catalog with only numbered names. */
+  public Catalog(int venueCount, int symbolCount, int accountCount) {
+    this(venueCount, symbolCount, accountCount, new Manifest(venueCount, null, List.of()));
+  }
+
+  public static boolean isNamed(int accountOrSymbol) {
+    return accountOrSymbol >= FIRST_NAMED_INDEX;
+  }
+
   /** Throws {@link InvalidGroupException} for the first invalid field of {@code group}. */
   public void validateGroup(Group group) {
     validateId(group.id());
@@ -29,7 +48,7 @@ public record Catalog(int venueCount, int symbolCount, int accountCount) impleme
   }
 
   public void validateId(GroupId id) {
-    NameFormat.ACCOUNT.requireKnown(id.account(), accountCount);
+    validateIndex(NameFormat.ACCOUNT, id.account(), accountCount);
     if (id.isUuid()) {
       return;
     }
@@ -50,22 +69,36 @@ public record Catalog(int venueCount, int symbolCount, int accountCount) impleme
 
   private void validateLeg(Leg leg) {
     NameFormat.VENUE.requireKnown(leg.venue(), venueCount);
-    NameFormat.SYMBOL.requireKnown(leg.symbol(), symbolCount);
+    validateIndex(NameFormat.SYMBOL, leg.symbol(), symbolCount);
     if (leg.quantity() < 1 || leg.quantity() > Leg.MAX_QUANTITY) {
       throw new InvalidGroupException(
           "quantity " + leg.quantity() + " is outside 1 to " + Leg.MAX_QUANTITY);
     }
-    if (leg.limitTicks() < 1 || leg.limitTicks() > Prices.MAX_TICKS) {
+    if (isNamed(leg.symbol())) {
+      if (leg.limitTicks() < -Units.MAX_TICKS || leg.limitTicks() > Units.MAX_TICKS) {
+        throw new InvalidGroupException(
+            "limitTicks %d is outside %d to %d"
+                .formatted(leg.limitTicks(), -Units.MAX_TICKS, Units.MAX_TICKS));
+      }
+    } else if (leg.limitTicks() < 1 || leg.limitTicks() > Prices.MAX_TICKS) {
       throw Prices.createRangeError(Prices.toDecimal(leg.limitTicks()));
+    }
+  }
+
+  private void validateIndex(NameFormat format, int index, int numberedCount) {
+    if (!isNamed(index)
+        || index - FIRST_NAMED_INDEX >= MarketTable.MAX_ENTRY_COUNT
+        || manifest.venues().isEmpty()) {
+      format.requireKnown(index, numberedCount);
     }
   }
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(venueCount).writeInt(symbolCount).writeInt(accountCount);
+    out.writeInt(venueCount).writeInt(symbolCount).writeInt(accountCount).write(manifest);
   }
 
   public static Catalog decode(Decoder in) {
-    return new Catalog(in.readInt(), in.readInt(), in.readInt());
+    return new Catalog(in.readInt(), in.readInt(), in.readInt(), Manifest.decode(in));
   }
 }

@@ -3,17 +3,43 @@ package io.leglock.protocol.group;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Two to six legs that all execute, or of which none does. {@link Catalog} validates it. */
-public record Group(GroupId id, List<Leg> legs) implements Encodable {
+/**
+ * Two to six legs that all execute, or of which none does. {@link Catalog} validates it.
+ *
+ * @param maxNetCost bounds the sum over fills of quantity x multiplier x price, with sells negative
+ */
+public record Group(GroupId id, List<Leg> legs, @Nullable BigDecimal maxNetCost)
+    implements Encodable {
   public static final int MIN_LEG_COUNT = 2;
   public static final int MAX_LEG_COUNT = 6;
 
-  /** Creates a group from names, such as {@code of("A0007", "basket-1", legs)}. */
+  /** Set in the encoded leg count if {@code maxNetCost} follows the legs. */
+  private static final int NET_COST_FLAG = 1 << 13;
+
+  public Group {
+    maxNetCost = maxNetCost == null ? null : Decimals.normalize("maxNetCost", maxNetCost);
+  }
+
+  public Group(GroupId id, List<Leg> legs) {
+    this(id, legs, null);
+  }
+
+  /** Creates a group of a numbered account, such as {@code of("A0007", "basket-1", legs)}. */
   public static Group of(String account, String id, List<Leg> legs) {
     return new Group(new GroupId(NameFormat.ACCOUNT.parse(account), id), List.copyOf(legs));
+  }
+
+  public Group withId(GroupId newId) {
+    return new Group(newId, legs, maxNetCost);
+  }
+
+  public Group withMaxNetCost(@Nullable BigDecimal newMaxNetCost) {
+    return new Group(id, legs, newMaxNetCost);
   }
 
   /** Returns the participants: each venue once, in the order of its first leg. */
@@ -40,10 +66,19 @@ public record Group(GroupId id, List<Leg> legs) implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    out.write(id).writeList(legs);
+    out.write(id).writeInt(maxNetCost == null ? legs.size() : legs.size() | NET_COST_FLAG);
+    for (int index = 0; index < legs.size(); index++) {
+      legs.get(index).encode(out);
+    }
+    if (maxNetCost != null) {
+      out.writeDecimal(maxNetCost);
+    }
   }
 
   public static Group decode(Decoder in) {
-    return new Group(GroupId.decode(in), in.readList(Leg::decode));
+    GroupId id = GroupId.decode(in);
+    int header = in.readInt();
+    List<Leg> legs = in.readElements(header & ~NET_COST_FLAG, Leg::decode);
+    return new Group(id, legs, (header & NET_COST_FLAG) == 0 ? null : in.readDecimal());
   }
 }

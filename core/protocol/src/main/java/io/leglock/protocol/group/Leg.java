@@ -5,13 +5,28 @@ import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import java.math.BigDecimal;
 
-/** One limit order of a group, which executes in full or not at all. */
+/**
+ * One limit order of a group, which executes in full or not at all.
+ *
+ * @param symbol a numbered symbol, or one definition of a named instrument
+ * @param quantity in lots
+ */
 public record Leg(int venue, int symbol, Side side, long quantity, long limitTicks)
     implements Encodable {
-  /** With {@link Prices#MAX_TICKS}, keeps the notional of six legs within a {@code long}. */
+
   public static final long MAX_QUANTITY = 1_000_000_000L;
 
-  /** Creates a leg from names, such as {@code of("V00", "S0001", BUY, 10, price)}. */
+  private static final Side[] SIDES = {
+    Side.BUY, Side.SELL, Side.SELL_SHORT, Side.SELL_SHORT_EXEMPT
+  };
+
+  /** Set in the encoded symbol of a short sale. */
+  private static final int SHORT_SALE_FLAG = 1 << 26;
+
+  /**
+   * Creates a leg of the numbered market, such as {@code of("V00", "S0001", BUY, 10, price)}.
+   * {@code Markets.createLeg} accepts every name.
+   */
   public static Leg of(
       String venue, String symbol, Side side, long quantity, BigDecimal limitPrice) {
     return new Leg(
@@ -22,20 +37,33 @@ public record Leg(int venue, int symbol, Side side, long quantity, long limitTic
         Prices.toTicks(limitPrice));
   }
 
+  /** Returns the symbol with the high bit of the side, as messages and ledgers store it. */
+  public int getSymbolCode() {
+    return side == Side.BUY || side == Side.SELL ? symbol : symbol | SHORT_SALE_FLAG;
+  }
+
+  /** Returns the low bit of the side. */
+  public int getSideBit() {
+    return side == Side.BUY || side == Side.SELL_SHORT ? 0 : 1;
+  }
+
+  public static Leg ofCodes(
+      int venue, int symbolCode, int sideBit, long quantity, long limitTicks) {
+    Side side = SIDES[(symbolCode & SHORT_SALE_FLAG) == 0 ? sideBit : sideBit + 2];
+    return new Leg(venue, symbolCode & ~SHORT_SALE_FLAG, side, quantity, limitTicks);
+  }
+
   @Override
   public void encode(Encoder out) {
-    int sideBit =
-        switch (side) {
-          case BUY -> 0;
-          case SELL -> 1;
-        };
-    out.writeInt(venue).writeInt((symbol << 1) | sideBit).writeLong(quantity).writeLong(limitTicks);
+    out.writeInt(venue)
+        .writeInt((getSymbolCode() << 1) | getSideBit())
+        .writeLong(quantity)
+        .writeLong(limitTicks);
   }
 
   public static Leg decode(Decoder in) {
     int venue = in.readInt();
-    int symbolAndSide = in.readInt();
-    Side side = (symbolAndSide & 1) == 0 ? Side.BUY : Side.SELL;
-    return new Leg(venue, symbolAndSide >> 1, side, in.readLong(), in.readLong());
+    int codes = in.readInt();
+    return ofCodes(venue, codes >> 1, codes & 1, in.readLong(), in.readLong());
   }
 }

@@ -24,15 +24,26 @@ public enum NameFormat {
 
   /** Returns the index of {@code name}, which must be spelled exactly as {@link #format} does. */
   public int parse(String name) {
-    int index = parseDigits(name);
-    if (index < 0 || !format(index).equals(name)) {
+    int index = findIndex(name);
+    if (index < 0) {
       throw new InvalidGroupException(
           getFieldName() + " \"" + name + "\" is unknown: expected a name such as " + format(1));
     }
     return index;
   }
 
+  /** Like {@link #parse}, but returns -1 for any other name. */
+  public int findIndex(String name) {
+    int index = parseDigits(name);
+    return index >= 0 && !Catalog.isNamed(index) && format(index).equals(name) ? index : -1;
+  }
+
   void requireKnown(int index, int count) {
+    if (count == 0) {
+      throw new InvalidGroupException(
+          "%s \"%s\" is unknown: the cluster has only named markets"
+              .formatted(getFieldName(), format(index)));
+    }
     if (index < 0 || index >= count) {
       throw new InvalidGroupException(
           "%s \"%s\" is unknown: expected %s to %s"

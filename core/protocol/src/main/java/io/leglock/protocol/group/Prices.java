@@ -2,7 +2,7 @@ package io.leglock.protocol.group;
 
 import java.math.BigDecimal;
 
-/** Converts between exact decimal prices and whole ticks of 0.01. */
+/** Converts between the prices of numbered symbols and whole ticks of 0.01. */
 public final class Prices {
   public static final long MAX_TICKS = 1_000_000_000L;
 

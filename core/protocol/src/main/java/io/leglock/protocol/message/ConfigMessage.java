@@ -11,7 +11,9 @@ public record ConfigMessage(Kind kind, byte[] payload) implements Message {
   public enum Kind {
     CONSENSUS,
     POLL,
-    POLL_REPLY
+    POLL_REPLY,
+    TABLE_REQUEST,
+    TABLE
   }
 
   public ConfigMessage(Kind kind, Encodable body) {

@@ -10,6 +10,8 @@ import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.LeaderTiming;
+import io.leglock.protocol.message.client.MarketTableQuery;
+import io.leglock.protocol.message.client.MarketTableReply;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.StatusQuery;
@@ -92,7 +94,9 @@ public enum MessageType {
   VENUE_TIMING(VenueTiming::decode),
   LEADER_TIMING(LeaderTiming::decode),
   TRADE_DATE_REQUEST(TradeDateRequest::decode),
-  TRADE_DATE_REPLY(TradeDateReply::decode);
+  TRADE_DATE_REPLY(TradeDateReply::decode),
+  MARKET_TABLE_QUERY(MarketTableQuery::decode),
+  MARKET_TABLE_REPLY(MarketTableReply::decode);
 
   private static final MessageType[] VALUES = values();
 

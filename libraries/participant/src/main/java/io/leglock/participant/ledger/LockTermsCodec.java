@@ -54,9 +54,9 @@ final class LockTermsCodec {
       throw new IllegalStateException(
           "fills " + fills + " do not add up to the quantity of " + leg);
     }
-    int sideBit = leg.side() == Side.BUY ? 0 : 1;
-    out.writeInt((fillCount << FILL_COUNT_SHIFT) | (legIndex << 1) | sideBit);
-    out.writeInt(leg.symbol()).writeLong(leg.quantity()).writeLong(leg.limitTicks());
+
+    out.writeInt((fillCount << FILL_COUNT_SHIFT) | (legIndex << 1) | leg.getSideBit());
+    out.writeInt(leg.getSymbolCode()).writeLong(leg.quantity()).writeLong(leg.limitTicks());
     for (int index = 0; fillCount > 0; index++) {
       Fill fill = fills.get(index);
       if (fill.legIndex() == legIndex) {
@@ -79,11 +79,10 @@ final class LockTermsCodec {
   private static IndexedLeg decodeLeg(Decoder in, int venue, List<Fill> fills) {
     int header = in.readInt();
     int legIndex = (header >> 1) & LEG_INDEX_MASK;
-    Side side = (header & 1) == 0 ? Side.BUY : Side.SELL;
-    Leg leg = new Leg(venue, in.readInt(), side, in.readLong(), in.readLong());
+    Leg leg = Leg.ofCodes(venue, in.readInt(), header & 1, in.readLong(), in.readLong());
     long remainingQuantity = leg.quantity();
     for (int fillCount = header >> FILL_COUNT_SHIFT; fillCount > 0; fillCount--) {
-      long priceTicks = leg.limitTicks() + in.readLong() * getImprovementSign(side);
+      long priceTicks = leg.limitTicks() + in.readLong() * getImprovementSign(leg.side());
       long quantity = fillCount > 1 ? in.readLong() : remainingQuantity;
       remainingQuantity -= quantity;
       fills.add(new Fill(legIndex, quantity, priceTicks));

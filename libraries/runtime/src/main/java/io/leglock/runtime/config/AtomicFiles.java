@@ -3,6 +3,7 @@ package io.leglock.runtime.config;
 import io.leglock.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,21 +14,25 @@ public final class AtomicFiles {
   private AtomicFiles() {}
 
   public static void writeText(Path file, String text) {
-    replaceFile(file, text, "rw-r--r--");
+    replaceFile(file, text.getBytes(StandardCharsets.UTF_8), "rw-r--r--");
   }
 
   /** Writes a file that only its owner can read, at every moment. */
   public static void writeSecret(Path file, String text) {
-    replaceFile(file, text, "rw-------");
+    writeSecret(file, text.getBytes(StandardCharsets.UTF_8));
   }
 
-  private static void replaceFile(Path file, String text, String permissions) {
+  public static void writeSecret(Path file, byte[] content) {
+    replaceFile(file, content, "rw-------");
+  }
+
+  private static void replaceFile(Path file, byte[] content, String permissions) {
     try {
       Path directory = file.toAbsolutePath().resolveSibling("");
       DurableFiles.createDirectories(directory);
       Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
       try {
-        Files.writeString(temporaryFile, text);
+        Files.write(temporaryFile, content);
         Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
         DurableFiles.syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);

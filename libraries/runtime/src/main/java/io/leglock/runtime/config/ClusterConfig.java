@@ -9,6 +9,8 @@ import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.market.Manifest;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.commit.Reserve;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision grows with each change, so that an old copy never replaces a newer one
  * @param faultControl whether processes accept injected faults from the holder of an admin token
  * @param tls whether every link uses TLS; if absent, it does unless all hosts are loopback
+ * @param markets absent while the cluster has only numbered names
  */
 public record ClusterConfig(
     int formatVersion,
@@ -41,7 +44,8 @@ public record ClusterConfig(
     List<ProcessConfig> venues,
     List<ShardConfig> shards,
     List<TokenConfig> tokens,
-    List<LimitConfig> limits) {
+    List<LimitConfig> limits,
+    @Nullable Manifest markets) {
   public static final int FORMAT_VERSION = 1;
   public static final long FIRST_REVISION = 1;
   public static final int MAX_PROCESS_COUNT = 4_096;
@@ -62,18 +66,21 @@ public record ClusterConfig(
     requireRange("revision", revision, FIRST_REVISION, Long.MAX_VALUE);
     requireRange("laneCount", laneCount, 1, MAX_LANE_COUNT);
     requireRange("lockTtlMs", lockTtlMs, Reserve.MIN_TTL_MS, Reserve.MAX_TTL_MS);
-    requireRange("symbolCount", symbolCount, 1, 1_000_000);
-    requireRange("accountCount", accountCount, 1, 1_000_000);
+    requireRange("symbolCount", symbolCount, markets == null ? 1 : 0, 1_000_000);
+    requireRange("accountCount", accountCount, markets == null ? 1 : 0, 1_000_000);
     validateNames("coordinators", coordinators, NameFormat.COORDINATOR);
     validateNames("venues", venues, NameFormat.VENUE);
     validatePorts(concatenate(coordinators, venues), laneCount);
     validateShards(shards, coordinators);
     venues.forEach(venue -> validateSessionCount(venue, shards.size()));
-    Stream.concat(
-            tokens.stream().flatMap(token -> token.accounts().stream()),
-            limits.stream().map(LimitConfig::accounts))
-        .forEach(range -> AccountRanges.requireKnown(range, accountCount));
-    LimitConfig.validateNesting(limits);
+    if (markets == null) {
+      validateAccounts(
+          tokens,
+          limits,
+          Markets.of(new Catalog(venues.size(), symbolCount, accountCount), Map.of()));
+    } else {
+      validateManifest(markets, venues.size());
+    }
     requireDistinct("token name", tokens.stream().map(TokenConfig::name).toList());
     requireDistinct("token sha256", tokens.stream().map(TokenConfig::sha256).toList());
   }
@@ -85,7 +92,7 @@ public record ClusterConfig(
 
   public ProcessConfig getProcess(String name) {
     for (ProcessConfig process : listProcesses()) {
-      if (process.name().equalsIgnoreCase(name)) {
+      if (process.name().equalsIgnoreCase(name) || getDisplayName(process).equalsIgnoreCase(name)) {
         return process;
       }
     }
@@ -95,6 +102,13 @@ public record ClusterConfig(
                 name,
                 NameFormat.COORDINATOR.format(coordinators.size() - 1),
                 NameFormat.VENUE.format(venues.size() - 1)));
+  }
+
+  /** Returns the name under which a venue trades, or the name of a coordinator node. */
+  public String getDisplayName(ProcessConfig process) {
+    return markets == null || process.isCoordinator()
+        ? process.name()
+        : markets.getVenue(process.getIndex()).name();
   }
 
   /** Returns the endpoints from which a client learns the topology. */
@@ -119,21 +133,45 @@ public record ClusterConfig(
     return (usesTls() ? "https://" : "http://") + host + ":" + process.httpPort();
   }
 
+  public Catalog toCatalog() {
+    return markets == null
+        ? new Catalog(venues.size(), symbolCount, accountCount)
+        : new Catalog(venues.size(), symbolCount, accountCount, markets);
+  }
+
   public Topology toTopology() {
     return new Topology(
         revision,
-        new Catalog(venues.size(), symbolCount, accountCount),
+        toCatalog(),
         laneCount,
         coordinators.stream().map(ProcessConfig::getEndpoint).toList(),
         venues.stream().map(ProcessConfig::getEndpoint).toList(),
         shards.stream().map(ShardConfig::toPlacement).toList());
   }
 
-  public AccessPolicy toAccessPolicy() {
+  /** Throws if a token or a limit names an account that {@code knownMarkets} lacks. */
+  public void validateAccounts(Markets knownMarkets) {
+    validateAccounts(tokens, limits, knownMarkets);
+  }
+
+  private static void validateAccounts(
+      List<TokenConfig> tokens, List<LimitConfig> limits, Markets markets) {
+    Stream.concat(
+            tokens.stream().flatMap(token -> token.accounts().stream()),
+            limits.stream().map(LimitConfig::accounts))
+        .forEach(range -> AccountRanges.parseRange(range, markets));
+    LimitConfig.resolveLimits(limits, markets);
+  }
+
+  /** No token covers an account that {@code knownMarkets} lacks. */
+  public AccessPolicy toAccessPolicy(Markets knownMarkets) {
     return new AccessPolicy(
         tokens.stream()
-            .collect(Collectors.toUnmodifiableMap(TokenConfig::sha256, TokenConfig::toGrant)),
-        LimitConfig.resolveLimits(limits));
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    TokenConfig::sha256, token -> token.toGrant(knownMarkets))),
+        LimitConfig.resolveLimits(limits, knownMarkets),
+        knownMarkets);
   }
 
   /** Returns the next revision, with other coordinator nodes and placement. */
@@ -151,9 +189,22 @@ public record ClusterConfig(
     return createCopy(revision, coordinators, shards, List.of(), List.of());
   }
 
-  /** Returns this config with the revision, placement, tokens and limits of {@code source}. */
+  /**
+   * Returns this config with the revision, placement, tokens, limits and markets of {@code source}.
+   */
   public ClusterConfig withReplicatedState(ClusterConfig source) {
-    return createCopy(source.revision, coordinators, source.shards, source.tokens, source.limits);
+    return createCopy(
+        source.revision,
+        coordinators,
+        source.shards,
+        source.tokens,
+        source.limits,
+        venues,
+        source.markets);
+  }
+
+  public ClusterConfig withMarkets(List<ProcessConfig> newVenues, Manifest newMarkets) {
+    return createCopy(revision + 1, coordinators, shards, tokens, limits, newVenues, newMarkets);
   }
 
   public ClusterConfig withTokens(List<TokenConfig> newTokens) {
@@ -170,6 +221,18 @@ public record ClusterConfig(
       List<ShardConfig> newShards,
       List<TokenConfig> newTokens,
       List<LimitConfig> newLimits) {
+    return createCopy(
+        newRevision, newCoordinators, newShards, newTokens, newLimits, venues, markets);
+  }
+
+  private ClusterConfig createCopy(
+      long newRevision,
+      List<ProcessConfig> newCoordinators,
+      List<ShardConfig> newShards,
+      List<TokenConfig> newTokens,
+      List<LimitConfig> newLimits,
+      List<ProcessConfig> newVenues,
+      @Nullable Manifest newMarkets) {
     return new ClusterConfig(
         formatVersion,
         clusterId,
@@ -181,10 +244,11 @@ public record ClusterConfig(
         faultControl,
         tls,
         newCoordinators,
-        venues,
+        newVenues,
         newShards,
         newTokens,
-        newLimits);
+        newLimits,
+        newMarkets);
   }
 
   private static <T> List<T> concatenate(List<T> first, List<T> second) {
@@ -200,6 +264,21 @@ public record ClusterConfig(
         throw new IllegalArgumentException(
             "%s[%d].name is \"%s\": expected %s, because names follow the list order"
                 .formatted(field, index, name, format.format(index)));
+      }
+    }
+  }
+
+  private static void validateManifest(Manifest markets, int venueCount) {
+    requirePresent("markets.venues", markets.venues());
+    requireRange("size of markets.venues", markets.venues().size(), venueCount, venueCount);
+    for (Manifest.Venue venue : markets.venues()) {
+      requirePresent("markets.venues.name", venue.name());
+      requirePresent("markets.venues.status", venue.status());
+    }
+    for (String hash : markets.listHashes()) {
+      if (!hash.matches("[0-9a-f]{64}")) {
+        throw new IllegalArgumentException(
+            "markets has the hash \"" + hash + "\": expected 64 lowercase hexadecimal digits");
       }
     }
   }

@@ -2,6 +2,9 @@ package io.leglock.runtime.config;
 
 import io.leglock.client.ClientSettings;
 import io.leglock.client.LeglockClient;
+import io.leglock.protocol.market.Manifest;
+import io.leglock.protocol.market.MarketTable;
+import io.leglock.protocol.market.Markets;
 import io.leglock.transport.AuthorityFiles;
 import io.leglock.transport.TlsSettings;
 import java.io.IOException;
@@ -9,6 +12,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +94,30 @@ public record ClusterDirectory(Path root, Path configFile) {
           }
           return isNewer;
         });
+  }
+
+  public MarketDirectory getMarketDirectory() {
+    return MarketDirectory.ofParent(root);
+  }
+
+  /** Reads the markets from this host's files. A venue's host has only its own instruments. */
+  public Markets readMarkets() {
+    ClusterConfig config = readConfig();
+    List<MarketDirectory> directories = new ArrayList<>(List.of(getMarketDirectory()));
+    config
+        .listProcesses()
+        .forEach(process -> directories.add(MarketDirectory.ofParent(getDataDirectory(process))));
+    Manifest manifest = config.toCatalog().manifest();
+    Map<String, MarketTable> tables = new HashMap<>();
+    for (String hash : manifest.listHashes()) {
+      directories.forEach(directory -> tables.computeIfAbsent(hash, directory::findTable));
+    }
+    if (manifest.accountsHash() != null && !tables.containsKey(manifest.accountsHash())) {
+      throw new IllegalArgumentException(
+          getMarketDirectory().path().resolve(manifest.accountsHash())
+              + " is missing or damaged: start a process on this host, which fetches it");
+    }
+    return Markets.of(config.toCatalog(), tables);
   }
 
   /** Returns a client of the cluster without waiting for a connection. */

@@ -19,7 +19,7 @@ public final class FixedSettings {
         "clusterId=" + config.clusterId(),
         "shardCount=" + config.shards().size(),
         "laneCount=" + config.laneCount(),
-        "venueCount=" + config.venues().size(),
+        "venueCount=" + config.toCatalog().manifest().initialVenueCount(),
         "symbolCount=" + config.symbolCount(),
         formatChecksum(
             "initialNodesChecksum",

@@ -1,16 +1,23 @@
 package io.leglock.runtime.config;
 
-import static io.leglock.protocol.validation.FieldChecks.requirePresent;
-import static io.leglock.protocol.validation.FieldChecks.requireRange;
-
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.access.AccountRange;
-import io.leglock.protocol.group.Prices;
+import io.leglock.protocol.group.Decimals;
+import io.leglock.protocol.market.Contract;
+import io.leglock.protocol.market.Instrument;
+import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.validation.FieldChecks;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,77 +25,108 @@ import org.jspecify.annotations.Nullable;
  * enclosing range that has it, and otherwise means no limit.
  *
  * @param accounts a range in the syntax of {@link AccountRanges}
- * @param maxGroupNotional bounds the sum of quantity times limit price, in whole currency units
+ * @param maxGroupNotional bounds the sum of quantity x multiplier x |price|, in whole USD
+ * @param maxGroupNotionalByCurrency the same for other currencies
  */
 public record LimitConfig(
     String accounts,
     @Nullable Long maxLegQuantity,
     @Nullable Long maxGroupNotional,
-    @Nullable Long maxGroupsPerSecond) {
-  private static final long TICKS_PER_UNIT = Prices.toTicks(BigDecimal.ONE);
+    @Nullable Long maxGroupsPerSecond,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> maxGroupNotionalByCurrency,
+    @Nullable BigDecimal priceCollarPercent) {
+  public static final String DEFAULT_CURRENCY = Instrument.NUMBERED.contract().currency();
+
+  private static final long MAX_LIMIT = Long.MAX_VALUE / 100;
 
   public LimitConfig {
-    requirePresent("accounts", accounts);
-    AccountRanges.parseRange(accounts);
+    FieldChecks.requirePresent("accounts", accounts);
     validateLimit("maxLegQuantity", maxLegQuantity);
     validateLimit("maxGroupNotional", maxGroupNotional);
     validateLimit("maxGroupsPerSecond", maxGroupsPerSecond);
+    maxGroupNotionalByCurrency = Objects.requireNonNullElse(maxGroupNotionalByCurrency, Map.of());
+    maxGroupNotionalByCurrency.forEach(LimitConfig::validateCurrencyLimit);
+    if (priceCollarPercent != null) {
+      FieldChecks.requireRange(
+          "priceCollarPercent", priceCollarPercent.doubleValue(), 0.001, 1_000);
+      priceCollarPercent = Decimals.normalize("priceCollarPercent", priceCollarPercent);
+    }
   }
 
   /** Returns these limits, with each absent one taken from {@code defaults}. */
   public LimitConfig withDefaults(LimitConfig defaults) {
+    Map<String, Long> notionals = new TreeMap<>(defaults.maxGroupNotionalByCurrency);
+    notionals.putAll(maxGroupNotionalByCurrency);
     return new LimitConfig(
         accounts,
         maxLegQuantity == null ? defaults.maxLegQuantity : maxLegQuantity,
         maxGroupNotional == null ? defaults.maxGroupNotional : maxGroupNotional,
-        maxGroupsPerSecond == null ? defaults.maxGroupsPerSecond : maxGroupsPerSecond);
-  }
-
-  public AccountRange getRange() {
-    return AccountRanges.parseRange(accounts);
-  }
-
-  /** Throws unless every two ranges are disjoint or one is strictly inside the other. */
-  static void validateNesting(List<LimitConfig> limits) {
-    resolveLimits(limits);
+        maxGroupsPerSecond == null ? defaults.maxGroupsPerSecond : maxGroupsPerSecond,
+        notionals,
+        priceCollarPercent == null ? defaults.priceCollarPercent : priceCollarPercent);
   }
 
   /**
    * Returns the limits with inherited fields filled in, each range before those that enclose it.
+   * Throws unless every two ranges are disjoint or one is strictly inside the other.
    */
-  static List<AccountLimits> resolveLimits(List<LimitConfig> limits) {
-    Comparator<AccountRange> outerFirst =
-        Comparator.comparingInt(AccountRange::first).thenComparingInt(range -> -range.last());
-    Deque<LimitConfig> enclosing = new ArrayDeque<>();
+  static List<AccountLimits> resolveLimits(List<LimitConfig> limits, Markets markets) {
+    record RangeLimit(AccountRange range, LimitConfig config) {}
+    List<RangeLimit> outerFirst = new ArrayList<>();
+    for (LimitConfig limit : limits) {
+      AccountRanges.findRange(limit.accounts, markets)
+          .ifPresent(range -> outerFirst.add(new RangeLimit(range, limit)));
+    }
+    outerFirst.sort(
+        Comparator.comparing(
+            RangeLimit::range,
+            Comparator.comparingInt(AccountRange::first).thenComparingInt(range -> -range.last())));
+    Deque<RangeLimit> enclosing = new ArrayDeque<>();
     Deque<AccountLimits> resolved = new ArrayDeque<>();
-    for (LimitConfig limit :
-        limits.stream().sorted(Comparator.comparing(LimitConfig::getRange, outerFirst)).toList()) {
-      AccountRange range = limit.getRange();
-      enclosing.removeIf(outer -> outer.getRange().last() < range.first());
-      LimitConfig outer = enclosing.peek();
-      if (outer != null
-          && (outer.getRange().equals(range) || outer.getRange().last() < range.last())) {
+    for (RangeLimit limit : outerFirst) {
+      AccountRange range = limit.range;
+      enclosing.removeIf(outer -> outer.range.last() < range.first());
+      RangeLimit outer = enclosing.peek();
+      if (outer != null && (outer.range.equals(range) || outer.range.last() < range.last())) {
         throw new IllegalArgumentException(
             "limits for %s and %s overlap: expected one range to be strictly inside the other"
-                .formatted(outer.accounts, limit.accounts));
+                .formatted(outer.config.accounts, limit.config.accounts));
       }
-      enclosing.push(outer == null ? limit : limit.withDefaults(outer));
-      resolved.push(enclosing.getFirst().toLimits());
+      LimitConfig inherited =
+          outer == null ? limit.config : limit.config.withDefaults(outer.config);
+      enclosing.push(new RangeLimit(range, inherited));
+      resolved.push(inherited.toLimits(range));
     }
     return List.copyOf(resolved);
   }
 
-  private AccountLimits toLimits() {
+  private AccountLimits toLimits(AccountRange range) {
+    Map<String, BigDecimal> notionals = new HashMap<>();
+    maxGroupNotionalByCurrency.forEach(
+        (currency, limit) -> notionals.put(currency, BigDecimal.valueOf(limit)));
+    if (maxGroupNotional != null) {
+      notionals.put(DEFAULT_CURRENCY, BigDecimal.valueOf(maxGroupNotional));
+    }
     return new AccountLimits(
-        getRange(),
-        maxLegQuantity == null ? Long.MAX_VALUE : maxLegQuantity,
-        maxGroupNotional == null ? Long.MAX_VALUE : maxGroupNotional * TICKS_PER_UNIT,
+        range,
+        maxLegQuantity == null ? null : BigDecimal.valueOf(maxLegQuantity),
+        Map.copyOf(notionals),
+        priceCollarPercent,
         maxGroupsPerSecond == null ? Long.MAX_VALUE : maxGroupsPerSecond);
+  }
+
+  private static void validateCurrencyLimit(String currency, long limit) {
+    if (!currency.matches(Contract.CURRENCY_REGEX) || currency.equals(DEFAULT_CURRENCY)) {
+      throw new IllegalArgumentException(
+          "maxGroupNotionalByCurrency has \"%s\": expected an uppercase code other than %s, which maxGroupNotional limits"
+              .formatted(currency, DEFAULT_CURRENCY));
+    }
+    validateLimit("maxGroupNotionalByCurrency." + currency, limit);
   }
 
   private static void validateLimit(String field, @Nullable Long value) {
     if (value != null) {
-      requireRange(field, value, 1, Long.MAX_VALUE / TICKS_PER_UNIT);
+      FieldChecks.requireRange(field, value, 1, MAX_LIMIT);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.leglock.runtime.config;
 import static io.leglock.protocol.validation.FieldChecks.requirePresent;
 
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.market.Markets;
 import java.util.List;
 
 /**
@@ -24,10 +25,12 @@ public record TokenConfig(String name, String sha256, List<String> accounts, boo
       throw new IllegalArgumentException(
           "sha256 of token \"" + name + "\" is invalid: expected 64 lowercase hexadecimal digits");
     }
-    accounts.forEach(AccountRanges::parseRange);
   }
 
-  Grant toGrant() {
-    return new Grant(name, accounts.stream().map(AccountRanges::parseRange).toList(), admin);
+  Grant toGrant(Markets markets) {
+    return new Grant(
+        name,
+        accounts.stream().flatMap(text -> AccountRanges.findRange(text, markets).stream()).toList(),
+        admin);
   }
 }

@@ -184,8 +184,7 @@ public final class YamlFiles {
         value, MAPPER.getTypeFactory().constructMapType(Map.class, String.class, Object.class));
   }
 
-  private static IllegalArgumentException createError(
-      String source, JsonProcessingException error) {
+  public static IllegalArgumentException createError(String source, JsonProcessingException error) {
     StringBuilder path = new StringBuilder();
     if (error instanceof JsonMappingException mapping) {
       for (JsonMappingException.Reference step : mapping.getPath()) {

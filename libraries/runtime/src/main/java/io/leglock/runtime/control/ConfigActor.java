@@ -7,6 +7,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.replica.ConsensusMessage;
@@ -71,6 +72,10 @@ final class ConfigActor implements Actor {
         follower.answerPoll(sender, ConfigPoll.decode(in));
       } else if (received.kind() == ConfigMessage.Kind.POLL_REPLY && isFromNode) {
         follower.onReply(sender.index(), ConfigPoll.Reply.decode(in), nowNs);
+      } else if (received.kind() == ConfigMessage.Kind.TABLE_REQUEST && log != null) {
+        follower.answerTableRequest(sender, in.readString(), in.readString());
+      } else if (received.kind() == ConfigMessage.Kind.TABLE && isFromNode) {
+        follower.onTable(sender.index(), MarketTable.decodeBytes(received.payload()), nowNs);
       } else if (received.kind() == ConfigMessage.Kind.CONSENSUS && isFromNode && log != null) {
         log.onConsensusMessage(sender, received.payload(), nowNs);
       } else {

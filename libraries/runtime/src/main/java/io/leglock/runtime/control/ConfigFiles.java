@@ -4,6 +4,7 @@ import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.FixedSettings;
+import io.leglock.runtime.config.MarketDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,6 +47,17 @@ final class ConfigFiles {
         : stored.withConfig(mergeFileSettings(stored.config()));
   }
 
+  MarketStore openMarketStore() {
+    return new MarketStore(
+        manifest ->
+            self.isCoordinator()
+                ? manifest.listHashes()
+                : manifest.listVenueHashes(self.getIndex()),
+        List.of(
+            MarketDirectory.ofParent(directory.getDataDirectory(self)),
+            directory.getMarketDirectory()));
+  }
+
   void writeRecord(ConfigRecord committed) {
     AtomicFiles.writeSecret(recordFile, committed.formatText());
     // A venue's config has no tokens, so it must not replace the file of a node or an operator.
@@ -60,7 +72,7 @@ final class ConfigFiles {
 
   /**
    * Takes the addresses and the start-up settings from the file, so that a stopped cluster can be
-   * moved. Tokens, limits and placement change only through the log.
+   * moved. Tokens, limits, markets and placement change only through the log.
    */
   private ClusterConfig mergeFileSettings(ClusterConfig stored) {
     String problem = "it changes a setting that is fixed for the life of the cluster";

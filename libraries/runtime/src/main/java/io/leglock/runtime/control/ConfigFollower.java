@@ -5,6 +5,7 @@ import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.runtime.config.FixedSettings;
 import java.util.EnumMap;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a process's config current. It polls coordinator nodes for their versions, fetches a newer
- * config from one of them, and renews the {@link ConfigLease} from the other replies.
+ * config and its market tables from one of them, and renews the {@link ConfigLease} from the other
+ * replies.
  */
 final class ConfigFollower {
   private static final Logger LOG = LoggerFactory.getLogger(ConfigFollower.class);
@@ -45,6 +47,7 @@ final class ConfigFollower {
   private long lastRoundNs;
   private long lastReplyNs;
   private long nextFetchNs;
+  private long nextTableFetchNs;
 
   ConfigFollower(Address self, String token, ConfigStore store, Network network, Random random) {
     this.self = self;
@@ -85,6 +88,32 @@ final class ConfigFollower {
     network.send(sender, new ConfigMessage(ConfigMessage.Kind.POLL_REPLY, reply));
   }
 
+  void answerTableRequest(Address sender, String hash, String senderToken) {
+    boolean isAllowed =
+        switch (sender.role()) {
+          case COORDINATOR -> true;
+          case VENUE ->
+              store
+                  .getTopology()
+                  .catalog()
+                  .manifest()
+                  .listVenueHashes(sender.index())
+                  .contains(hash);
+          case CLIENT -> store.getPolicy().isAdmin(senderToken);
+        };
+    MarketTable table = store.getMarketStore().findTable(hash);
+    if (isAllowed && table != null) {
+      network.send(sender, new ConfigMessage(ConfigMessage.Kind.TABLE, table.getBytes()));
+    }
+  }
+
+  void onTable(int node, MarketTable table, long nowNs) {
+    if (store.listMissingHashes().contains(table.getHash())) {
+      store.addMissingTable(table);
+      requestMissingTable(node, nowNs);
+    }
+  }
+
   void onReply(int node, ConfigPoll.Reply reply, long nowNs) {
     if (reply.nonce() != nonce) {
       return;
@@ -98,6 +127,25 @@ final class ConfigFollower {
     } else if (nowNs >= nextFetchNs) {
       nextFetchNs = nowNs + FETCH_TIMEOUT_NS;
       sendPoll(node, true, nowNs);
+    }
+    if (nowNs >= nextTableFetchNs) {
+      // The node that answers first may lack the table too.
+      requestMissingTable(
+          reply.text().isEmpty() && random.nextBoolean()
+              ? random.nextInt(store.getTopology().coordinators().size())
+              : node,
+          nowNs);
+    }
+  }
+
+  private void requestMissingTable(int node, long nowNs) {
+    if (!store.listMissingHashes().isEmpty() && !Address.ofCoordinator(node, 0).equals(self)) {
+      String hash = selectRandom(store.listMissingHashes());
+      nextTableFetchNs = nowNs + FETCH_TIMEOUT_NS;
+      network.send(
+          Address.ofCoordinator(node, 0),
+          new ConfigMessage(
+              ConfigMessage.Kind.TABLE_REQUEST, out -> out.writeString(hash).writeString(token)));
     }
   }
 

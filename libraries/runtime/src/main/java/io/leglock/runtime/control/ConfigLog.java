@@ -9,11 +9,13 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.replica.ConsensusMessage;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.FixedSettings;
+import io.leglock.runtime.config.MarketChange;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -102,12 +104,29 @@ final class ConfigLog implements ReplicatedStateMachine {
           "revision is %d: expected %d".formatted(next.revision(), current.revision() + 1));
     }
     FixedSettings.validateChange(current, next);
-    if (!next.toAccessPolicy().isAdmin(token)) {
+    if (!next.toAccessPolicy(loadValidMarkets(next)).isAdmin(token)) {
       throw new IllegalArgumentException(
           "the change revokes its own token \"%s\": put another admin token in admin.token first"
               .formatted(author.name()));
     }
     return appendChange(author.name(), store.getRecord().withConfig(next));
+  }
+
+  private Markets loadValidMarkets(ClusterConfig next) {
+    if (!store.listMissingHashes().isEmpty()) {
+      throw new RequestFailedException(
+          ErrorCode.NO_QUORUM, store.findMissingTableReason().orElseThrow());
+    }
+    List<String> missingHashes = store.getMarketStore().loadTables(next.toCatalog().manifest());
+    if (!missingHashes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "C%d lacks the market table %s: run `leglock markets apply`"
+              .formatted(node, missingHashes.get(0)));
+    }
+    Markets markets = store.getMarketStore().createMarkets(next.toCatalog());
+    new MarketChange(store.getMarkets(), markets).requireStableIntegers();
+    next.validateAccounts(markets);
+    return markets;
   }
 
   List<ConfigChange> listChanges(String token) {

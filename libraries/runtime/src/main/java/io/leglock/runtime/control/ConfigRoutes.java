@@ -3,11 +3,14 @@ package io.leglock.runtime.control;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.access.PolicySource;
+import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.http.NodeInfo;
 import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,6 +30,9 @@ public final class ConfigRoutes {
   /** Returns every {@link ConfigChange}. Only the config log's leader answers. */
   public static final String HISTORY_PATH = "/v1/config/history";
 
+  /** Stores the market table whose Base64 form is the body, for a revision that will name it. */
+  public static final String MARKET_TABLE_PATH = "/v1/config/market-tables";
+
   private static final long COMMIT_TIMEOUT_SECONDS = 10;
 
   private final ConfigStore store;
@@ -43,6 +49,8 @@ public final class ConfigRoutes {
     return Map.of(
         CHANGE_PATH,
         this::changeConfig,
+        MARKET_TABLE_PATH,
+        (token, body) -> storeMarketTable(body),
         PULL_PATH,
         (token, body) -> pullConfig(),
         HISTORY_PATH,
@@ -54,10 +62,25 @@ public final class ConfigRoutes {
     return callLog(() -> log.proposeChange(token, next));
   }
 
-  private byte[] pullConfig() {
+  private byte[] storeMarketTable(byte[] body) {
+    requireLease();
+    try {
+      MarketTable table = MarketTable.decodeBytes(Base64.getDecoder().decode(body));
+      store.getMarketStore().addTable(table);
+      return encodeJson(table.getHash());
+    } catch (MalformedDataException e) {
+      throw new IllegalArgumentException("the body is not a market table: " + e.getMessage(), e);
+    }
+  }
+
+  private void requireLease() {
     if (!store.hasLease()) {
       throw new RequestFailedException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
     }
+  }
+
+  private byte[] pullConfig() {
+    requireLease();
     return encodeJson(YamlFiles.formatValue(store.getConfig()));
   }
 

@@ -1,6 +1,7 @@
 package io.leglock.runtime.http;
 
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.market.MarketTable;
 import io.leglock.runtime.http.Route.Access;
 import io.leglock.runtime.monitor.NodeStatus;
 import io.leglock.runtime.monitor.PrometheusText;
@@ -16,7 +17,9 @@ import java.util.function.Supplier;
 
 /** Health, metrics, node status, the operator page and the process's own admin routes. */
 public final class MonitoringRoutes {
-  private static final int MAX_ADMIN_BODY_BYTES = 4 << 20;
+  /** The largest body is a market table in Base64. */
+  private static final int MAX_ADMIN_BODY_BYTES = MarketTable.MAX_BYTES / 3 * 4;
+
   private static final String TEXT_TYPE = "text/plain; charset=utf-8";
   private static final ApiResponse OK =
       ApiResponse.ofBytes(TEXT_TYPE, "ok\n".getBytes(StandardCharsets.UTF_8));

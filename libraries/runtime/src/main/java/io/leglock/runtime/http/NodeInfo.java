@@ -1,7 +1,6 @@
 package io.leglock.runtime.http;
 
 import io.leglock.protocol.access.PolicySource;
-import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.metrics.Metrics;
 import java.net.URI;
 import java.util.Map;
@@ -18,7 +17,6 @@ import java.util.function.Supplier;
 public record NodeInfo(
     String name,
     Metrics metrics,
-    Catalog catalog,
     PolicySource accessPolicy,
     Supplier<Map<String, URI>> httpUrls,
     Supplier<Optional<String>> waitReason,

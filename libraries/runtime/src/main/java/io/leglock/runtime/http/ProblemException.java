@@ -114,7 +114,7 @@ public final class ProblemException extends RuntimeException {
       case TRADE_DATE_DROPPED -> 410;
       case CONFLICT -> 422;
       case OVERLOADED, RATE_LIMITED, LIMIT_EXCEEDED -> 429;
-      case NO_QUORUM, VENUE_UNAVAILABLE, START_TIMEOUT, DISK_FULL, HALTED -> 503;
+      case NO_QUORUM, VENUE_UNAVAILABLE, START_TIMEOUT, DISK_FULL, HALTED, NOT_TRADABLE -> 503;
       case UNKNOWN, SHARD_STOPPED -> 504;
     };
   }

@@ -9,7 +9,10 @@ import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.market.Markets;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,20 +39,27 @@ class ClusterConfigTest {
 
   @Test
   void buildsAccessPolicy() {
-    AccessPolicy policy = config.toAccessPolicy();
+    AccessPolicy policy = config.toAccessPolicy(Markets.NUMBERED);
     assertThat(policy.findGrant("secret"))
         .isEqualTo(
             new Grant("desk", List.of(new AccountRange(7, 7), new AccountRange(100, 199)), false));
-    assertThat(policy.getLimits(3).maxGroupNotionalTicks()).isEqualTo(500_000);
+    assertThat(policy.getLimits(3).maxNotionalByCurrency())
+        .isEqualTo(Map.of("USD", BigDecimal.valueOf(5_000)));
   }
 
   @Test
   void inheritsLimitsFromEnclosingRange() {
     String nested = TEXT + "  - {accounts: A0005-A0009, maxLegQuantity: 3}\n";
-    AccessPolicy policy = parseConfig(nested).toAccessPolicy();
+    AccessPolicy policy = parseConfig(nested).toAccessPolicy(Markets.NUMBERED);
     assertThat(policy.getLimits(7))
-        .isEqualTo(new AccountLimits(new AccountRange(5, 9), 3, 500_000, Long.MAX_VALUE));
-    assertThat(policy.getLimits(10).maxLegQuantity()).isEqualTo(Long.MAX_VALUE);
+        .isEqualTo(
+            new AccountLimits(
+                new AccountRange(5, 9),
+                BigDecimal.valueOf(3),
+                Map.of("USD", BigDecimal.valueOf(5_000)),
+                null,
+                Long.MAX_VALUE));
+    assertThat(policy.getLimits(10).maxLegQuantity()).isNull();
     assertThatIllegalArgumentException()
         .isThrownBy(() -> parseConfig(nested + "  - {accounts: A0009-A0010}"))
         .withMessageContaining("A0005-A0009 and A0009-A0010 overlap");

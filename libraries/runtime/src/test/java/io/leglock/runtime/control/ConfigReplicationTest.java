@@ -172,7 +172,7 @@ class ConfigReplicationTest {
     } else if (choice < 8) {
       cluster.startNode(restoredNode, new Disk(backup.storedRecord(), backup.log().copy()));
     } else if (choice < 14) {
-      LimitConfig limit = new LimitConfig("all", cluster.nowNs, null, null);
+      LimitConfig limit = new LimitConfig("all", cluster.nowNs, null, null, Map.of(), null);
       var unused = cluster.proposeChange(ADMIN_TOKEN, config -> config.withLimits(List.of(limit)));
     }
   }

@@ -61,7 +61,7 @@ final class SimulatedConfigCluster {
 
     private Node(Address self, Disk disk) {
       log = disk.log();
-      store = new ConfigStore(disk.storedRecord(), unused -> {});
+      store = new ConfigStore(disk.storedRecord(), unused -> {}, MarketStore.createInMemory());
       store.setListener(this);
       Network network = (receiver, message) -> inFlight.add(new Delivery(self, receiver, message));
       actor =

@@ -39,13 +39,14 @@ final class BulkSubmitter {
   private final Executor retryExecutor =
       CompletableFuture.delayedExecutor(
           RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS, Runnable::run);
-  private final ResultPrinter printer = new ResultPrinter();
+  private final ResultPrinter printer;
   private final LeglockClient client;
   private final int maxInFlight;
   private double window;
 
   BulkSubmitter(LeglockClient client, int maxInFlight) throws IOException {
     this.client = client;
+    printer = new ResultPrinter(client);
     this.maxInFlight = maxInFlight;
     window = Math.min(INITIAL_WINDOW, maxInFlight);
   }

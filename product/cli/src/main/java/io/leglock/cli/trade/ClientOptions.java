@@ -3,11 +3,13 @@ package io.leglock.cli.trade;
 import io.leglock.cli.ClusterOption;
 import io.leglock.client.LeglockClient;
 import io.leglock.operations.ClusterException;
-import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -25,8 +27,10 @@ final class ClientOptions {
       description = "Default: the token in $LEGLOCK_TOKEN, or else DIRECTORY/admin.token.")
   private @Nullable Path tokenFile;
 
-  Catalog readCatalog() {
-    return cluster.getDirectory().readConfig().toTopology().catalog();
+  /** Returns the markets without a connection, or null if the directory's config has named ones. */
+  @Nullable Markets findNumberedMarkets() {
+    ClusterConfig config = cluster.getDirectory().readConfig();
+    return config.markets() == null ? Markets.of(config.toCatalog(), Map.of()) : null;
   }
 
   /** Waits for the cluster, so that connecting uses none of a group's start timeout. */

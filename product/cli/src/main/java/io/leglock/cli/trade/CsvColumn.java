@@ -1,7 +1,11 @@
 package io.leglock.cli.trade;
 
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.market.InstrumentField;
+import io.leglock.protocol.market.Markets;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Every column that a CSV of legs may have. A value in any other column is an error. */
 enum CsvColumn {
@@ -16,7 +20,19 @@ enum CsvColumn {
   LEG_COUNT("legCount", Kind.OPTIONAL, "legcount"),
   ORDER_TYPE("orderType", Kind.OPTIONAL, "ordertype|ordtype", "LIMIT|LMT"),
   TIME_IN_FORCE("timeInForce", Kind.OPTIONAL, "timeinforce|tif", "FOK"),
-  SECURITY_TYPE("securityType", Kind.OPTIONAL, "securitytype|sectype", "STK|CS"),
+  MAX_NET_COST("maxNetCost", Kind.OPTIONAL, "maxnetcost"),
+  CURRENCY(InstrumentField.CURRENCY, "currency|ccy"),
+  MULTIPLIER(InstrumentField.MULTIPLIER, "(contract)?multiplier"),
+  SECURITY_TYPE(InstrumentField.SECURITY_TYPE, "securitytype|sectype"),
+  SECURITY_ID(InstrumentField.SECURITY_ID, "securityid|isin|cusip|sedol"),
+  SECURITY_ID_SOURCE(InstrumentField.SECURITY_ID_SOURCE, "securityidsource"),
+  SECURITY_EXCHANGE(InstrumentField.SECURITY_EXCHANGE, "securityexchange"),
+  CFI_CODE(InstrumentField.CFI_CODE, "cficode"),
+  MATURITY_MONTH_YEAR(InstrumentField.MATURITY_MONTH_YEAR, "maturitymonthyear|contractmonth"),
+  MATURITY_DATE(InstrumentField.MATURITY_DATE, "maturitydate"),
+  STRIKE_PRICE(InstrumentField.STRIKE_PRICE, "strike(price)?"),
+  PUT_OR_CALL(InstrumentField.PUT_OR_CALL, "put(or)?call|right"),
+
   /** A remark, or a column that the user named with --ignore-column. */
   IGNORED("note", Kind.UNREAD, "notes?|comments?|remarks?"),
   UNKNOWN("", Kind.UNREAD, "");
@@ -30,6 +46,10 @@ enum CsvColumn {
 
   final String title;
   final Kind kind;
+
+  /** The property with which a value must agree. */
+  final @Nullable InstrumentField instrumentField;
+
   private final Pattern normalizedNames;
   private final Pattern allowedValues;
 
@@ -37,8 +57,22 @@ enum CsvColumn {
     this(title, kind, normalizedNames, "");
   }
 
+  CsvColumn(InstrumentField field, String normalizedNames) {
+    this(field.getFieldName(), Kind.OPTIONAL, normalizedNames, "", field);
+  }
+
   /** An empty {@code allowedValues} leaves the check to the code that reads the cell. */
   CsvColumn(String title, Kind kind, String normalizedNames, String allowedValues) {
+    this(title, kind, normalizedNames, allowedValues, null);
+  }
+
+  CsvColumn(
+      String title,
+      Kind kind,
+      String normalizedNames,
+      String allowedValues,
+      @Nullable InstrumentField instrumentField) {
+    this.instrumentField = instrumentField;
     this.title = title;
     this.kind = kind;
     this.normalizedNames = Pattern.compile(normalizedNames);
@@ -59,15 +93,19 @@ enum CsvColumn {
     return UNKNOWN;
   }
 
-  boolean allowsValue(String value) {
-    return value.isEmpty()
-        || (this != UNKNOWN
-            && (allowedValues.pattern().isEmpty() || allowedValues.matcher(value).matches()));
-  }
-
-  String describeAllowedValues() {
-    return this == UNKNOWN
-        ? "unknown column"
+  /** Returns why the row of {@code leg} may not have {@code value} in this column, or null. */
+  @Nullable String findMismatch(String value, Leg leg, Markets markets) {
+    if (value.isEmpty()) {
+      return null;
+    }
+    if (this == UNKNOWN) {
+      return "unknown column";
+    }
+    if (instrumentField != null) {
+      return markets.findMismatch(leg, instrumentField, value);
+    }
+    return allowedValues.pattern().isEmpty() || allowedValues.matcher(value).matches()
+        ? null
         : "expected " + allowedValues.pattern().replace("|", " or ");
   }
 }

@@ -1,21 +1,26 @@
 package io.leglock.cli.trade;
 
 import io.leglock.gateway.json.GroupRequest;
+import io.leglock.protocol.group.Decimals;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.market.Markets;
 import java.io.IOException;
 import java.io.Reader;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /** Joins adjacent CSV rows with the same account and ID into groups. */
 final class CsvGroupReader {
@@ -38,14 +43,22 @@ final class CsvGroupReader {
           CsvColumn.LIMIT_PRICE);
 
   /** A value of 0 in {@code timeoutMs} or {@code legCount} means that the cell is empty. */
-  private record LegRow(int lineNumber, GroupId id, Leg leg, long timeoutMs, long legCount) {}
+  private record LegRow(
+      int lineNumber,
+      GroupId id,
+      Leg leg,
+      long timeoutMs,
+      long legCount,
+      @Nullable BigDecimal maxNetCost) {}
 
   private final LongHashSet finishedIdHashes = new LongHashSet();
   private final List<LegRow> groupRows = new ArrayList<>();
   private final CsvHeader header;
+  private final Markets markets;
   private final Consumer<GroupRequest> consumer;
 
-  CsvGroupReader(CsvHeader header, Consumer<GroupRequest> consumer) {
+  CsvGroupReader(CsvHeader header, Markets markets, Consumer<GroupRequest> consumer) {
+    this.markets = markets;
     this.header = header;
     this.consumer = consumer;
   }
@@ -114,7 +127,7 @@ final class CsvGroupReader {
         throw TextFields.createError(
             "the row", String.join(" ", cells).strip(), "a leg, not a total or a note");
       }
-      header.validateValues(cells);
+
       String id = header.getCell(cells, CsvColumn.ID);
       if (id.isEmpty() || FORMULA_ERROR.matcher(id).matches()) {
         throw TextFields.createError("id", id, "the group's ID on every row");
@@ -127,12 +140,19 @@ final class CsvGroupReader {
       }
       List<String> legCells = new ArrayList<>();
       LEG_COLUMNS.forEach(column -> legCells.add(header.getCell(cells, column)));
+      Leg leg = TextFields.parseLeg(legCells, header.separator() == ',', markets);
+      header.validateValues(cells, leg, markets);
+      String maxNetCost = header.getCell(cells, CsvColumn.MAX_NET_COST);
       return new LegRow(
           lineNumber,
-          new GroupId(TextFields.parseAccount(header.getCell(cells, CsvColumn.ACCOUNT)), id),
-          TextFields.parseLeg(legCells),
+          new GroupId(markets.parseAccount(header.getCell(cells, CsvColumn.ACCOUNT)), id),
+          leg,
           parseOptionalCell(cells, CsvColumn.TIMEOUT_MS, GroupRequest.MAX_TIMEOUT_MS),
-          parseOptionalCell(cells, CsvColumn.LEG_COUNT, Group.MAX_LEG_COUNT));
+          parseOptionalCell(cells, CsvColumn.LEG_COUNT, Group.MAX_LEG_COUNT),
+          maxNetCost.isEmpty()
+              ? null
+              : Decimals.normalize(
+                  "maxNetCost", TextFields.parseDecimal("maxNetCost", maxNetCost)));
     } catch (InvalidGroupException e) {
       throw GroupFileReader.addLineNumber(lineNumber, e);
     }
@@ -175,13 +195,23 @@ final class CsvGroupReader {
       groupRows.forEach(row -> legs.add(row.leg()));
       consumer.accept(
           new GroupRequest(
-              new Group(first.id(), legs),
+              new Group(first.id(), legs, findMaxNetCost()),
               timeoutMs == 0 ? null : Duration.ofMillis(timeoutMs),
               null));
       groupRows.clear();
     } catch (InvalidGroupException e) {
       throw GroupFileReader.addLineNumber(first.lineNumber(), e);
     }
+  }
+
+  private @Nullable BigDecimal findMaxNetCost() {
+    List<BigDecimal> values =
+        groupRows.stream().map(LegRow::maxNetCost).filter(Objects::nonNull).distinct().toList();
+    if (values.size() > 1) {
+      throw new InvalidGroupException(
+          "maxNetCost is both " + values.get(0) + " and " + values.get(1) + " in one group");
+    }
+    return values.isEmpty() ? null : values.get(0);
   }
 
   private long findCommonValue(String field, ToLongFunction<LegRow> getter) {

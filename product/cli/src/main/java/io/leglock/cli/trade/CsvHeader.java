@@ -2,6 +2,8 @@ package io.leglock.cli.trade;
 
 import io.leglock.cli.trade.CsvColumn.Kind;
 import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.market.Markets;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
@@ -22,7 +24,7 @@ record CsvHeader(char separator, int lineNumber, List<String> names, List<CsvCol
   private static final List<CsvColumn> REQUIRED_COLUMNS =
       Stream.of(CsvColumn.values()).filter(column -> column.kind == Kind.REQUIRED).toList();
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
-  private static final Pattern DECIMAL_COMMA = Pattern.compile("\\d+,\\d{1,2}");
+  private static final Pattern DECIMAL_COMMA = Pattern.compile("-?\\d+,\\d+");
   private static final int MIN_RECOGNIZED_COLUMNS = 3;
 
   /** Finds the first row of {@code prefix} that names columns, and the separator that it uses. */
@@ -70,7 +72,8 @@ record CsvHeader(char separator, int lineNumber, List<String> names, List<CsvCol
     int priceIndex = columns.indexOf(CsvColumn.LIMIT_PRICE);
     if (separator == ','
         && priceIndex + 1 < Math.min(row.size(), names.size())
-        && columns.get(priceIndex + 1).kind != Kind.REQUIRED) {
+        && columns.get(priceIndex + 1).kind != Kind.REQUIRED
+        && !isOrderValue(columns.get(priceIndex + 1), row.get(priceIndex + 1))) {
       String joinedCells = row.get(priceIndex) + "," + row.get(priceIndex + 1);
       if (DECIMAL_COMMA.matcher(joinedCells).matches()) {
         throw TextFields.createError(
@@ -92,16 +95,23 @@ record CsvHeader(char separator, int lineNumber, List<String> names, List<CsvCol
     }
   }
 
+  /**
+   * Returns whether a whole number after the price is a value of {@code column}, not a fraction.
+   */
+  private static boolean isOrderValue(CsvColumn column, String cell) {
+    return column.instrumentField != null || (column.kind == Kind.OPTIONAL && cell.length() > 2);
+  }
+
   /** Rejects every value that the order would not honour, such as a strike or a stop price. */
-  void validateValues(List<String> row) {
+  void validateValues(List<String> row, Leg leg, Markets markets) {
     List<String> errors = new ArrayList<>();
     for (int index = 0; index < Math.min(row.size(), columns.size()); index++) {
       CsvColumn column = columns.get(index);
-      if (!column.allowsValue(row.get(index))) {
+      String cause = column.findMismatch(row.get(index), leg, markets);
+      if (cause != null) {
         errors.add(
             "column %d \"%.80s\" is \"%.80s\" (%s)"
-                .formatted(
-                    index + 1, names.get(index), row.get(index), column.describeAllowedValues()));
+                .formatted(index + 1, names.get(index), row.get(index), cause));
       }
     }
     if (!errors.isEmpty()) {
@@ -124,7 +134,8 @@ record CsvHeader(char separator, int lineNumber, List<String> names, List<CsvCol
   private static boolean isLeg(List<String> cells) {
     return cells.size() >= TextFields.LEG_FIELD_COUNT
         && !CsvRows.startsComment(cells.get(0).replace('"', ' ').strip())
-        && normalizeNames(cells).stream().anyMatch(cell -> cell.matches("buy|sell|s\\d{4}"));
+        && normalizeNames(cells).stream()
+            .anyMatch(cell -> cell.matches("buy|sell|sellshort|s\\d{4}"));
   }
 
   private long countRequiredColumns() {

@@ -35,8 +35,8 @@ public final class FeedCommand implements Callable<Integer> {
         cursorFile == null || Files.notExists(cursorFile)
             ? LeglockClient.FIRST_CURSOR
             : Files.readString(cursorFile).strip();
-    ResultPrinter printer = new ResultPrinter();
     try (LeglockClient client = options.connectClient()) {
+      ResultPrinter printer = new ResultPrinter(client);
       while (true) {
         FeedBatch batch = ClientOptions.awaitReply(client.readFeed(cursor));
         for (FinalGroup entry : batch.groups()) {

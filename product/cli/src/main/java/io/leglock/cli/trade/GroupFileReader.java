@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.market.Markets;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,7 +26,10 @@ final class GroupFileReader {
 
   /** A later error can invalidate a group that {@code consumer} already has. */
   static void readGroups(
-      InputStream source, List<String> ignoredColumns, Consumer<GroupRequest> consumer)
+      InputStream source,
+      List<String> ignoredColumns,
+      Markets markets,
+      Consumer<GroupRequest> consumer)
       throws IOException {
     InputStream in = new BufferedInputStream(source, PREFIX_BYTES);
     in.mark(PREFIX_BYTES);
@@ -37,9 +41,9 @@ final class GroupFileReader {
     }
     try {
       if (JSON_START.matcher(prefix).lookingAt()) {
-        readJson(in, consumer);
+        readJson(in, markets, consumer);
       } else if (!prefix.isBlank()) {
-        new CsvGroupReader(CsvHeader.findHeader(prefix, ignoredColumns), consumer)
+        new CsvGroupReader(CsvHeader.findHeader(prefix, ignoredColumns), markets, consumer)
             .readRows(new InputStreamReader(in, StandardCharsets.UTF_8));
       }
     } catch (JsonProcessingException e) {
@@ -53,13 +57,14 @@ final class GroupFileReader {
     return new InvalidGroupException("line " + lineNumber + ": " + error.getMessage());
   }
 
-  private static void readJson(InputStream in, Consumer<GroupRequest> consumer) throws IOException {
+  private static void readJson(InputStream in, Markets markets, Consumer<GroupRequest> consumer)
+      throws IOException {
     try (JsonParser parser = GroupJson.FACTORY.createParser(in)) {
       while (parser.nextToken() != null) {
         if (!parser.hasToken(JsonToken.START_ARRAY) && !parser.hasToken(JsonToken.END_ARRAY)) {
           int lineNumber = parser.currentTokenLocation().getLineNr();
           try {
-            consumer.accept(GroupJson.readRequest(parser));
+            consumer.accept(GroupJson.readRequest(parser, markets));
           } catch (InvalidGroupException e) {
             throw addLineNumber(lineNumber, e);
           }

@@ -3,9 +3,9 @@ package io.leglock.cli.trade;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
-import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.market.Markets;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -25,7 +25,7 @@ final class GroupSpool implements AutoCloseable {
   private static final int MAX_GROUP_COUNT = 10_000_000;
   private static final int PROGRESS_GROUP_COUNT = 250_000;
 
-  private final Catalog catalog;
+  private final Markets markets;
   private final Duration defaultTimeout;
   private final FileChannel file;
   private final DataOutputStream out;
@@ -33,8 +33,8 @@ final class GroupSpool implements AutoCloseable {
   private @Nullable DataInputStream in;
   private int groupCount;
 
-  GroupSpool(Catalog catalog, Duration defaultTimeout) throws IOException {
-    this.catalog = catalog;
+  GroupSpool(Markets markets, Duration defaultTimeout) throws IOException {
+    this.markets = markets;
     this.defaultTimeout = defaultTimeout;
     file =
         FileChannel.open(
@@ -46,7 +46,7 @@ final class GroupSpool implements AutoCloseable {
   }
 
   void addGroup(GroupRequest request) {
-    catalog.validateGroup(request.group());
+    markets.validateGroup(request.group());
     if (request.atMicros() != null) {
       throw new InvalidGroupException(
           "atMicros " + request.atMicros() + " is valid only for `leglock run --trace`");

@@ -3,10 +3,11 @@ package io.leglock.cli.trade;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
+import io.leglock.client.LeglockClient;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.market.Markets;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -21,7 +22,13 @@ final class ResultPrinter {
   private final Map<GroupStatus, Long> countsByStatus = new EnumMap<>(GroupStatus.class);
   private final JsonGenerator out;
 
-  ResultPrinter() throws IOException {
+  private final LeglockClient client;
+  private Markets markets;
+
+  ResultPrinter(LeglockClient client) throws IOException {
+    this.client = client;
+    markets = ClientOptions.awaitReply(client.getMarkets());
+
     // Unlike System.out, this stream reports a closed pipe or a full disk.
     out = GroupJson.FACTORY.createGenerator(new FileOutputStream(FileDescriptor.out));
     out.setRootValueSeparator(null);
@@ -35,7 +42,7 @@ final class ResultPrinter {
     }
     out.writeStartObject();
     out.writeStringField("id", result.id().text());
-    out.writeStringField("account", NameFormat.ACCOUNT.format(result.id().account()));
+    out.writeStringField("account", markets.formatAccount(result.id().account()));
     out.writeStringField("status", result.status().name());
     out.writeStringField("reason", result.detail());
     out.writeStringField("reasonCode", result.errorCode().name());
@@ -44,7 +51,11 @@ final class ResultPrinter {
   }
 
   void printGroup(Group group, @Nullable Outcome outcome) throws IOException {
-    GroupJson.writeStatus(out, group, outcome);
+    if (!markets.hasDefinitions(group)) {
+      markets = ClientOptions.awaitReply(client.getMarkets());
+      markets.validateGroup(group);
+    }
+    GroupJson.writeStatus(out, group, outcome, markets);
     out.writeRaw('\n');
   }
 

@@ -2,6 +2,7 @@ package io.leglock.cli.trade;
 
 import io.leglock.client.LeglockClient;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.market.Markets;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -26,13 +27,14 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    GroupId groupId = new GroupId(TextFields.parseAccount(account), id);
-    options.readCatalog().validateId(groupId);
-    ResultPrinter printer = new ResultPrinter();
     try (LeglockClient client = options.connectClient()) {
+      Markets markets = ClientOptions.awaitReply(client.getMarkets());
+      GroupId groupId = markets.createId(account, id);
+      markets.getCatalog().validateId(groupId);
+      ResultPrinter printer = new ResultPrinter(client);
       printer.printResult(client.getStatus(groupId).join());
+      printer.flushOutput();
+      return printer.getExitCode();
     }
-    printer.flushOutput();
-    return printer.getExitCode();
   }
 }

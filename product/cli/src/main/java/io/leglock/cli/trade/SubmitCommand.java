@@ -9,6 +9,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.validation.FieldChecks;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -53,6 +54,12 @@ public final class SubmitCommand implements Callable<Integer> {
   private List<String> legs = new ArrayList<>();
 
   @Option(
+      names = "--max-net-cost",
+      paramLabel = "AMOUNT",
+      description = "The most that the group may cost, without FILE. Negative demands a credit.")
+  private @Nullable String maxNetCost;
+
+  @Option(
       names = "--timeout-ms",
       paramLabel = "MS",
       description = "The start timeout of a group without timeoutMs (default: ${DEFAULT-VALUE}).")
@@ -79,28 +86,48 @@ public final class SubmitCommand implements Callable<Integer> {
     FieldChecks.requireRange("--timeout-ms", timeoutMs, 1, GroupRequest.MAX_TIMEOUT_MS);
     FieldChecks.requireRange(
         "--max-in-flight", maxInFlight, 1, ClientSettings.of("").maxInFlight());
-    try (GroupSpool spool = new GroupSpool(options.readCatalog(), Duration.ofMillis(timeoutMs))) {
-      readInput(spool);
-      if (dryRun) {
-        printGroups(spool);
-        return 0;
-      }
-      try (LeglockClient client = options.connectClient()) {
-        return new BulkSubmitter(client, maxInFlight).submitGroups(spool);
-      }
+    Markets offlineMarkets = dryRun ? options.findNumberedMarkets() : null;
+    if (offlineMarkets != null) {
+      return processInput(offlineMarkets, null);
+    }
+    try (LeglockClient client = options.connectClient()) {
+      return processInput(ClientOptions.awaitReply(client.getMarkets()), dryRun ? null : client);
     }
   }
 
-  private void readInput(GroupSpool spool) throws IOException {
+  /** Without {@code client}, prints the groups. */
+  private int processInput(Markets markets, @Nullable LeglockClient client) throws IOException {
+    try (GroupSpool spool = new GroupSpool(markets, Duration.ofMillis(timeoutMs))) {
+      readInput(spool, markets);
+      if (client == null) {
+        printGroups(spool, markets);
+        return 0;
+      }
+      return new BulkSubmitter(client, maxInFlight).submitGroups(spool);
+    }
+  }
+
+  private void readInput(GroupSpool spool, Markets markets) throws IOException {
     if (file == null && id != null && account != null) {
-      GroupId groupId = new GroupId(TextFields.parseAccount(account), id);
+      GroupId groupId = markets.createId(account, id);
       spool.addGroup(
           new GroupRequest(
-              new Group(groupId, legs.stream().map(SubmitCommand::parseLeg).toList()), null, null));
-    } else if (file != null && id == null && account == null && legs.isEmpty()) {
+              new Group(
+                  groupId,
+                  legs.stream().map(leg -> parseLeg(leg, markets)).toList(),
+                  maxNetCost == null
+                      ? null
+                      : TextFields.parseDecimal("--max-net-cost", maxNetCost)),
+              null,
+              null));
+    } else if (file != null
+        && id == null
+        && account == null
+        && legs.isEmpty()
+        && maxNetCost == null) {
       try (InputStream in =
           file.toString().equals("-") ? System.in : new FileInputStream(file.toFile())) {
-        GroupFileReader.readGroups(in, ignoredColumns, spool::addGroup);
+        GroupFileReader.readGroups(in, ignoredColumns, markets, spool::addGroup);
         if (spool.getGroupCount() == 0) {
           throw new InvalidGroupException("the input has no group");
         }
@@ -112,19 +139,20 @@ public final class SubmitCommand implements Callable<Integer> {
     }
   }
 
-  private static Leg parseLeg(String text) {
+  private static Leg parseLeg(String text, Markets markets) {
     try {
-      return TextFields.parseLeg(List.of(text.strip().split("\\s*:\\s*", -1)));
+      return TextFields.parseLeg(
+          List.of(text.strip().split("\\s*:\\s*", -1)), /* usesDecimalPoint= */ true, markets);
     } catch (InvalidGroupException e) {
       throw new InvalidGroupException("--leg " + text + ": " + e.getMessage());
     }
   }
 
-  private static void printGroups(GroupSpool spool) throws IOException {
+  private static void printGroups(GroupSpool spool, Markets markets) throws IOException {
     try (JsonGenerator out =
         GroupJson.FACTORY.createGenerator(System.out).setRootValueSeparator(null)) {
       for (int index = 0; index < spool.getGroupCount(); index++) {
-        GroupJson.writeRequest(out, spool.readNextGroup());
+        GroupJson.writeRequest(out, spool.readNextGroup(), markets);
         out.writeRaw('\n');
       }
     }

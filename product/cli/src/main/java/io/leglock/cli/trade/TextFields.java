@@ -2,8 +2,9 @@ package io.leglock.cli.trade;
 
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.Units;
+import io.leglock.protocol.market.Markets;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
@@ -16,34 +17,47 @@ final class TextFields {
   private static final int MAX_NUMBER_LENGTH = 40;
 
   /** 1,000 and 1.000 each mean one in some locales and one thousand in others. */
-  private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("\\+?[1-9]\\d{0,2}[.,]\\d{3}");
+  private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
 
   private static final Pattern GROUPED_NUMBER =
-      Pattern.compile("[1-9]\\d{0,2}([.,'\\h])\\d{3}(\\1\\d{3})*((?!\\1)[.,]\\d+)?");
+      Pattern.compile("-?[1-9]\\d{0,2}([.,'\\h])\\d{3}(\\1\\d{3})*((?!\\1)[.,]\\d+)?");
 
   private TextFields() {}
 
-  static int parseAccount(String text) {
-    return NameFormat.ACCOUNT.parse(text.toUpperCase(Locale.ROOT));
-  }
-
-  /** {@code fields} are the venue, symbol, side, quantity and limit price. */
-  static Leg parseLeg(List<String> fields) {
+  /**
+   * Parses the venue, symbol, side, quantity and limit price in {@code fields}.
+   *
+   * @param usesDecimalPoint false if the source's locale may group thousands with a point
+   */
+  static Leg parseLeg(List<String> fields, boolean usesDecimalPoint, Markets markets) {
     if (fields.size() != LEG_FIELD_COUNT) {
       throw new InvalidGroupException("expected VENUE:SYMBOL:SIDE:QUANTITY:PRICE");
     }
     Side side =
-        switch (fields.get(2).toUpperCase(Locale.ROOT)) {
+        switch (fields.get(2).toUpperCase(Locale.ROOT).replace(' ', '_')) {
           case "BUY" -> Side.BUY;
           case "SELL" -> Side.SELL;
-          default -> throw createError("side", fields.get(2), "BUY or SELL");
+          case "SELL_SHORT", "SHORT", "SSHORT" -> Side.SELL_SHORT;
+          case "SELL_SHORT_EXEMPT" -> Side.SELL_SHORT_EXEMPT;
+          default ->
+              throw createError(
+                  "side", fields.get(2), "BUY, SELL, SELL_SHORT or SELL_SHORT_EXEMPT");
         };
-    return Leg.of(
-        fields.get(0).toUpperCase(Locale.ROOT),
-        fields.get(1).toUpperCase(Locale.ROOT),
+    Units units =
+        usesDecimalPoint ? markets.getCurrentUnits(fields.get(0), fields.get(1)) : Units.NUMBERED;
+    return markets.createLeg(
+        fields.get(0),
+        fields.get(1),
         side,
-        parsePositiveInteger("quantity", fields.get(3), Leg.MAX_QUANTITY),
-        parseDecimal("limitPrice", fields.get(4)));
+        parseDecimal("quantity", fields.get(3), units.lotSize()),
+        parseDecimal("limitPrice", fields.get(4), units.tickSize()));
+  }
+
+  /** A value such as 151.235 is not ambiguous where its {@code unit} needs three decimal places. */
+  private static BigDecimal parseDecimal(String field, String text, BigDecimal unit) {
+    return unit.scale() >= 3 && text.contains(".") && AMBIGUOUS_NUMBER.matcher(text).matches()
+        ? new BigDecimal(text)
+        : parseDecimal(field, text);
   }
 
   static long parsePositiveInteger(String field, String text, long max) {
@@ -61,7 +75,7 @@ final class TextFields {
         "%s is \"%.80s\": expected %s".formatted(field, text, expected));
   }
 
-  private static BigDecimal parseDecimal(String field, String text) {
+  static BigDecimal parseDecimal(String field, String text) {
     if (text.length() > MAX_NUMBER_LENGTH) {
       throw createError(field, text, "at most " + MAX_NUMBER_LENGTH + " characters");
     }
@@ -69,7 +83,7 @@ final class TextFields {
       throw createError(
           field,
           text,
-          "no thousands separator and at most 2 decimals, since this form is ambiguous");
+          "no thousands separator and other than 3 decimals, since this form is ambiguous");
     }
     Matcher grouped = GROUPED_NUMBER.matcher(text);
     String digits = grouped.matches() ? text.replace(grouped.group(1), "") : text;

@@ -8,6 +8,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.market.Markets;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -94,7 +95,7 @@ class GroupFileReaderTest {
             "line 1: the header is missing the columns id, account, venue, side, limitPrice"),
         Arguments.of(
             addColumns("SecType,Strike,Right", "OPT,105,C"),
-            "line 2: column 8 \"SecType\" is \"OPT\" (expected STK or CS), column 9 \"Strike\""),
+            "line 2: column 8 \"SecType\" is \"OPT\" (expected CS), column 9 \"Strike\""),
         Arguments.of(addColumns("OrderType,StopPrice", "STP LMT,95"), "\"StopPrice\" is \"95\""),
         Arguments.of(addColumns("OrderType", "STP LMT"), "expected LIMIT or LMT"),
         Arguments.of(addColumns("Net Limit", "5.00"), "\"Net Limit\" is \"5.00\""),
@@ -147,6 +148,7 @@ class GroupFileReaderTest {
     GroupFileReader.readGroups(
         new ByteArrayInputStream(file),
         List.of(ignoredColumns),
+        Markets.NUMBERED,
         request -> groups.add(request.group()));
     return groups;
   }

@@ -77,7 +77,7 @@ final class Admission {
     Attempt known = attempts.findById(submit.group().id());
     if (known == null) {
       admitNewGroup(requester, submit, needsPermit);
-    } else if (!known.group.equals(submit.group())) {
+    } else if (!lane.getPolicy().markets().haveSameTerms(known.group, submit.group())) {
       answerDifferentLegs(requester, known);
     } else if (known.requesters.size() < MAX_REQUESTERS_PER_GROUP) {
       known.requesters.add(requester);
@@ -249,7 +249,7 @@ final class Admission {
     if (!lane.hasDiskSpace()) {
       return DISK_FULL;
     }
-    Refusal refusal = PreTradeLimits.checkGroup(group, lane.getPolicy().getLimits(account));
+    Refusal refusal = PreTradeLimits.checkGroup(group, lane.getPolicy());
     return refusal != null ? refusal : scheduler.findOutage(group);
   }
 }

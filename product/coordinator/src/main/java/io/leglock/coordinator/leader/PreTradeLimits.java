@@ -1,48 +1,158 @@
 package io.leglock.coordinator.leader;
 
+import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountLimits;
+import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
-import io.leglock.protocol.group.Prices;
+import io.leglock.protocol.group.Units;
+import io.leglock.protocol.market.Contract;
+import io.leglock.protocol.market.Instrument;
+import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.market.TradingStatus;
 import io.leglock.protocol.message.client.ErrorCode;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the size of a group against the limits of its account. */
+/** Checks a group against the markets, the limits of its account and its own net limit. */
 final class PreTradeLimits {
   private PreTradeLimits() {}
 
   /** Checks a new group at its limit prices. */
-  static @Nullable Refusal checkGroup(Group group, AccountLimits limits) {
-    long notionalTicks = 0;
-    for (int index = 0; index < group.legs().size(); index++) {
-      Leg leg = group.legs().get(index);
-      if (leg.quantity() > limits.maxLegQuantity()) {
-        return new Refusal(
-            ErrorCode.LIMIT_EXCEEDED,
-            "legs[%d].quantity %d exceeds the account's limit of %d"
-                .formatted(index, leg.quantity(), limits.maxLegQuantity()));
-      }
-      notionalTicks += leg.quantity() * leg.limitTicks();
+  static @Nullable Refusal checkGroup(Group group, AccessPolicy policy) {
+    Markets markets = policy.markets();
+    int account = group.id().account();
+    TradingStatus accountStatus = markets.getAccountStatus(account);
+    if (accountStatus != TradingStatus.ACTIVE) {
+      return createStatusRefusal("account", markets.formatAccount(account), accountStatus);
     }
-    if (notionalTicks > limits.maxGroupNotionalTicks()) {
-      return new Refusal(
-          ErrorCode.LIMIT_EXCEEDED,
-          "notional %s exceeds the account's limit of %s"
-              .formatted(
-                  Prices.toDecimal(notionalTicks),
-                  Prices.toDecimal(limits.maxGroupNotionalTicks())));
+    AccountLimits limits = policy.getLimits(account);
+    for (int index = 0; index < group.legs().size(); index++) {
+      Refusal refusal = checkLeg(group.legs().get(index), markets, limits);
+      if (refusal != null) {
+        return new Refusal(refusal.code(), "legs[" + index + "]." + refusal.detail());
+      }
+    }
+    if (limits.maxNotionalByCurrency().isEmpty()) {
+      return null;
+    }
+    List<Fill> limitFills = new ArrayList<>(group.legs().size());
+    for (Leg leg : group.legs()) {
+      limitFills.add(new Fill(limitFills.size(), leg.quantity(), leg.limitTicks()));
+    }
+    return checkNotional(group, limitFills, markets, limits);
+  }
+
+  /** Checks what would really execute. The limit price of a sell does not bound that. */
+  static @Nullable AbortCode checkFills(Group group, List<Fill> fills, AccessPolicy policy) {
+    AccountLimits limits = policy.getLimits(group.id().account());
+    if (!limits.maxNotionalByCurrency().isEmpty()
+        && checkNotional(group, fills, policy.markets(), limits) != null) {
+      return AbortCode.LIMIT_EXCEEDED;
+    }
+    if (group.maxNetCost() != null
+        && policy.markets().computeNetCost(group, fills).compareTo(group.maxNetCost()) > 0) {
+      return AbortCode.NET_LIMIT_EXCEEDED;
     }
     return null;
   }
 
-  /** Checks what would really execute. The limit price of a sell does not bound that. */
-  static boolean allowsFills(List<Fill> fills, AccountLimits limits) {
-    long notionalTicks = 0;
-    for (Fill fill : fills) {
-      notionalTicks += fill.quantity() * fill.priceTicks();
+  private static @Nullable Refusal checkLeg(Leg leg, Markets markets, AccountLimits limits) {
+    TradingStatus venueStatus = markets.getVenueStatus(leg.venue());
+    if (venueStatus != TradingStatus.ACTIVE) {
+      return createStatusRefusal("venue", markets.formatVenue(leg.venue()), venueStatus);
     }
-    return notionalTicks <= limits.maxGroupNotionalTicks();
+    Instrument instrument = markets.getInstrument(leg);
+    if (instrument.status() != TradingStatus.ACTIVE) {
+      return createInstrumentRefusal(leg, markets);
+    }
+    if (limits.maxLegQuantity() != null
+        && markets.getQuantity(leg).compareTo(limits.maxLegQuantity()) > 0) {
+      return new Refusal(
+          ErrorCode.LIMIT_EXCEEDED,
+          "quantity %s exceeds the account's limit of %s"
+              .formatted(
+                  markets.getQuantity(leg).toPlainString(),
+                  limits.maxLegQuantity().toPlainString()));
+    }
+    long collarTicks = computeCollarTicks(instrument, limits);
+    if (Math.abs(leg.limitTicks() - instrument.referenceTicks()) > collarTicks) {
+      Units units = instrument.contract().units();
+      return new Refusal(
+          ErrorCode.LIMIT_EXCEEDED,
+          "limitPrice %s is outside the price collar of %s to %s"
+              .formatted(
+                  units.toPrice(leg.limitTicks()).toPlainString(),
+                  units.toPrice(instrument.referenceTicks() - collarTicks).toPlainString(),
+                  units.toPrice(instrument.referenceTicks() + collarTicks).toPlainString()));
+    }
+    return null;
+  }
+
+  /**
+   * An instrument's own collar takes precedence, since a percentage is useless near a price of 0.
+   */
+  private static long computeCollarTicks(Instrument instrument, AccountLimits limits) {
+    if (instrument.collarTicks() != Instrument.NO_COLLAR) {
+      return instrument.collarTicks();
+    }
+    return limits.priceCollarPercent() == null
+        ? Long.MAX_VALUE
+        : limits
+            .priceCollarPercent()
+            .multiply(BigDecimal.valueOf(Math.abs(instrument.referenceTicks()), 2))
+            .longValue();
+  }
+
+  private static Refusal createInstrumentRefusal(Leg leg, Markets markets) {
+    Instrument current;
+    try {
+      current = markets.getInstrument(markets.convertToCurrentDefinition(leg));
+    } catch (InvalidGroupException e) {
+      return new Refusal(ErrorCode.INVALID, String.valueOf(e.getMessage()));
+    }
+    return current.status() == TradingStatus.ACTIVE
+        ? new Refusal(
+            ErrorCode.NOT_TRADABLE,
+            "symbol \"%s\" has a new definition: submit the group again under the current markets"
+                .formatted(current.name()))
+        : createStatusRefusal("symbol", current.name(), current.status());
+  }
+
+  private static Refusal createStatusRefusal(String field, String name, TradingStatus status) {
+    return status == TradingStatus.SUSPENDED
+        ? new Refusal(ErrorCode.NOT_TRADABLE, field + " \"" + name + "\" is suspended")
+        : new Refusal(ErrorCode.INVALID, field + " \"" + name + "\" is retired or not yet active");
+  }
+
+  /** A negative price adds exposure too, so each fill counts with its absolute value. */
+  private static @Nullable Refusal checkNotional(
+      Group group, List<Fill> fills, Markets markets, AccountLimits limits) {
+    Map<String, BigDecimal> notionalByCurrency = new TreeMap<>();
+    for (Fill fill : fills) {
+      Contract contract = markets.getInstrument(group.legs().get(fill.legIndex())).contract();
+      notionalByCurrency.merge(
+          contract.currency(),
+          contract.computeValue(fill.quantity(), fill.priceTicks()).abs(),
+          BigDecimal::add);
+    }
+    for (Map.Entry<String, BigDecimal> notional : notionalByCurrency.entrySet()) {
+      BigDecimal limit =
+          limits.maxNotionalByCurrency().getOrDefault(notional.getKey(), BigDecimal.ZERO);
+      if (notional.getValue().compareTo(limit) > 0) {
+        return new Refusal(
+            ErrorCode.LIMIT_EXCEEDED,
+            "notional %s exceeds the account's limit of %s %s"
+                .formatted(
+                    notional.getValue().toPlainString(), limit.toPlainString(), notional.getKey()));
+      }
+    }
+    return null;
   }
 }

@@ -44,7 +44,13 @@ final class RollbackDetector {
   /** No earlier leader's watermark has passed a group of its venue that has no outcome. */
   private static List<ShardProgress> computeBounds(ShardContext context) {
     long nextSequence = context.state().getNextSequence();
-    long[] watermarks = new long[context.lane().getTopology().catalog().venueCount()];
+    // The log can name a venue that this node's config does not list yet.
+    int venueCount =
+        context.state().listOpenGroups().stream()
+            .flatMap(open -> open.getGroup().listVenues().stream())
+            .map(venue -> venue + 1)
+            .reduce(context.lane().getTopology().catalog().venueCount(), Math::max);
+    long[] watermarks = new long[venueCount];
     Arrays.fill(watermarks, nextSequence);
     for (OpenGroup open : context.state().listOpenGroups()) {
       if (open.getPhase() != OpenGroup.Phase.COMMITTED) {

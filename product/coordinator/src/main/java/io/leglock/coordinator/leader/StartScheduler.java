@@ -173,7 +173,7 @@ final class StartScheduler {
   private VenueResource getVenue(int venue) {
     VenueResource resource = venues.get(venue);
     if (resource == null) {
-      resource = new VenueResource(venueLinks.getLink(venue));
+      resource = new VenueResource(venueLinks.getLink(venue), venueLinks.formatVenue(venue));
       venues.put(venue, resource);
     }
     return resource;

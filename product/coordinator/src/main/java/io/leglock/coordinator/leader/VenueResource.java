@@ -2,7 +2,6 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.session.Priority;
 import io.leglock.coordinator.session.VenueLink;
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +17,9 @@ final class VenueResource implements Resource {
   private final Refusal noBudget;
   private final Refusal congested;
 
-  VenueResource(VenueLink link) {
+  VenueResource(VenueLink link, String venueName) {
     this.link = link;
-    String name = "venue " + NameFormat.VENUE.format(link.getVenue());
+    String name = "venue " + venueName;
     unavailable =
         new Refusal(ErrorCode.VENUE_UNAVAILABLE, name + " is unreachable or takes no new locks");
     slow =

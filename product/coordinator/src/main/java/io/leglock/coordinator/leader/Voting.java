@@ -4,15 +4,17 @@ import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.Attempt.Proposal;
 import io.leglock.coordinator.state.Command;
-import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Units;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Vote;
 import java.util.Comparator;
+import java.util.Objects;
 
 /**
  * The first phase of the commit protocol: the lease rule, the votes and the decision. {@link
@@ -78,9 +80,23 @@ final class Voting {
   }
 
   private void decideCommit(Attempt attempt) {
-    AccountLimits limits = lane.getPolicy().getLimits(attempt.group.id().account());
-    if (!PreTradeLimits.allowsFills(attempt.fills, limits)) {
-      abortIfUndecided(attempt, AbortReason.of(AbortCode.LIMIT_EXCEEDED));
+    Group group = attempt.group;
+    for (int index = 0; index < attempt.fills.size(); index++) {
+      Fill fill = attempt.fills.get(index);
+      if (fill.legIndex() >= group.legs().size()) {
+        abortIfUndecided(attempt, AbortReason.of(AbortCode.VENUE_REFUSED));
+        return;
+      }
+      // The units are logged with the fills, so no replica reads its own markets to store an
+      // outcome.
+      Units units = lane.getPolicy().markets().getUnits(group.legs().get(fill.legIndex()));
+      if (!Objects.equals(units, fill.units())) {
+        attempt.fills.set(index, fill.withUnits(units));
+      }
+    }
+    AbortCode exceededLimit = PreTradeLimits.checkFills(group, attempt.fills, lane.getPolicy());
+    if (exceededLimit != null) {
+      abortIfUndecided(attempt, AbortReason.of(exceededLimit));
       return;
     }
     attempt.proposal = Proposal.COMMIT;

@@ -19,6 +19,7 @@ public final class VenueLinks {
   private static final int INTERVAL_MS_PER_PEER = 4;
 
   private final ShardContext context;
+  private final int term;
   private final List<VenueLink> links = new ArrayList<>();
   private final long heartbeatIntervalNs;
   private long nextHeartbeatNs;
@@ -28,9 +29,8 @@ public final class VenueLinks {
   public VenueLinks(ShardContext context, int term) {
     this.context = context;
     Topology topology = context.lane().getTopology();
-    for (int venue = 0; venue < topology.catalog().venueCount(); venue++) {
-      links.add(new VenueLink(context.lane(), context.shard(), term, venue));
-    }
+    this.term = term;
+    addLinks(topology.catalog().venueCount());
     long fanOut = Math.max(links.size(), topology.shards().size());
     this.heartbeatIntervalNs =
         TimeUnit.MILLISECONDS.toNanos(
@@ -39,19 +39,31 @@ public final class VenueLinks {
                 : fanOut * INTERVAL_MS_PER_PEER);
   }
 
+  public String formatVenue(int venue) {
+    return context.lane().getPolicy().markets().formatVenue(venue);
+  }
+
   public @Nullable VenueLink findLink(int venue) {
     return venue < links.size() ? links.get(venue) : null;
   }
 
+  /** An inherited group can name a venue that this node's config does not list yet. */
   public VenueLink getLink(int venue) {
+    addLinks(venue + 1);
     return links.get(venue);
+  }
+
+  private void addLinks(int venueCount) {
+    while (links.size() < venueCount) {
+      links.add(new VenueLink(context.lane(), context.shard(), term, links.size()));
+    }
   }
 
   /** Returns the link to each of {@code venues}, in the same order. */
   public VenueLink[] getLinks(List<Integer> venues) {
     VenueLink[] selected = new VenueLink[venues.size()];
     for (int index = 0; index < selected.length; index++) {
-      selected[index] = links.get(venues.get(index));
+      selected[index] = getLink(venues.get(index));
     }
     return selected;
   }
@@ -64,6 +76,7 @@ public final class VenueLinks {
   public long poll(long logDelayNs, Consumer<Watermarks> openGroupSource) {
     long nowNs = context.lane().getNowNs();
     boolean hasLateLink = false;
+    addLinks(context.lane().getTopology().catalog().venueCount());
     for (VenueLink link : links) {
       link.poll(logDelayNs);
       hasLateLink |= link.isLateFor(0);

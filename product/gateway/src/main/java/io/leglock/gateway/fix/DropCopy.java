@@ -71,6 +71,7 @@ final class DropCopy {
           ExecutionReports.createLegReports(
               entry.group(),
               entry.outcome(),
+              accessPolicy.getMarkets(),
               (report, legIndex) -> report.addString(ListID.FIELD, entry.group().id().text())));
     }
     if (unsentGroups.isEmpty() && !reports.isEmpty()) {

@@ -4,11 +4,10 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.group.Prices;
-import io.leglock.protocol.group.Side;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -43,14 +42,17 @@ final class ExecutionReports {
    * @param addReferences gets each report with its leg index, and adds the client's IDs
    */
   static List<OutgoingMessage> createLegReports(
-      Group group, Outcome outcome, ObjIntConsumer<OutgoingMessage> addReferences) {
+      Group group,
+      Outcome outcome,
+      Markets markets,
+      ObjIntConsumer<OutgoingMessage> addReferences) {
     List<OutgoingMessage> reports = new ArrayList<>();
     for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {
       Leg leg = group.legs().get(legIndex);
       if (outcome.abortReason() != null) {
-        OutgoingMessage report = createLegReport(group, legIndex, 0);
-        report.addString(Text.FIELD, outcome.abortReason().toString());
-        addState(report, ExecType.CANCELED, OrdStatus.CANCELED, 0, FillTotal.ZERO);
+        OutgoingMessage report = createLegReport(group, legIndex, 0, markets);
+        report.addString(Text.FIELD, markets.formatReason(outcome.abortReason()));
+        addState(report, ExecType.CANCELED, OrdStatus.CANCELED, BigDecimal.ZERO, FillTotal.ZERO);
         addReferences.accept(report, legIndex);
         reports.add(report);
       }
@@ -58,12 +60,13 @@ final class ExecutionReports {
       for (Fill fill : outcome.fills()) {
         if (fill.legIndex() == legIndex) {
           total = total.addFill(fill);
-          long leavesQuantity = leg.quantity() - total.quantity();
-          OutgoingMessage report = createLegReport(group, legIndex, total.fillCount());
-          report.addNumber(LastQty.FIELD, fill.quantity());
-          report.addString(LastPx.FIELD, fill.getPrice().toString());
-          report.addString(LastMkt.FIELD, NameFormat.VENUE.format(leg.venue()));
-          char status = leavesQuantity == 0 ? OrdStatus.FILLED : OrdStatus.PARTIALLY_FILLED;
+          BigDecimal leavesQuantity = markets.getQuantity(leg).subtract(total.quantity());
+          OutgoingMessage report = createLegReport(group, legIndex, total.fillCount(), markets);
+          report.addDecimal(LastQty.FIELD, fill.getQuantity());
+          report.addDecimal(LastPx.FIELD, fill.getPrice());
+          report.addString(LastMkt.FIELD, markets.formatVenue(leg.venue()));
+          char status =
+              leavesQuantity.signum() == 0 ? OrdStatus.FILLED : OrdStatus.PARTIALLY_FILLED;
           addState(report, ExecType.TRADE, status, leavesQuantity, total);
           addReferences.accept(report, legIndex);
           reports.add(report);
@@ -78,8 +81,9 @@ final class ExecutionReports {
    *
    * @param legNumber from 1, or 0 for the whole group
    */
-  static OutgoingMessage createOutcomeReport(GroupId id, int legNumber, int fillNumber) {
-    String account = NameFormat.ACCOUNT.format(id.account());
+  static OutgoingMessage createOutcomeReport(
+      GroupId id, int legNumber, int fillNumber, Markets markets) {
+    String account = markets.formatAccount(id.account());
     String orderId = account + ":" + id.text() + ":" + legNumber;
     OutgoingMessage report = new OutgoingMessage(MsgType.EXECUTION_REPORT);
     report.addString(OrderID.FIELD, orderId);
@@ -103,14 +107,14 @@ final class ExecutionReports {
     report.addNumber(
         OrdRejReason.FIELD,
         switch (code) {
-          case VENUE_UNAVAILABLE, HALTED -> OrdRejReason.EXCHANGE_CLOSED;
+          case VENUE_UNAVAILABLE, HALTED, NOT_TRADABLE -> OrdRejReason.EXCHANGE_CLOSED;
           case LIMIT_EXCEEDED, RATE_LIMITED -> OrdRejReason.ORDER_EXCEEDS_LIMIT;
           case START_TIMEOUT -> OrdRejReason.TOO_LATE_TO_ENTER;
           case CONFLICT -> OrdRejReason.DUPLICATE_ORDER;
           case NOT_FOUND -> OrdRejReason.STALE_ORDER;
           default -> OrdRejReason.OTHER;
         });
-    addState(report, ExecType.REJECTED, OrdStatus.REJECTED, 0, FillTotal.ZERO);
+    addState(report, ExecType.REJECTED, OrdStatus.REJECTED, BigDecimal.ZERO, FillTotal.ZERO);
     return report;
   }
 
@@ -118,22 +122,30 @@ final class ExecutionReports {
       OutgoingMessage report,
       char executionType,
       char orderStatus,
-      long leavesQuantity,
+      BigDecimal leavesQuantity,
       FillTotal total) {
     report.addChar(ExecType.FIELD, executionType);
     report.addChar(OrdStatus.FIELD, orderStatus);
-    report.addNumber(LeavesQty.FIELD, leavesQuantity);
-    report.addNumber(CumQty.FIELD, total.quantity());
+    report.addDecimal(LeavesQty.FIELD, leavesQuantity);
+    report.addDecimal(CumQty.FIELD, total.quantity());
     report.addString(AvgPx.FIELD, total.formatAveragePrice());
   }
 
-  private static OutgoingMessage createLegReport(Group group, int legIndex, int fillNumber) {
+  private static OutgoingMessage createLegReport(
+      Group group, int legIndex, int fillNumber, Markets markets) {
     Leg leg = group.legs().get(legIndex);
-    OutgoingMessage report = createOutcomeReport(group.id(), legIndex + 1, fillNumber);
-    report.addString(Symbol.FIELD, NameFormat.SYMBOL.format(leg.symbol()));
-    report.addString(SIDE_TAG, leg.side() == Side.BUY ? "1" : "2");
-    report.addNumber(OrderQty.FIELD, leg.quantity());
-    report.addString(Price.FIELD, Prices.toDecimal(leg.limitTicks()).toString());
+    OutgoingMessage report = createOutcomeReport(group.id(), legIndex + 1, fillNumber, markets);
+    report.addString(Symbol.FIELD, markets.formatSymbol(leg));
+    report.addString(
+        SIDE_TAG,
+        switch (leg.side()) {
+          case BUY -> "1";
+          case SELL -> "2";
+          case SELL_SHORT -> "5";
+          case SELL_SHORT_EXEMPT -> "6";
+        });
+    report.addDecimal(OrderQty.FIELD, markets.getQuantity(leg));
+    report.addDecimal(Price.FIELD, markets.getLimitPrice(leg));
     return report;
   }
 }

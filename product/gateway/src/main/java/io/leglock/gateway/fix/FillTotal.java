@@ -1,16 +1,16 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.protocol.group.Fill;
-import io.leglock.protocol.group.Prices;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 
-/** The sum of some fills of one order. */
-record FillTotal(int fillCount, long quantity, long notionalTicks) {
-  static final FillTotal ZERO = new FillTotal(0, 0, 0);
+/** The sum of some fills of one order. {@code amount} is the sum of quantity x price. */
+record FillTotal(int fillCount, BigDecimal quantity, BigDecimal amount) {
+  static final FillTotal ZERO = new FillTotal(0, BigDecimal.ZERO, BigDecimal.ZERO);
 
-  private static final int AVERAGE_PRICE_SCALE = 8;
+  /** An inexact average has this many more decimal places than a price. */
+  private static final int EXTRA_AVERAGE_SCALE = 6;
 
   static FillTotal sumLegFills(List<Fill> fills, int legIndex) {
     FillTotal total = ZERO;
@@ -23,18 +23,19 @@ record FillTotal(int fillCount, long quantity, long notionalTicks) {
   FillTotal addFill(Fill fill) {
     return new FillTotal(
         fillCount + 1,
-        quantity + fill.quantity(),
-        notionalTicks + fill.quantity() * fill.priceTicks());
+        quantity.add(fill.getQuantity()),
+        amount.add(fill.getQuantity().multiply(fill.getPrice())));
   }
 
   String formatAveragePrice() {
-    if (quantity == 0) {
+    if (quantity.signum() == 0) {
       return "0";
     }
-    return notionalTicks % quantity == 0
-        ? Prices.toDecimal(notionalTicks / quantity).toString()
-        : Prices.toDecimal(notionalTicks)
-            .divide(BigDecimal.valueOf(quantity), AVERAGE_PRICE_SCALE, RoundingMode.HALF_EVEN)
-            .toPlainString();
+    int priceScale = Math.max(0, amount.scale() - quantity.scale());
+    BigDecimal average = amount.divide(quantity, priceScale, RoundingMode.HALF_EVEN);
+    if (average.multiply(quantity).compareTo(amount) != 0) {
+      average = amount.divide(quantity, priceScale + EXTRA_AVERAGE_SCALE, RoundingMode.HALF_EVEN);
+    }
+    return average.toPlainString();
   }
 }

@@ -2,7 +2,6 @@ package io.leglock.gateway.fix;
 
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.cluster.Endpoint;
-import io.leglock.protocol.group.Catalog;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 public record FixSettings(
     Endpoint listen,
     @Nullable SslContext serverTls,
-    Catalog catalog,
     PolicySource accessPolicy,
     Duration maxListAge) {
   public static final Duration DEFAULT_MAX_LIST_AGE = Duration.ofSeconds(5);

@@ -2,13 +2,14 @@ package io.leglock.gateway.fix;
 
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the replies to one order message. docs/fix.md has the tables of their fields. */
 interface GroupReports {
-  List<OutgoingMessage> createOutcome(Group group, Outcome outcome);
+  List<OutgoingMessage> createOutcome(Group group, Outcome outcome, Markets markets);
 
   /** The group may have traded, so the initiator must keep its orders open. */
   List<OutgoingMessage> createUnknown(String detail);
@@ -27,5 +28,6 @@ interface GroupReports {
       String detail,
       Group stored,
       @Nullable Outcome outcome,
-      List<String> storedOrderIds);
+      List<String> storedOrderIds,
+      Markets markets);
 }

@@ -3,7 +3,9 @@ package io.leglock.gateway.fix;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,18 +32,20 @@ import quickfix.field.TotNoOrders;
 /** The replies to a NewOrderList, which end with a ListStatus, and to a request for its status. */
 record ListReports(String listId, List<OrderEcho> orders) implements GroupReports {
   @Override
-  public List<OutgoingMessage> createOutcome(Group group, Outcome outcome) {
+  public List<OutgoingMessage> createOutcome(Group group, Outcome outcome, Markets markets) {
     List<String> clientOrderIds = new ArrayList<>(orders.size());
     orders.forEach(order -> clientOrderIds.add(order.clientOrderId()));
     List<OutgoingMessage> reports =
         ExecutionReports.createLegReports(
             group,
             outcome,
+            markets,
             (report, legIndex) -> {
               report.addString(ClOrdID.FIELD, clientOrderIds.get(legIndex));
               report.addString(ListID.FIELD, listId);
             });
-    reports.add(createGroupStatus(ListStatusType.ALL_DONE, group, clientOrderIds, outcome));
+    reports.add(
+        createGroupStatus(ListStatusType.ALL_DONE, group, clientOrderIds, outcome, markets));
     return reports;
   }
 
@@ -51,7 +55,7 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
     OutgoingMessage alert =
         createListStatus(listId, ListStatusType.ALERT, ListOrderStatus.ALERT, text, orders.size());
     for (OrderEcho order : orders) {
-      long quantity = order.getWholeQuantity();
+      BigDecimal quantity = order.parseQuantity();
       addOrder(alert, order.clientOrderId(), OrdStatus.PENDING_NEW, quantity, FillTotal.ZERO);
     }
     return List.of(alert);
@@ -67,7 +71,7 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
         createListStatus(listId, ListStatusType.ACK, ListOrderStatus.REJECT, text, orders.size());
     List<OutgoingMessage> reports = new ArrayList<>();
     for (OrderEcho order : orders) {
-      addOrder(status, order.clientOrderId(), OrdStatus.REJECTED, 0, FillTotal.ZERO);
+      addOrder(status, order.clientOrderId(), OrdStatus.REJECTED, BigDecimal.ZERO, FillTotal.ZERO);
       reports.add(createOrderRejection(order, code, detail));
     }
     reports.add(status);
@@ -81,7 +85,8 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
       String detail,
       Group stored,
       @Nullable Outcome outcome,
-      List<String> storedOrderIds) {
+      List<String> storedOrderIds,
+      Markets markets) {
     List<OutgoingMessage> reports = new ArrayList<>();
     for (OrderEcho order : orders) {
       if (!storedOrderIds.isEmpty() && !storedOrderIds.contains(order.clientOrderId())) {
@@ -89,7 +94,8 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
       }
     }
     String text = ReplyTexts.describeRejection(code, detail);
-    reports.add(createGroupStatus(ListStatusType.RESPONSE, stored, storedOrderIds, outcome, text));
+    reports.add(
+        createGroupStatus(ListStatusType.RESPONSE, stored, storedOrderIds, outcome, markets, text));
     return reports;
   }
 
@@ -99,9 +105,18 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
    * @param clientOrderIds empty if they are unknown
    */
   static OutgoingMessage createGroupStatus(
-      int statusType, Group group, List<String> clientOrderIds, @Nullable Outcome outcome) {
+      int statusType,
+      Group group,
+      List<String> clientOrderIds,
+      @Nullable Outcome outcome,
+      Markets markets) {
     return createGroupStatus(
-        statusType, group, clientOrderIds, outcome, ReplyTexts.describeOutcome(outcome));
+        statusType,
+        group,
+        clientOrderIds,
+        outcome,
+        markets,
+        ReplyTexts.describeOutcome(outcome, markets));
   }
 
   private static OutgoingMessage createGroupStatus(
@@ -109,6 +124,7 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
       Group group,
       List<String> clientOrderIds,
       @Nullable Outcome outcome,
+      Markets markets,
       String text) {
     char orderStatus = OrdStatus.PENDING_NEW;
     List<Fill> fills = List.of();
@@ -130,7 +146,7 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
               ? group.id().text() + "-" + (legIndex + 1)
               : clientOrderIds.get(legIndex),
           orderStatus,
-          group.legs().get(legIndex).quantity(),
+          markets.getQuantity(group.legs().get(legIndex)),
           FillTotal.sumLegFills(fills, legIndex));
     }
     return status;
@@ -177,14 +193,15 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
       OutgoingMessage status,
       String clientOrderId,
       char orderStatus,
-      long quantity,
+      BigDecimal quantity,
       FillTotal total) {
     // The dictionary fixes the order of a repeating group's fields.
     status.addString(ClOrdID.FIELD, clientOrderId);
-    status.addNumber(CumQty.FIELD, total.quantity());
+    status.addDecimal(CumQty.FIELD, total.quantity());
     status.addChar(OrdStatus.FIELD, orderStatus);
-    status.addNumber(LeavesQty.FIELD, orderStatus == OrdStatus.PENDING_NEW ? quantity : 0);
-    status.addNumber(CxlQty.FIELD, orderStatus == OrdStatus.CANCELED ? quantity : 0);
+    status.addDecimal(
+        LeavesQty.FIELD, orderStatus == OrdStatus.PENDING_NEW ? quantity : BigDecimal.ZERO);
+    status.addDecimal(CxlQty.FIELD, orderStatus == OrdStatus.CANCELED ? quantity : BigDecimal.ZERO);
     status.addString(AvgPx.FIELD, total.formatAveragePrice());
   }
 }

@@ -12,13 +12,12 @@ import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -70,13 +69,13 @@ final class ListService {
     Supplier<String> defaultAccount = () -> getDefaultAccount(request);
     OrderMessage parsed =
         request instanceof NewOrderMultileg
-            ? new MultilegOrder(request, header, defaultAccount)
-            : new OrderList(request, header, defaultAccount);
+            ? new MultilegOrder(request, header, defaultAccount, getMarkets())
+            : new OrderList(request, header, defaultAccount, getMarkets());
     OrderSummary list = parsed.createSummary();
     GroupId id;
     try {
       id = parsed.readId();
-      settings.catalog().validateId(id);
+      getMarkets().getCatalog().validateId(id);
     } catch (InvalidGroupException e) {
       return completedFuture(
           list.reports().createRejection(ErrorCode.INVALID, String.valueOf(e.getMessage())));
@@ -85,7 +84,7 @@ final class ListService {
     Group group;
     try {
       group = parsed.readGroup(id, tags);
-      settings.catalog().validateGroup(group);
+      getMarkets().validateGroup(group);
       isFresh = parsed.isNewerThan(Instant.now().minus(settings.maxListAge()));
     } catch (InvalidGroupException e) {
       GroupResult failure =
@@ -97,7 +96,7 @@ final class ListService {
             id, 1, () -> isFresh ? client.trySubmit(group, START_TIMEOUT) : findOutcome(id, group))
         .thenComposeAsync(
             result -> {
-              if (result.outcome() != null && group.equals(result.group())) {
+              if (result.outcome() != null && getMarkets().haveSameTerms(group, result.group())) {
                 return completedFuture(createOutcome(list, group, result.outcome(), isRepeated));
               }
               if (result.errorCode() == ErrorCode.UNKNOWN) {
@@ -120,11 +119,8 @@ final class ListService {
     String listId = request.getString(ListID.FIELD);
     GroupId id;
     try {
-      id =
-          new GroupId(
-              NameFormat.ACCOUNT.parse(getDefaultAccount(request).toUpperCase(Locale.ROOT)),
-              listId);
-      settings.catalog().validateId(id);
+      id = getMarkets().createId(getDefaultAccount(request), listId);
+      getMarkets().getCatalog().validateId(id);
     } catch (InvalidGroupException e) {
       return completedFuture(
           List.of(
@@ -145,7 +141,8 @@ final class ListService {
                       ListStatusType.RESPONSE,
                       group,
                       recentLists.findClientOrderIds(group),
-                      result.outcome()));
+                      result.outcome(),
+                      getMarkets()));
             },
             eventLoop);
   }
@@ -159,7 +156,7 @@ final class ListService {
       return createError(
           id,
           ErrorCode.FORBIDDEN,
-          "the token does not cover account " + NameFormat.ACCOUNT.format(id.account()));
+          "the token does not cover account " + getMarkets().formatAccount(id.account()));
     }
     if (!permits.tryAcquire(permitCount)) {
       return createError(
@@ -202,7 +199,7 @@ final class ListService {
                     : list.reports().createRejection(code, detail);
               }
               Group storedGroup = Objects.requireNonNull(stored.group());
-              if (storedGroup.equals(group)) {
+              if (getMarkets().haveSameTerms(storedGroup, group)) {
                 return createOutcome(
                     list, storedGroup, Objects.requireNonNull(stored.outcome()), true);
               }
@@ -221,7 +218,8 @@ final class ListService {
     Group group = Objects.requireNonNull(stored.group());
     String fullDetail = "the first group with this ID is " + stored.status() + ": " + detail;
     List<String> orderIds = recentLists.findClientOrderIds(group);
-    return list.reports().createConflict(code, fullDetail, group, stored.outcome(), orderIds);
+    return list.reports()
+        .createConflict(code, fullDetail, group, stored.outcome(), orderIds, getMarkets());
   }
 
   /** Reads the group with {@code id}, and awaits its outcome if it equals {@code expected}. */
@@ -233,7 +231,7 @@ final class ListService {
             status ->
                 status.status() == GroupStatus.PENDING
                         && expected != null
-                        && expected.equals(status.group())
+                        && getMarkets().haveSameTerms(expected, status.group())
                     ? client.trySubmit(expected, START_TIMEOUT)
                     : completedFuture(status));
   }
@@ -258,13 +256,17 @@ final class ListService {
             });
   }
 
-  private static List<OutgoingMessage> createOutcome(
+  private List<OutgoingMessage> createOutcome(
       OrderSummary list, Group group, Outcome outcome, boolean isRepeated) {
-    List<OutgoingMessage> reports = list.reports().createOutcome(group, outcome);
+    List<OutgoingMessage> reports = list.reports().createOutcome(group, outcome, getMarkets());
     if (isRepeated) {
       reports.forEach(OutgoingMessage::markPossibleResend);
     }
     return reports;
+  }
+
+  private Markets getMarkets() {
+    return settings.accessPolicy().getMarkets();
   }
 
   private String getDefaultAccount(Message request) {
@@ -278,7 +280,7 @@ final class ListService {
                 throw new InvalidGroupException(
                     "account is missing: expected Account(1) on an order, or OnBehalfOfSubID(116)");
               }
-              return NameFormat.ACCOUNT.format(ranges.get(0).first());
+              return getMarkets().formatAccount(ranges.get(0).first());
             });
   }
 

@@ -1,10 +1,16 @@
 package io.leglock.gateway.fix;
 
+import io.leglock.protocol.group.Decimals;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.market.Contract;
+import io.leglock.protocol.market.InstrumentField;
+import io.leglock.protocol.market.Markets;
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.ClOrdID;
 import quickfix.field.ExDestination;
@@ -22,8 +28,9 @@ import quickfix.field.Symbol;
 
 /** A NewOrderMultileg, whose ClOrdID is the group's ID. */
 final class MultilegOrder extends OrderMessage {
-  MultilegOrder(Message message, FixFields header, Supplier<String> defaultAccount) {
-    super(message, header, NoLegs.FIELD, defaultAccount);
+  MultilegOrder(
+      Message message, FixFields header, Supplier<String> defaultAccount, Markets markets) {
+    super(message, header, NoLegs.FIELD, defaultAccount, markets);
   }
 
   @Override
@@ -47,9 +54,7 @@ final class MultilegOrder extends OrderMessage {
     if (!List.of("B", "1").contains(body.readText(SIDE_TAG))) {
       throw body.createError(SIDE_TAG, "B or 1, with each leg's own side in LegSide(624)");
     }
-    if (body.hasTag(Price.FIELD)) {
-      throw body.createError(Price.FIELD, "no net price, and a limit in each LegPrice(566)");
-    }
+
     body.readText(Symbol.FIELD);
     if (body.hasTag(OrderQty.FIELD)) {
       readQuantity(body, OrderQty.FIELD);
@@ -71,6 +76,43 @@ final class MultilegOrder extends OrderMessage {
     return List.of(body);
   }
 
+  @Override
+  int getInstrumentTag(InstrumentField field) {
+    return field.getFixLegTag();
+  }
+
+  /** Price(44) is the net price of one unit of the order. */
+  @Override
+  @Nullable BigDecimal readMaxNetCost(List<Leg> parsedLegs) {
+    BigDecimal maxNetCost = super.readMaxNetCost(parsedLegs);
+    if (!body.hasTag(Price.FIELD)) {
+      return maxNetCost;
+    }
+    BigDecimal multiplier = findCommonMultiplier(parsedLegs, markets);
+    if (multiplier == null || maxNetCost != null) {
+      throw body.createError(
+          Price.FIELD, "legs with one multiplier and currency, or MaxNetCost(20010) instead");
+    }
+    BigDecimal unitCount =
+        body.hasTag(OrderQty.FIELD) ? readQuantity(body, OrderQty.FIELD) : BigDecimal.ONE;
+    return Decimals.normalize("Price(44)", body.readDecimal(Price.FIELD))
+        .multiply(unitCount)
+        .multiply(multiplier);
+  }
+
+  /** Returns null if the legs differ in multiplier or currency, and so have no net price. */
+  static @Nullable BigDecimal findCommonMultiplier(List<Leg> legs, Markets markets) {
+    Contract first = markets.getInstrument(legs.get(0)).contract();
+    for (Leg leg : legs) {
+      Contract contract = markets.getInstrument(leg).contract();
+      if (contract.multiplier().compareTo(first.multiplier()) != 0
+          || !contract.currency().equals(first.currency())) {
+        return null;
+      }
+    }
+    return first.multiplier();
+  }
+
   private String readVenue(FixFields leg) {
     if (!body.hasTag(ExDestination.FIELD)) {
       return leg.readText(LegSecurityExchange.FIELD);
@@ -82,12 +124,13 @@ final class MultilegOrder extends OrderMessage {
     return venue;
   }
 
-  private long readLegQuantity(FixFields leg) {
+  private BigDecimal readLegQuantity(FixFields leg) {
     if (!leg.hasTag(LegRatioQty.FIELD)) {
       return readQuantity(leg, LegQty.FIELD);
     }
-    long quantity = readQuantity(leg, LegRatioQty.FIELD) * readQuantity(body, OrderQty.FIELD);
-    if (leg.hasTag(LegQty.FIELD) && readQuantity(leg, LegQty.FIELD) != quantity) {
+    BigDecimal quantity =
+        readQuantity(leg, LegRatioQty.FIELD).multiply(readQuantity(body, OrderQty.FIELD));
+    if (leg.hasTag(LegQty.FIELD) && readQuantity(leg, LegQty.FIELD).compareTo(quantity) != 0) {
       throw leg.createError(LegQty.FIELD, quantity + ", LegRatioQty(623) times OrderQty(38)");
     }
     return quantity;

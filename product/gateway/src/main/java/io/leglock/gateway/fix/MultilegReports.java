@@ -1,10 +1,10 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.group.Side;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,22 +27,26 @@ import quickfix.field.Text;
  */
 record MultilegReports(OrderEcho order, List<String> legRefIds) implements GroupReports {
   @Override
-  public List<OutgoingMessage> createOutcome(Group group, Outcome outcome) {
-    OutgoingMessage summary = ExecutionReports.createOutcomeReport(group.id(), 0, 0);
+  public List<OutgoingMessage> createOutcome(Group group, Outcome outcome, Markets markets) {
+    OutgoingMessage summary = ExecutionReports.createOutcomeReport(group.id(), 0, 0, markets);
     order.addFields(summary);
-    summary.addString(Text.FIELD, ReplyTexts.describeOutcome(outcome));
+    summary.addString(Text.FIELD, ReplyTexts.describeOutcome(outcome, markets));
     if (!outcome.isCommitted()) {
-      ExecutionReports.addState(summary, ExecType.CANCELED, OrdStatus.CANCELED, 0, FillTotal.ZERO);
+      ExecutionReports.addState(
+          summary, ExecType.CANCELED, OrdStatus.CANCELED, BigDecimal.ZERO, FillTotal.ZERO);
       return List.of(markWholeOrder(summary));
     }
-    FillTotal net = computeNetTotal(group, outcome);
-    summary.addNumber(LastQty.FIELD, net.quantity());
+    FillTotal net = computeNetTotal(group, outcome, markets);
+    summary.addDecimal(LastQty.FIELD, net.quantity());
     summary.addString(LastPx.FIELD, net.formatAveragePrice());
-    ExecutionReports.addState(summary, ExecType.TRADE, OrdStatus.FILLED, 0, net);
+    ExecutionReports.addState(summary, ExecType.TRADE, OrdStatus.FILLED, BigDecimal.ZERO, net);
     List<OutgoingMessage> reports =
         new ArrayList<>(
             ExecutionReports.createLegReports(
-                group, outcome, (report, legIndex) -> addLegFields(report, group, legIndex)));
+                group,
+                outcome,
+                markets,
+                (report, legIndex) -> addLegFields(report, group, legIndex, markets)));
     reports.add(markWholeOrder(summary));
     return reports;
   }
@@ -51,11 +55,7 @@ record MultilegReports(OrderEcho order, List<String> legRefIds) implements Group
   public List<OutgoingMessage> createUnknown(String detail) {
     OutgoingMessage report = ExecutionReports.createEcho(order, ReplyTexts.describeUnknown(detail));
     ExecutionReports.addState(
-        report,
-        ExecType.PENDING_NEW,
-        OrdStatus.PENDING_NEW,
-        order.getWholeQuantity(),
-        FillTotal.ZERO);
+        report, ExecType.PENDING_NEW, OrdStatus.PENDING_NEW, order.parseQuantity(), FillTotal.ZERO);
     return List.of(markWholeOrder(report));
   }
 
@@ -70,32 +70,32 @@ record MultilegReports(OrderEcho order, List<String> legRefIds) implements Group
       String detail,
       Group stored,
       @Nullable Outcome outcome,
-      List<String> storedOrderIds) {
+      List<String> storedOrderIds,
+      Markets markets) {
     return List.of(
         ListReports.createBusinessReject(
             MsgType.NEW_ORDER_MULTILEG, order.clientOrderId(), code, detail));
   }
 
-  private void addLegFields(OutgoingMessage report, Group group, int legIndex) {
+  private void addLegFields(OutgoingMessage report, Group group, int legIndex, Markets markets) {
     report.addString(ClOrdID.FIELD, order.clientOrderId());
     report.addChar(
         MultiLegReportingType.FIELD, MultiLegReportingType.INDIVIDUAL_LEG_OF_A_MULTI_LEG_SECURITY);
     if (!legRefIds.get(legIndex).isEmpty()) {
       report.addNumber(NoLegs.FIELD, 1);
-      report.addString(
-          LegSymbol.FIELD, NameFormat.SYMBOL.format(group.legs().get(legIndex).symbol()));
+      report.addString(LegSymbol.FIELD, markets.formatSymbol(group.legs().get(legIndex)));
       report.addString(LegRefID.FIELD, legRefIds.get(legIndex));
     }
   }
 
   /** Returns the order's quantity, at the cost of its buys less the proceeds of its sells. */
-  private FillTotal computeNetTotal(Group group, Outcome outcome) {
-    long netTicks = 0;
-    for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {
-      long ticks = FillTotal.sumLegFills(outcome.fills(), legIndex).notionalTicks();
-      netTicks += group.legs().get(legIndex).side() == Side.BUY ? ticks : -ticks;
-    }
-    return new FillTotal(1, order.getWholeQuantity(), netTicks);
+  private FillTotal computeNetTotal(Group group, Outcome outcome, Markets markets) {
+    BigDecimal multiplier = MultilegOrder.findCommonMultiplier(group.legs(), markets);
+    BigDecimal amount =
+        multiplier == null
+            ? BigDecimal.ZERO
+            : markets.computeNetCost(group, outcome.fills()).divide(multiplier);
+    return new FillTotal(1, order.parseQuantity(), amount);
   }
 
   private static OutgoingMessage markWholeOrder(OutgoingMessage report) {

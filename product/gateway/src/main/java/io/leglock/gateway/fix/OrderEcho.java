@@ -16,8 +16,8 @@ record OrderEcho(String clientOrderId, String symbol, char side, String quantity
         order.findValue(OrderQty.FIELD).orElse(defaultQuantity));
   }
 
-  long getWholeQuantity() {
-    return new BigDecimal(quantity).longValue();
+  BigDecimal parseQuantity() {
+    return new BigDecimal(quantity);
   }
 
   void addFields(OutgoingMessage report) {

@@ -3,6 +3,8 @@ package io.leglock.gateway.fix;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.market.InstrumentField;
+import io.leglock.protocol.market.Markets;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +24,8 @@ import quickfix.field.TotNoOrders;
 final class OrderList extends OrderMessage {
   private final List<String> clientOrderIds = new ArrayList<>();
 
-  OrderList(Message message, FixFields header, Supplier<String> defaultAccount) {
-    super(message, header, NoOrders.FIELD, defaultAccount);
+  OrderList(Message message, FixFields header, Supplier<String> defaultAccount, Markets markets) {
+    super(message, header, NoOrders.FIELD, defaultAccount, markets);
     legs.forEach(order -> clientOrderIds.add(order.findValue(ClOrdID.FIELD).orElseThrow()));
   }
 
@@ -62,8 +64,13 @@ final class OrderList extends OrderMessage {
       throw order.createError(Account.FIELD, "the account of the first leg");
     }
     String venue = order.readText(ExDestination.FIELD);
-    long quantity = readQuantity(order, OrderQty.FIELD);
+    BigDecimal quantity = readQuantity(order, OrderQty.FIELD);
     return createLeg(order, venue, quantity, Symbol.FIELD, SIDE_TAG, Price.FIELD);
+  }
+
+  @Override
+  int getInstrumentTag(InstrumentField field) {
+    return field.getFixTag();
   }
 
   @Override

@@ -1,17 +1,19 @@
 package io.leglock.gateway.fix;
 
+import io.leglock.protocol.group.Decimals;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.market.InstrumentField;
+import io.leglock.protocol.market.Markets;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.Account;
 import quickfix.field.OrigSendingTime;
@@ -27,6 +29,7 @@ import quickfix.field.TransactTime;
 abstract sealed class OrderMessage permits OrderList, MultilegOrder {
   static final int SIDE_TAG = quickfix.field.Side.FIELD;
 
+  final Markets markets;
   final FixFields body;
   final List<FixFields> legs = new ArrayList<>();
   private final FixFields header;
@@ -35,7 +38,12 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
   private final Supplier<String> defaultAccount;
 
   OrderMessage(
-      Message message, FixFields header, int legCountTag, Supplier<String> defaultAccount) {
+      Message message,
+      FixFields header,
+      int legCountTag,
+      Supplier<String> defaultAccount,
+      Markets markets) {
+    this.markets = markets;
     this.message = message;
     this.header = header;
     this.legCountTag = legCountTag;
@@ -64,6 +72,8 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
   /** Returns the parts of the message that each may have a TransactTime(60). */
   abstract List<FixFields> listOrders();
 
+  abstract int getInstrumentTag(InstrumentField field);
+
   final Group readGroup(GroupId id, OrderTags tags) {
     validateBody();
     tags.validateTags(message.getHeader());
@@ -71,13 +81,31 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
     List<Leg> result = new ArrayList<>(legs.size());
     for (quickfix.Group fields : message.getGroups(legCountTag)) {
       try {
-        tags.validateTags(fields);
-        result.add(readLeg(id, result.size()));
+        Leg leg = readLeg(id, result.size());
+        tags.validateLegTags(fields, this::getInstrumentTag, leg, markets);
+        result.add(leg);
       } catch (InvalidGroupException e) {
         throw e.withLegIndex(result.size());
       }
     }
-    return new Group(id, List.copyOf(result));
+    return new Group(id, List.copyOf(result), readMaxNetCost(result));
+  }
+
+  /**
+   * An engine can send a user-defined tag after the repeating group, where it joins the last leg.
+   */
+  @Nullable BigDecimal readMaxNetCost(List<Leg> parsedLegs) {
+    int tag = OrderTags.MAX_NET_COST_FIELD;
+    BigDecimal maxNetCost = body.hasTag(tag) ? body.readDecimal(tag) : null;
+    for (FixFields leg : legs) {
+      if (leg.hasTag(tag)) {
+        if (maxNetCost != null && maxNetCost.compareTo(leg.readDecimal(tag)) != 0) {
+          throw leg.createError(tag, maxNetCost + ", since a group has one net limit");
+        }
+        maxNetCost = leg.readDecimal(tag);
+      }
+    }
+    return maxNetCost;
   }
 
   /** Returns whether the message provably originated after {@code threshold}. */
@@ -96,34 +124,29 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
   }
 
   final int readAccount(FixFields order) {
-    return NameFormat.ACCOUNT.parse(
-        order.findValue(Account.FIELD).orElseGet(defaultAccount).toUpperCase(Locale.ROOT));
+    return markets.parseAccount(order.findValue(Account.FIELD).orElseGet(defaultAccount));
   }
 
-  static Leg createLeg(
-      FixFields leg, String venue, long quantity, int symbolTag, int sideTag, int priceTag) {
+  final Leg createLeg(
+      FixFields leg, String venue, BigDecimal quantity, int symbolTag, int sideTag, int priceTag) {
     Side side =
         switch (leg.readText(sideTag)) {
           case "1" -> Side.BUY;
           case "2" -> Side.SELL;
-          default -> throw leg.createError(sideTag, "1 or 2");
+          case "5" -> Side.SELL_SHORT;
+          case "6" -> Side.SELL_SHORT_EXEMPT;
+          default -> throw leg.createError(sideTag, "1 or 2, or 5 or 6 for a short sale");
         };
-    return Leg.of(
-        venue.toUpperCase(Locale.ROOT),
-        leg.readText(symbolTag).toUpperCase(Locale.ROOT),
-        side,
-        quantity,
-        leg.readDecimal(priceTag));
+    return markets.createLeg(
+        venue, leg.readText(symbolTag), side, quantity, leg.readDecimal(priceTag));
   }
 
-  static long readQuantity(FixFields fields, int tag) {
+  static BigDecimal readQuantity(FixFields fields, int tag) {
     BigDecimal quantity = fields.readDecimal(tag);
-    if (quantity.signum() <= 0
-        || quantity.compareTo(BigDecimal.valueOf(Leg.MAX_QUANTITY)) > 0
-        || quantity.stripTrailingZeros().scale() > 0) {
-      throw fields.createError(tag, "a whole number from 1 to " + Leg.MAX_QUANTITY);
+    if (quantity.signum() <= 0) {
+      throw fields.createError(tag, "a positive quantity");
     }
-    return quantity.longValueExact();
+    return Decimals.normalize("quantity", quantity);
   }
 
   private static boolean isBefore(FixFields fields, int tag, Instant threshold) {

@@ -1,10 +1,14 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.market.InstrumentField;
+import io.leglock.protocol.market.Markets;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.ToIntFunction;
 import java.util.regex.Pattern;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
@@ -65,7 +69,6 @@ import quickfix.field.Price;
 import quickfix.field.PriceType;
 import quickfix.field.QtyType;
 import quickfix.field.SecondaryClOrdID;
-import quickfix.field.SecurityType;
 import quickfix.field.SenderCompID;
 import quickfix.field.SenderLocationID;
 import quickfix.field.SenderSubID;
@@ -90,6 +93,9 @@ final class OrderTags {
   /** IgnoredTags, a user-defined field of the Logon. */
   static final int IGNORED_TAGS_FIELD = 20_001;
 
+  /** MaxNetCost, a user-defined field of an order message. */
+  static final int MAX_NET_COST_FIELD = 20_010;
+
   private static final Pattern TAG_NUMBER = Pattern.compile("\\d+");
 
   /** An empty list allows any value. The dictionary decides where in a message a tag may be. */
@@ -110,6 +116,7 @@ final class OrderTags {
     allowTags(ExDestination.FIELD, Symbol.FIELD, Side.FIELD, OrderQty.FIELD, Price.FIELD);
     allowTags(TransactTime.FIELD, NoLegs.FIELD, LegSymbol.FIELD, LegSecurityExchange.FIELD);
     allowTags(LegSide.FIELD, LegQty.FIELD, LegRatioQty.FIELD, LegPrice.FIELD, LegRefID.FIELD);
+    allowTags(MAX_NET_COST_FIELD);
 
     // Values that state what every group does.
     allowValues(BidType.FIELD, "3");
@@ -120,7 +127,7 @@ final class OrderTags {
     allowValues(ExecInst.FIELD, "G");
     allowValues(PriceType.FIELD, "2");
     allowValues(HandlInst.FIELD, "1", "2");
-    allowValues(SecurityType.FIELD, "CS");
+
     allowValues(QtyType.FIELD, "0");
     allowValues(SettlType.FIELD, "0");
     allowValues(MultiLegRptTypeReq.FIELD, "1");
@@ -145,16 +152,40 @@ final class OrderTags {
 
   /** Checks {@code fields} and its repeating groups, except the legs. */
   void validateTags(FieldMap fields) {
-    Set<String> errors = new LinkedHashSet<>();
+    Map<Integer, String> errors = new LinkedHashMap<>();
     collectErrors(fields, errors);
+    throwErrors(errors);
+  }
+
+  /** Also allows each instrument tag whose value agrees with the definition of {@code leg}. */
+  void validateLegTags(
+      FieldMap fields, ToIntFunction<InstrumentField> tagGetter, Leg leg, Markets markets) {
+    Map<Integer, String> errors = new LinkedHashMap<>();
+    collectErrors(fields, errors);
+    if (errors.isEmpty()) {
+      return;
+    }
+    for (InstrumentField field : InstrumentField.values()) {
+      errors.computeIfPresent(
+          tagGetter.applyAsInt(field),
+          (tag, unsupported) -> {
+            String value = fields.getOptionalString(tag).orElse("");
+            String cause = markets.findMismatch(leg, field, value);
+            return cause == null ? null : FixFields.describeField(tag, value) + " (" + cause + ")";
+          });
+    }
+    throwErrors(errors);
+  }
+
+  private static void throwErrors(Map<Integer, String> errors) {
     if (!errors.isEmpty()) {
       throw new InvalidGroupException(
           "%s: name a tag that does not change the order in IgnoredTags(%d) of the Logon"
-              .formatted(String.join(", ", errors), IGNORED_TAGS_FIELD));
+              .formatted(String.join(", ", errors.values()), IGNORED_TAGS_FIELD));
     }
   }
 
-  private void collectErrors(FieldMap fields, Set<String> errors) {
+  private void collectErrors(FieldMap fields, Map<Integer, String> errors) {
     for (Iterator<Field<?>> iterator = fields.iterator(); iterator.hasNext(); ) {
       Field<?> field = iterator.next();
       String value = field.getObject().toString();
@@ -162,7 +193,8 @@ final class OrderTags {
       boolean isAllowed = allowed != null && (allowed.isEmpty() || allowed.contains(value));
       if (!isAllowed && !ignoredTags.contains(field.getTag())) {
         String cause = allowed == null ? "unsupported" : "expected " + String.join(" or ", allowed);
-        errors.add(FixFields.describeField(field.getTag(), value) + " (" + cause + ")");
+        errors.putIfAbsent(
+            field.getTag(), FixFields.describeField(field.getTag(), value) + " (" + cause + ")");
       }
     }
     for (Iterator<Integer> iterator = fields.groupKeyIterator(); iterator.hasNext(); ) {

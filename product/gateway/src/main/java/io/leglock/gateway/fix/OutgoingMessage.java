@@ -1,5 +1,6 @@
 package io.leglock.gateway.fix;
 
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -42,6 +43,10 @@ public final class OutgoingMessage {
 
   public void addNumber(int tag, long value) {
     body.append(tag).append('=').append(value).append(DELIMITER);
+  }
+
+  public void addDecimal(int tag, BigDecimal value) {
+    addString(tag, value.toPlainString());
   }
 
   public void addChar(int tag, char value) {

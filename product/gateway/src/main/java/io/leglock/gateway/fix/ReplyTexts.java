@@ -1,6 +1,7 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +17,13 @@ final class ReplyTexts {
         .replaceAll("\\p{Cntrl}", " ");
   }
 
-  static String describeOutcome(@Nullable Outcome outcome) {
+  static String describeOutcome(@Nullable Outcome outcome, Markets markets) {
     if (outcome == null) {
       return "PENDING";
     }
-    return outcome.isCommitted() ? "COMMITTED" : "ABORTED: " + outcome.abortReason();
+    return outcome.abortReason() == null
+        ? "COMMITTED"
+        : "ABORTED: " + markets.formatReason(outcome.abortReason());
   }
 
   static String describeRejection(ErrorCode code, String detail) {

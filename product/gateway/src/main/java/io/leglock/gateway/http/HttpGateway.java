@@ -42,7 +42,7 @@ public final class HttpGateway {
     Executor workers = server.getWorkers();
     List<Route> routes =
         new ArrayList<>(
-            new TradingRoutes(client, node.catalog(), workers, server.getInputDelay())
+            new TradingRoutes(client, node.accessPolicy(), workers, server.getInputDelay())
                 .listRoutes());
     routes.addAll(
         new MonitoringRoutes(node, shardStatuses, workers)

@@ -7,11 +7,10 @@ import io.leglock.client.LeglockClient;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.protocol.access.Grant;
-import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.http.ApiRequest;
 import io.leglock.runtime.http.ApiResponse;
@@ -25,7 +24,6 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,14 +40,15 @@ final class TradingRoutes {
   private final TokenQuota groupQuota = new TokenQuota("group requests", 8_192);
   private final TokenQuota feedQuota = new TokenQuota("feed reads", 8);
   private final LeglockClient client;
-  private final Catalog catalog;
+  private final PolicySource policy;
   private final Executor workers;
   private final InputDelay inputDelay;
 
-  TradingRoutes(LeglockClient client, Catalog catalog, Executor workers, InputDelay inputDelay) {
+  TradingRoutes(
+      LeglockClient client, PolicySource policy, Executor workers, InputDelay inputDelay) {
     this.inputDelay = inputDelay;
     this.client = client;
-    this.catalog = catalog;
+    this.policy = policy;
     this.workers = workers;
   }
 
@@ -76,19 +75,19 @@ final class TradingRoutes {
 
   private CompletableFuture<ApiResponse> submitGroup(ApiRequest request) {
     request.validateParameters();
-    GroupRequest submission = GroupJson.readRequest(request.body);
+    GroupRequest submission = GroupJson.readRequest(request.body, policy.getMarkets());
     if (submission.atMicros() != null) {
       throw ProblemException.ofInvalid(
           "atMicros " + submission.atMicros() + " is valid only in a trace file");
     }
     Group group = submission.group();
-    catalog.validateGroup(group);
+    policy.getMarkets().validateGroup(group);
     authorizeAccount(request.grant, group.id().account());
     Duration timeout =
         Objects.requireNonNullElse(submission.timeout(), ClientSettings.DEFAULT_START_TIMEOUT);
     return groupQuota
         .runRequest(request.grant, () -> client.trySubmit(group, inputDelay.subtractFrom(timeout)))
-        .thenApply(TradingRoutes::toResponse);
+        .thenApply(this::toResponse);
   }
 
   private CompletableFuture<ApiResponse> readStatusByPath(ApiRequest request) {
@@ -105,10 +104,10 @@ final class TradingRoutes {
   private CompletableFuture<ApiResponse> readStatus(ApiRequest request, String idText) {
     GroupId id =
         new GroupId(parseAccount(request.grant, request.requireParameter("account")), idText);
-    catalog.validateId(id);
+    policy.getMarkets().getCatalog().validateId(id);
     return groupQuota
         .runRequest(request.grant, () -> client.getStatus(id))
-        .thenApply(TradingRoutes::toResponse);
+        .thenApply(this::toResponse);
   }
 
   private CompletableFuture<ApiResponse> readFeed(ApiRequest request) {
@@ -140,7 +139,7 @@ final class TradingRoutes {
                   "account",
                   account == LeglockClient.ALL_ACCOUNTS
                       ? null
-                      : NameFormat.ACCOUNT.format(account));
+                      : policy.getMarkets().formatAccount(account));
               out.writeBooleanField("halted", halted);
               out.writeEndObject();
             });
@@ -174,32 +173,33 @@ final class TradingRoutes {
   }
 
   private int parseAccount(Grant grant, String name) {
-    int account = NameFormat.ACCOUNT.parse(name.toUpperCase(Locale.ROOT));
-    catalog.validateId(new GroupId(account, name));
+    int account = policy.getMarkets().parseAccount(name);
+    policy.getMarkets().getCatalog().validateId(new GroupId(account, name));
     authorizeAccount(grant, account);
     return account;
   }
 
-  private static void authorizeAccount(Grant grant, int account) {
+  private void authorizeAccount(Grant grant, int account) {
     if (!grant.allowsAccount(account)) {
       throw new ProblemException(
           ErrorCode.FORBIDDEN,
           "token \""
               + grant.name()
               + "\" does not cover account "
-              + NameFormat.ACCOUNT.format(account));
+              + policy.getMarkets().formatAccount(account));
     }
   }
 
-  private static ApiResponse toResponse(GroupResult result) {
+  private ApiResponse toResponse(GroupResult result) {
     if (result.errorCode() != null) {
       return ProblemException.ofClusterError(result.errorCode(), result.detail()).toResponse();
     }
     Group group = Objects.requireNonNull(result.group());
-    return ApiResponse.ofDeferredJson(out -> GroupJson.writeStatus(out, group, result.outcome()));
+    return ApiResponse.ofDeferredJson(
+        out -> GroupJson.writeStatus(out, group, result.outcome(), policy.getMarkets()));
   }
 
-  private static ApiResponse encodeFeed(FeedBatch batch, IntPredicate isVisible) {
+  private ApiResponse encodeFeed(FeedBatch batch, IntPredicate isVisible) {
     return ApiResponse.ofJson(
         out -> {
           out.writeStartObject();
@@ -208,7 +208,7 @@ final class TradingRoutes {
           out.writeArrayFieldStart("groups");
           for (FinalGroup entry : batch.groups()) {
             if (isVisible.test(entry.group().id().account())) {
-              GroupJson.writeStatus(out, entry.group(), entry.outcome());
+              GroupJson.writeStatus(out, entry.group(), entry.outcome(), policy.getMarkets());
             }
           }
           out.writeEndArray();

@@ -14,15 +14,15 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.group.Prices;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.market.Markets;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON form of groups and their statuses, for HTTP, the command line and trace files. Reading
- * checks the syntax of each field; {@code Catalog.validateGroup} checks the group against a
+ * checks the syntax of each field; {@code Markets.validateGroup} checks the group against a
  * cluster.
  */
 public final class GroupJson {
@@ -41,6 +41,7 @@ public final class GroupJson {
   public static final JsonFactory FACTORY =
       JsonFactory.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
           .streamReadConstraints(StreamReadConstraints.builder().maxNameLength(256).build())
           .build();
 
@@ -49,9 +50,9 @@ public final class GroupJson {
   private GroupJson() {}
 
   /** Reads a document of exactly one group. Any defect is an {@link InvalidGroupException}. */
-  public static GroupRequest readRequest(byte[] json) {
+  public static GroupRequest readRequest(byte[] json, Markets markets) {
     try (JsonParser parser = FACTORY.createParser(json)) {
-      GroupRequest request = readRequest(parser);
+      GroupRequest request = readRequest(parser, markets);
       if (parser.nextToken() != null) {
         throw JsonFields.createError(parser, "the content after the group", "nothing");
       }
@@ -69,7 +70,7 @@ public final class GroupJson {
    * Reads the group that starts at the parser's current token, or at the first token of a new
    * parser, and leaves the parser on the group's closing brace.
    */
-  public static GroupRequest readRequest(JsonParser parser) throws IOException {
+  public static GroupRequest readRequest(JsonParser parser, Markets markets) throws IOException {
     if (!parser.hasCurrentToken()) {
       parser.nextToken();
     }
@@ -79,56 +80,65 @@ public final class GroupJson {
     List<Leg> legs = null;
     Duration timeout = null;
     Long atMicros = null;
+    BigDecimal maxNetCost = null;
     for (String field = readFieldName(parser); field != null; field = readFieldName(parser)) {
       switch (field) {
         case "id" -> id = readString(parser, field);
-        case "account" -> account = readName(parser, field);
-        case "legs" -> legs = readLegs(parser);
+        case "account" -> account = readString(parser, field);
+        case "legs" -> legs = readLegs(parser, markets);
         case "timeoutMs" ->
             timeout = Duration.ofMillis(readInteger(parser, field, 1, GroupRequest.MAX_TIMEOUT_MS));
+        case "maxNetCost" -> maxNetCost = readDecimal(parser, field);
         case "atMicros" -> atMicros = readInteger(parser, field, 0, MAX_AT_MICROS);
-        default -> throw createUnknownFieldError(field, "id, account, timeoutMs or legs");
+        default ->
+            throw createUnknownFieldError(field, "id, account, timeoutMs, maxNetCost or legs");
       }
     }
     Group group =
-        Group.of(
+        markets.createGroup(
             requirePresent(account, "account"),
             requirePresent(id, "id"),
             requirePresent(legs, "legs"));
-    return new GroupRequest(group, timeout, atMicros);
+    return new GroupRequest(group.withMaxNetCost(maxNetCost), timeout, atMicros);
   }
 
-  public static void writeRequest(JsonGenerator out, GroupRequest request) throws IOException {
+  public static void writeRequest(JsonGenerator out, GroupRequest request, Markets markets)
+      throws IOException {
     out.writeStartObject();
     if (request.atMicros() != null) {
       out.writeNumberField("atMicros", request.atMicros());
     }
-    writeId(out, request.group());
+    writeId(out, request.group(), markets);
     if (request.timeout() != null) {
       out.writeNumberField("timeoutMs", request.timeout().toMillis());
     }
-    writeLegs(out, request.group(), null);
+    writeLegs(out, request.group(), null, markets);
     out.writeEndObject();
   }
 
   /** Writes a group with its outcome, or as PENDING if {@code outcome} is null. */
-  public static void writeStatus(JsonGenerator out, Group group, @Nullable Outcome outcome)
+  public static void writeStatus(
+      JsonGenerator out, Group group, @Nullable Outcome outcome, Markets markets)
       throws IOException {
     AbortReason reason = outcome == null ? null : outcome.abortReason();
     out.writeStartObject();
-    writeId(out, group);
+    writeId(out, group, markets);
     if (reason == null) {
       out.writeStringField("status", outcome == null ? "PENDING" : "COMMITTED");
       out.writeNullField("reason");
     } else {
       out.writeStringField("status", "ABORTED");
-      out.writeStringField("reason", reason.toString());
+      out.writeStringField("reason", markets.formatReason(reason));
       out.writeStringField("reasonCode", reason.code().name());
       if (reason.legIndex() >= 0) {
         out.writeNumberField("reasonLegIndex", reason.legIndex());
       }
     }
-    writeLegs(out, group, outcome == null ? List.of() : outcome.fills());
+    if (group.maxNetCost() != null && outcome != null && outcome.isCommitted()) {
+      out.writeStringField(
+          "netCost", markets.computeNetCost(group, outcome.fills()).toPlainString());
+    }
+    writeLegs(out, group, outcome == null ? List.of() : outcome.fills(), markets);
     out.writeEndObject();
   }
 
@@ -141,7 +151,7 @@ public final class GroupJson {
     return field;
   }
 
-  private static List<Leg> readLegs(JsonParser parser) throws IOException {
+  private static List<Leg> readLegs(JsonParser parser, Markets markets) throws IOException {
     requireToken(parser, JsonToken.START_ARRAY, "legs", "an array");
     List<Leg> legs = new ArrayList<>(Group.MAX_LEG_COUNT);
     while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -149,7 +159,7 @@ public final class GroupJson {
         throw JsonFields.createError(parser, "legs[" + legs.size() + "]", "an object");
       }
       try {
-        legs.add(readLeg(parser));
+        legs.add(readLeg(parser, markets));
       } catch (InvalidGroupException e) {
         throw e.withLegIndex(legs.size());
       }
@@ -157,24 +167,24 @@ public final class GroupJson {
     return legs;
   }
 
-  private static Leg readLeg(JsonParser parser) throws IOException {
+  private static Leg readLeg(JsonParser parser, Markets markets) throws IOException {
     String venue = null;
     String symbol = null;
     Side side = null;
-    Long quantity = null;
+    BigDecimal quantity = null;
     BigDecimal limitPrice = null;
     for (String field = readFieldName(parser); field != null; field = readFieldName(parser)) {
       switch (field) {
-        case "venue" -> venue = readName(parser, field);
-        case "symbol" -> symbol = readName(parser, field);
+        case "venue" -> venue = readString(parser, field);
+        case "symbol" -> symbol = readString(parser, field);
         case "side" -> side = readSide(parser);
-        case "quantity" -> quantity = readInteger(parser, field, 1, Leg.MAX_QUANTITY);
+        case "quantity" -> quantity = readDecimal(parser, field);
         case "limitPrice" -> limitPrice = readDecimal(parser, field);
         default ->
             throw createUnknownFieldError(field, "venue, symbol, side, quantity or limitPrice");
       }
     }
-    return Leg.of(
+    return markets.createLeg(
         requirePresent(venue, "venue"),
         requirePresent(symbol, "symbol"),
         requirePresent(side, "side"),
@@ -183,37 +193,41 @@ public final class GroupJson {
   }
 
   private static Side readSide(JsonParser parser) throws IOException {
-    return switch (readName(parser, "side")) {
+    return switch (readString(parser, "side").toUpperCase(Locale.ROOT)) {
       case "BUY" -> Side.BUY;
       case "SELL" -> Side.SELL;
-      default -> throw JsonFields.createError(parser, "side", "BUY or SELL");
+      case "SELL_SHORT" -> Side.SELL_SHORT;
+      case "SELL_SHORT_EXEMPT" -> Side.SELL_SHORT_EXEMPT;
+      default ->
+          throw JsonFields.createError(
+              parser, "side", "BUY, SELL, SELL_SHORT or SELL_SHORT_EXEMPT");
     };
-  }
-
-  private static String readName(JsonParser parser, String field) throws IOException {
-    return readString(parser, field).toUpperCase(Locale.ROOT);
   }
 
   private static InvalidGroupException createUnknownFieldError(String field, String expected) {
     return new InvalidGroupException(field + " is an unknown field: expected " + expected);
   }
 
-  private static void writeId(JsonGenerator out, Group group) throws IOException {
+  private static void writeId(JsonGenerator out, Group group, Markets markets) throws IOException {
     out.writeStringField("id", group.id().text());
-    out.writeStringField("account", NameFormat.ACCOUNT.format(group.id().account()));
+    out.writeStringField("account", markets.formatAccount(group.id().account()));
   }
 
-  private static void writeLegs(JsonGenerator out, Group group, @Nullable List<Fill> fills)
+  private static void writeLegs(
+      JsonGenerator out, Group group, @Nullable List<Fill> fills, Markets markets)
       throws IOException {
+    if (group.maxNetCost() != null) {
+      out.writeStringField("maxNetCost", group.maxNetCost().toPlainString());
+    }
     out.writeArrayFieldStart("legs");
     for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {
       Leg leg = group.legs().get(legIndex);
       out.writeStartObject();
-      out.writeStringField("venue", NameFormat.VENUE.format(leg.venue()));
-      out.writeStringField("symbol", NameFormat.SYMBOL.format(leg.symbol()));
+      out.writeStringField("venue", markets.formatVenue(leg.venue()));
+      out.writeStringField("symbol", markets.formatSymbol(leg));
       out.writeStringField("side", leg.side().name());
-      out.writeNumberField("quantity", leg.quantity());
-      out.writeStringField("limitPrice", Prices.toDecimal(leg.limitTicks()).toString());
+      out.writeNumberField("quantity", markets.getQuantity(leg));
+      out.writeStringField("limitPrice", markets.getLimitPrice(leg).toPlainString());
       if (fills != null) {
         writeFills(out, legIndex, fills);
       }
@@ -228,8 +242,8 @@ public final class GroupJson {
     for (Fill fill : fills) {
       if (fill.legIndex() == legIndex) {
         out.writeStartObject();
-        out.writeNumberField("quantity", fill.quantity());
-        out.writeStringField("price", fill.getPrice().toString());
+        out.writeNumberField("quantity", fill.getQuantity());
+        out.writeStringField("price", fill.getPrice().toPlainString());
         out.writeEndObject();
       }
     }

@@ -46,7 +46,6 @@ class FixSessionTest {
         new FixSettings(
             new Endpoint("127.0.0.1", 0),
             null,
-            coordinator.topology.catalog(),
             new PolicySource.Fixed(POLICY),
             Duration.ofMinutes(1));
     gateway = new FixGateway(settings, client, new Metrics());

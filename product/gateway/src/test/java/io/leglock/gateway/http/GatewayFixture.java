@@ -10,6 +10,7 @@ import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.http.HttpServer;
 import io.leglock.runtime.http.HttpSettings;
@@ -95,11 +96,13 @@ abstract class GatewayFixture {
     return new NodeInfo(
         name,
         metrics,
-        coordinator.topology.catalog(),
         new PolicySource() {
           @Override
           public AccessPolicy getPolicy() {
-            return policy;
+            return new AccessPolicy(
+                policy.grantsByTokenHash(),
+                policy.limits(),
+                Markets.of(coordinator.topology.catalog(), Map.of()));
           }
 
           @Override

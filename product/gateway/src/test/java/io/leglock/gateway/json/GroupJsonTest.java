@@ -10,6 +10,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.market.Markets;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.time.Duration;
@@ -44,7 +45,7 @@ class GroupJsonTest {
     GroupRequest request = new GroupRequest(new Group(new GroupId(0, "a\"\\<b>"), LEGS), null, 5L);
     StringWriter json = new StringWriter();
     try (JsonGenerator out = GroupJson.FACTORY.createGenerator(json)) {
-      GroupJson.writeRequest(out, request);
+      GroupJson.writeRequest(out, request, Markets.NUMBERED);
     }
     assertThat(readRequest(json.toString())).isEqualTo(request);
   }
@@ -54,11 +55,11 @@ class GroupJsonTest {
       delimiter = '|',
       textBlock =
           """
-          40              | 0                       | legs[1].quantity is 0
-          40              | 1.5                     | legs[1].quantity is 1.5
-          40              | 18446744073709551617    | legs[1].quantity is 18446744073709551617
-          40              | 1e999999999             | legs[1].quantity is 1e999999999
-          40              | "40"                    | legs[1].quantity is "40"
+          40              | 0                       | legs[1].quantity 0 is outside 1 to 1000000000
+          40              | 1.5                     | legs[1].quantity 1.5 is not a multiple of the lot size 1
+          40              | 18446744073709551617    | legs[1].quantity 18446744073709551617 is outside
+          40              | 1e999999999             | legs[1].quantity 1E+999999999 is outside
+          40              | "4o"                    | legs[1].quantity is "4o"
           40              | null                    | legs[1].quantity is missing
           40              | 40, "quantity": 4       | Duplicate field
           "99.75"         | 99.750000000000000001   | legs[1].limitPrice 99.750000000000000001 is not
@@ -86,6 +87,6 @@ class GroupJsonTest {
   }
 
   private static GroupRequest readRequest(String json) {
-    return GroupJson.readRequest(json.getBytes(UTF_8));
+    return GroupJson.readRequest(json.getBytes(UTF_8), Markets.NUMBERED);
   }
 }

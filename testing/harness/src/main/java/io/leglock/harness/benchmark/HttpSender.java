@@ -4,8 +4,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
+import io.leglock.harness.benchmark.GroupSender.Answer;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.market.Markets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
@@ -73,7 +75,7 @@ final class HttpSender implements GroupSender {
     ByteBuf body = connection.channel.alloc().buffer();
     try (JsonGenerator out =
         GroupJson.FACTORY.createGenerator((OutputStream) new ByteBufOutputStream(body))) {
-      GroupJson.writeRequest(out, new GroupRequest(group, null, null));
+      GroupJson.writeRequest(out, new GroupRequest(group, null, null), Markets.NUMBERED);
     }
     FullHttpRequest request =
         new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/groups", body);

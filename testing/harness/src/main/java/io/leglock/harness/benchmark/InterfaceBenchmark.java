@@ -17,6 +17,7 @@ import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ProcessConfig;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -164,7 +165,8 @@ public final class InterfaceBenchmark implements AutoCloseable {
     LoadStream stream = createStream();
     try (JsonGenerator out = GroupJson.FACTORY.createGenerator(Files.newOutputStream(inputFile))) {
       for (int index = 0; index < groupCount; index++) {
-        GroupJson.writeRequest(out, new GroupRequest(stream.drawGroup(), null, null));
+        GroupJson.writeRequest(
+            out, new GroupRequest(stream.drawGroup(), null, null), Markets.NUMBERED);
         out.writeRaw('\n');
       }
     }
@@ -191,7 +193,9 @@ public final class InterfaceBenchmark implements AutoCloseable {
         BufferedReader results = Files.newBufferedReader(outputFile)) {
       for (int index = 0; index < groupCount; index++) {
         Group group =
-            GroupJson.readRequest(inputs.readLine().getBytes(StandardCharsets.UTF_8)).group();
+            GroupJson.readRequest(
+                    inputs.readLine().getBytes(StandardCharsets.UTF_8), Markets.NUMBERED)
+                .group();
         stream.recordAnswer(
             group,
             GroupSender.Answer.parseJson(json.readTree(results.readLine())),

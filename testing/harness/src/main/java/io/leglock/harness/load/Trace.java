@@ -6,6 +6,7 @@ import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.harness.scenario.Scenario;
 import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.market.Markets;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,7 +58,7 @@ public final class Trace {
   }
 
   private static Arrival parseArrival(byte[] line, Scenario scenario) {
-    GroupRequest request = GroupJson.readRequest(line);
+    GroupRequest request = GroupJson.readRequest(line, Markets.NUMBERED);
     scenario.getCatalog().validateGroup(request.group());
     Long atMicros = request.atMicros();
     if (atMicros == null || atMicros < 0 || atMicros > MAX_AT_MICROS) {

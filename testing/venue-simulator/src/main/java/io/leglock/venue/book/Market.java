@@ -4,6 +4,7 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.market.MarketTable;
 import io.leglock.runtime.config.VenueSettings;
 import io.leglock.sdk.Venue;
 import io.leglock.sdk.VenueSetup;
@@ -23,11 +24,12 @@ public final class Market implements Venue {
   private static final double MID_MOVES_PER_SYMBOL_SECOND = 1;
   private static final double MAX_MID_MOVES_PER_SECOND = 1_000;
 
-  private final int symbolCount;
-  private final DemandModel demand;
   private final OrderBooks books;
+  private final NamedBooks namedBooks;
   private final SplittableRandom random;
-  private final double midMovesPerSecond;
+  private DemandModel demand;
+  private VenueSettings.Books settings;
+  private double midMovesPerSecond;
   private double takersPerSecond;
   private long replenishNs;
   private long nextEventNs;
@@ -35,12 +37,11 @@ public final class Market implements Venue {
 
   public Market(
       int symbolCount, VenueSettings.Books settings, SplittableRandom random, long nowNs) {
-    this.symbolCount = symbolCount;
-    this.demand = new DemandModel(symbolCount);
+    this.settings = settings;
+    this.demand = new DemandModel(Math.max(1, symbolCount));
     this.books = new OrderBooks(symbolCount, createDepthFunction(demand, settings));
     this.random = random;
-    this.midMovesPerSecond =
-        Math.min(MID_MOVES_PER_SYMBOL_SECOND * symbolCount, MAX_MID_MOVES_PER_SECOND);
+    this.namedBooks = new NamedBooks(books, symbolCount);
     this.nextEventNs = Long.MAX_VALUE;
     updateSettings(settings, nowNs);
   }
@@ -67,8 +68,19 @@ public final class Market implements Venue {
     updateSettings(venueSettings.books(), nowNs);
   }
 
+  /** Quotes each of {@code instruments} around its reference price. */
+  @Override
+  public void updateInstruments(MarketTable instruments, long nowNs) {
+    namedBooks.setInstruments(instruments);
+    demand = new DemandModel(namedBooks.getBookCount());
+    updateSettings(settings, nowNs);
+  }
+
   public void updateSettings(VenueSettings.Books settings, long nowNs) {
     advanceTime(nowNs);
+    this.settings = settings;
+    midMovesPerSecond =
+        Math.min(MID_MOVES_PER_SYMBOL_SECOND * namedBooks.getBookCount(), MAX_MID_MOVES_PER_SECOND);
     books.setDepth(createDepthFunction(demand, settings));
     takersPerSecond = settings.takerRatio() * settings.expectedLegsPerSecond();
     replenishNs = Math.round(settings.replenishMs() * 1e6);
@@ -82,24 +94,24 @@ public final class Market implements Venue {
   @Override
   public LockResult lock(VenueOrder order, long nowNs) {
     advanceTime(nowNs);
-    return books.lockOrder(order);
+    return NamedBooks.hasNamedLeg(order) ? namedBooks.lockOrder(order) : books.lockOrder(order);
   }
 
   @Override
   public Hold restore(VenueOrder order, List<Fill> fills, long nowNs) {
-    return books.restoreHold(order, fills);
+    return namedBooks.restoreHold(order, fills);
   }
 
   @Override
   public void execute(Hold hold, long nowNs) {
     advanceTime(nowNs);
-    books.executeHold(hold, nowNs);
+    books.executeHold(NamedBooks.toBookHold(hold), nowNs);
   }
 
   @Override
   public void release(Hold hold, long nowNs) {
     advanceTime(nowNs);
-    books.releaseHold(hold);
+    books.releaseHold(NamedBooks.toBookHold(hold));
   }
 
   private void advanceTime(long nowNs) {
@@ -117,7 +129,7 @@ public final class Market implements Venue {
       Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
       books.takeLots(demand.sampleSymbol(random), side, DemandModel.sampleLots(random), eventNs);
     } else {
-      books.moveMid(random.nextInt(symbolCount), random.nextBoolean() ? 1 : -1);
+      books.moveMid(random.nextInt(namedBooks.getBookCount()), random.nextBoolean() ? 1 : -1);
     }
   }
 

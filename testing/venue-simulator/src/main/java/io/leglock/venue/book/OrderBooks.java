@@ -16,6 +16,7 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.VenueOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.agrona.collections.IntArrayList;
@@ -55,7 +56,7 @@ final class OrderBooks {
     }
   }
 
-  private final @Nullable BookSide[] sides;
+  private @Nullable BookSide[] sides;
 
   /** The {@link LockedLots} entries of the current operation. */
   private final IntArrayList newEntries = new IntArrayList();
@@ -230,6 +231,9 @@ final class OrderBooks {
   }
 
   private BookSide getSide(int sideIndex) {
+    if (sideIndex >= sides.length) {
+      sides = Arrays.copyOf(sides, 2 * (sideIndex + 1));
+    }
     BookSide side = sides[sideIndex];
     if (side == null) {
       side = new BookSide(sideIndex);

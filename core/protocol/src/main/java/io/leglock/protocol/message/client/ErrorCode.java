@@ -39,7 +39,9 @@ public enum ErrorCode implements Encodable {
   /** The trade date is closed, and has no group with this ID. */
   TRADE_DATE_CLOSED,
   /** The outcomes of the trade date are deleted. A group with this ID may have traded. */
-  TRADE_DATE_DROPPED;
+  TRADE_DATE_DROPPED,
+  /** Refused: a venue, an instrument or the account is suspended, or a definition has changed. */
+  NOT_TRADABLE;
 
   private static final ErrorCode[] VALUES = values();
 

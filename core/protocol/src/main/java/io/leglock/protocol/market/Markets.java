@@ -1,0 +1,369 @@
+package io.leglock.protocol.market;
+
+import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.group.Prices;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.Units;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable view of a cluster's venues, instruments and accounts. It converts between the names
+ * and decimals that users write and the integers that nodes carry. An unknown name or an inexact
+ * value is an {@link InvalidGroupException}.
+ */
+public final class Markets {
+  /** Every numbered name that a cluster can have. */
+  public static final Markets NUMBERED = of(new Catalog(4_096, 1_000_000, 1_000_000), Map.of());
+
+  /** A venue with its instruments. */
+  public record Listing(String name, TradingStatus status, MarketTable instruments) {}
+
+  private final Catalog catalog;
+  private final Map<String, MarketTable> tablesByHash;
+  private final MarketTable accounts;
+  private final List<MarketTable> instrumentsByVenue = new ArrayList<>();
+  private final Map<String, Integer> venueIndexByKey = new HashMap<>();
+
+  private Markets(Catalog catalog, Map<String, MarketTable> tablesByHash) {
+    this.catalog = catalog;
+    this.tablesByHash = new HashMap<>(tablesByHash);
+    this.tablesByHash.keySet().retainAll(Set.copyOf(catalog.manifest().listHashes()));
+    accounts = this.tablesByHash.getOrDefault(catalog.manifest().accountsHash(), MarketTable.EMPTY);
+    for (Manifest.Venue venue : catalog.manifest().venues()) {
+      venueIndexByKey.put(MarketTable.toKey(venue.name()), instrumentsByVenue.size());
+      instrumentsByVenue.add(
+          this.tablesByHash.getOrDefault(venue.instrumentsHash(), MarketTable.EMPTY));
+    }
+  }
+
+  /** A table that is absent from {@code tablesByHash} counts as empty. */
+  public static Markets of(Catalog catalog, Map<String, MarketTable> tablesByHash) {
+    return new Markets(catalog, tablesByHash);
+  }
+
+  /** Returns markets with the same numbered names, and with {@code listings} by venue index. */
+  public Markets withTables(MarketTable newAccounts, List<Listing> listings) {
+    Map<String, MarketTable> tables = new HashMap<>();
+    List<Manifest.Venue> venues =
+        listings.stream()
+            .map(
+                listing ->
+                    new Manifest.Venue(
+                        listing.name, listing.status, registerTable(listing.instruments, tables)))
+            .toList();
+    Manifest manifest =
+        new Manifest(
+            catalog.manifest().initialVenueCount(), registerTable(newAccounts, tables), venues);
+    return of(
+        new Catalog(venues.size(), catalog.symbolCount(), catalog.accountCount(), manifest),
+        tables);
+  }
+
+  private static @Nullable String registerTable(
+      MarketTable table, Map<String, MarketTable> tables) {
+    tables.put(table.getHash(), table);
+    return table.listEntries().isEmpty() ? null : table.getHash();
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public Map<String, MarketTable> getTablesByHash() {
+    return Collections.unmodifiableMap(tablesByHash);
+  }
+
+  public MarketTable getAccounts() {
+    return accounts;
+  }
+
+  public MarketTable getInstruments(int venue) {
+    return venue >= 0 && venue < instrumentsByVenue.size()
+        ? instrumentsByVenue.get(venue)
+        : MarketTable.EMPTY;
+  }
+
+  public GroupId createId(String account, String id) {
+    return new GroupId(parseAccount(account), id);
+  }
+
+  public Group createGroup(String account, String id, List<Leg> legs) {
+    return new Group(createId(account, id), List.copyOf(legs));
+  }
+
+  /**
+   * Creates a leg under the current definition of {@code symbol}. Values that fit only another
+   * definition get that one, so that a resubmission reaches its stored outcome. A shard starts no
+   * new group with such a leg.
+   */
+  public Leg createLeg(
+      String venue, String symbol, Side side, BigDecimal quantity, BigDecimal limitPrice) {
+    int venueIndex = parseVenue(venue);
+    MarketTable instruments = getInstruments(venueIndex);
+    InvalidGroupException firstError = null;
+    for (int index = instruments.findIndex(symbol);
+        index >= 0;
+        index = instruments.findNextIndex(index)) {
+      try {
+        return convertLeg(
+            venueIndex, Catalog.FIRST_NAMED_INDEX + index, side, quantity, limitPrice);
+      } catch (InvalidGroupException e) {
+        firstError = firstError == null ? e : firstError;
+      }
+    }
+    if (firstError != null) {
+      throw firstError;
+    }
+    int symbolIndex = parseNumbered(NameFormat.SYMBOL, symbol, catalog.symbolCount());
+    if (symbolIndex < 0) {
+      throw new InvalidGroupException(
+          "symbol \"%.80s\" is unknown at %s".formatted(symbol, formatVenue(venueIndex)));
+    }
+    return new Leg(
+        venueIndex, symbolIndex, side, Units.NUMBERED.toLots(quantity), Prices.toTicks(limitPrice));
+  }
+
+  /** Returns {@code leg} of a named instrument under the current definition of its symbol. */
+  public Leg convertToCurrentDefinition(Leg leg) {
+    int symbol =
+        Catalog.FIRST_NAMED_INDEX + getInstruments(leg.venue()).findIndex(formatSymbol(leg));
+    return convertLeg(leg.venue(), symbol, leg.side(), getQuantity(leg), getLimitPrice(leg));
+  }
+
+  public int parseVenue(String name) {
+    Integer named = venueIndexByKey.get(MarketTable.toKey(name));
+    // The process name of a named venue is no alias, so an order for V00 never trades elsewhere.
+    int venue = named != null ? named : parseNumbered(NameFormat.VENUE, name, 0);
+    if (venue < 0) {
+      List<String> names = catalog.manifest().venues().stream().map(Manifest.Venue::name).toList();
+      throw new InvalidGroupException(
+          "venue \"%.80s\" is unknown: expected one of %.300s".formatted(name, names));
+    }
+    return venue;
+  }
+
+  public int parseAccount(String name) {
+    int index = accounts.findIndex(name);
+    int account =
+        index >= 0
+            ? Catalog.FIRST_NAMED_INDEX + index
+            : parseNumbered(NameFormat.ACCOUNT, name, catalog.accountCount());
+    if (account < 0) {
+      throw new InvalidGroupException("account \"%.80s\" is unknown".formatted(name));
+    }
+    return account;
+  }
+
+  public String formatVenue(int venue) {
+    return catalog.manifest().getVenue(venue).name();
+  }
+
+  public String formatAccount(int account) {
+    MarketEntry entry = accounts.findEntry(account - Catalog.FIRST_NAMED_INDEX);
+    return entry == null ? NameFormat.ACCOUNT.format(account) : entry.name();
+  }
+
+  public String formatSymbol(Leg leg) {
+    return Catalog.isNamed(leg.symbol())
+        ? getInstrument(leg).name()
+        : NameFormat.SYMBOL.format(leg.symbol());
+  }
+
+  public String formatReason(AbortReason reason) {
+    return reason.formatText(this::formatVenue);
+  }
+
+  public BigDecimal getQuantity(Leg leg) {
+    return getUnits(leg).toQuantity(leg.quantity());
+  }
+
+  public BigDecimal getLimitPrice(Leg leg) {
+    return getUnits(leg).toPrice(leg.limitTicks());
+  }
+
+  public Units getUnits(Leg leg) {
+    return getInstrument(leg).contract().units();
+  }
+
+  /**
+   * Returns the units of a named symbol's current definition, or else those of numbered symbols.
+   */
+  public Units getCurrentUnits(String venue, String symbol) {
+    MarketTable instruments = getInstruments(parseVenue(venue));
+    return instruments.findEntry(instruments.findIndex(symbol)) instanceof Instrument current
+        ? current.contract().units()
+        : Units.NUMBERED;
+  }
+
+  /** Returns the definition under which {@code leg} was created. */
+  public Instrument getInstrument(Leg leg) {
+    return getInstrument(leg.venue(), leg.symbol());
+  }
+
+  public @Nullable Instrument findInstrument(int venue, int symbol) {
+    return Catalog.isNamed(symbol)
+        ? (Instrument) getInstruments(venue).findEntry(symbol - Catalog.FIRST_NAMED_INDEX)
+        : Instrument.NUMBERED;
+  }
+
+  public TradingStatus getVenueStatus(int venue) {
+    return venue < instrumentsByVenue.size()
+        ? catalog.manifest().getVenue(venue).status()
+        : TradingStatus.ACTIVE;
+  }
+
+  public TradingStatus getAccountStatus(int account) {
+    if (!Catalog.isNamed(account)) {
+      return TradingStatus.ACTIVE;
+    }
+    MarketEntry entry = accounts.findEntry(account - Catalog.FIRST_NAMED_INDEX);
+    return entry == null ? TradingStatus.RETIRED : entry.status();
+  }
+
+  /** Returns the sum over {@code fills} of quantity x multiplier x price, with sells negative. */
+  public BigDecimal computeNetCost(Group group, List<Fill> fills) {
+    BigDecimal cost = BigDecimal.ZERO;
+    for (Fill fill : fills) {
+      Leg leg = group.legs().get(fill.legIndex());
+      BigDecimal value =
+          fill.getQuantity()
+              .multiply(fill.getPrice())
+              .multiply(getInstrument(leg).contract().multiplier());
+      cost = leg.side() == Side.BUY ? cost.add(value) : cost.subtract(value);
+    }
+    return cost;
+  }
+
+  /**
+   * Throws for the first invalid field. A status is not checked, since the ID may have an outcome.
+   */
+  public void validateGroup(Group group) {
+    catalog.validateGroup(group);
+    validateDefinitions(group);
+  }
+
+  /** Returns false if {@code group} has a name that was added after this view was taken. */
+  public boolean hasDefinitions(Group group) {
+    return hasAccount(group.id().account())
+        && group.legs().stream()
+            .allMatch(
+                leg ->
+                    leg.venue() < catalog.venueCount()
+                        && findInstrument(leg.venue(), leg.symbol()) != null);
+  }
+
+  private boolean hasAccount(int account) {
+    return !Catalog.isNamed(account)
+        || accounts.findEntry(account - Catalog.FIRST_NAMED_INDEX) != null;
+  }
+
+  /** Checks what {@link Catalog#validateGroup}, which {@code group} has passed, cannot. */
+  public void validateDefinitions(Group group) {
+    int account = group.id().account();
+    if (!hasAccount(account)) {
+      throw new InvalidGroupException("account " + account + " is unknown");
+    }
+    String currency = getInstrument(group.legs().get(0)).contract().currency();
+    for (int index = 1; index < group.legs().size(); index++) {
+      String legCurrency = getInstrument(group.legs().get(index)).contract().currency();
+      if (group.maxNetCost() != null && !legCurrency.equals(currency)) {
+        throw new InvalidGroupException(
+            "maxNetCost needs one currency, but legs[0] is in %s and legs[%d] is in %s"
+                .formatted(currency, index, legCurrency));
+      }
+    }
+  }
+
+  /** Returns why the order of {@code leg} may not state {@code value}, or null if it may. */
+  public @Nullable String findMismatch(Leg leg, InstrumentField field, String value) {
+    Contract contract = getInstrument(leg).contract();
+    String expected =
+        switch (field) {
+          case CURRENCY -> contract.currency();
+          case MULTIPLIER -> contract.multiplier().toPlainString();
+          case SECURITY_EXCHANGE ->
+              contract
+                  .attributes()
+                  .getOrDefault(field, MarketTable.toKey(formatVenue(leg.venue())));
+          default -> contract.attributes().get(field);
+        };
+    if (expected == null) {
+      return "the instrument has no " + field.getFieldName();
+    }
+    return value.length() <= InstrumentField.MAX_VALUE_LENGTH
+            && expected.equals(field.normalizeValue(value))
+        ? null
+        : "expected " + expected;
+  }
+
+  /** Returns whether two groups have the same names and decimals, under any definitions. */
+  public boolean haveSameTerms(@Nullable Group first, @Nullable Group second) {
+    if (first == null || second == null) {
+      return false;
+    }
+    if (!first.id().equals(second.id())
+        || Objects.compare(
+                first.maxNetCost(),
+                second.maxNetCost(),
+                Comparator.nullsFirst(BigDecimal::compareTo))
+            != 0
+        || first.legs().size() != second.legs().size()) {
+      return false;
+    }
+    for (int index = 0; index < first.legs().size(); index++) {
+      if (!haveSameTerms(first.legs().get(index), second.legs().get(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean haveSameTerms(Leg first, Leg second) {
+    return first.equals(second)
+        || (first.venue() == second.venue()
+            && first.side() == second.side()
+            && formatSymbol(first).equalsIgnoreCase(formatSymbol(second))
+            && getQuantity(first).compareTo(getQuantity(second)) == 0
+            && getLimitPrice(first).compareTo(getLimitPrice(second)) == 0);
+  }
+
+  private Instrument getInstrument(int venue, int symbol) {
+    Instrument instrument = findInstrument(venue, symbol);
+    if (instrument == null) {
+      throw new InvalidGroupException("symbol " + symbol + " is unknown at " + formatVenue(venue));
+    }
+    return instrument;
+  }
+
+  private Leg convertLeg(
+      int venue, int symbol, Side side, BigDecimal quantity, BigDecimal limitPrice) {
+    Units units = getInstrument(venue, symbol).contract().units();
+    return new Leg(
+        venue, symbol, side, units.toLots(quantity), units.toTicks("limitPrice", limitPrice));
+  }
+
+  /** Returns -1 for an unknown name. Without named markets, {@code format} reports the error. */
+  private int parseNumbered(NameFormat format, String name, int count) {
+    if (instrumentsByVenue.isEmpty()) {
+      return format.parse(MarketTable.toKey(name));
+    }
+    int index = format.findIndex(MarketTable.toKey(name));
+    return index < count ? index : -1;
+  }
+}

@@ -1,0 +1,93 @@
+package io.leglock.client;
+
+import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.market.MarketTable;
+import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.message.client.ClientReply;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.MarketTableQuery;
+import io.leglock.protocol.message.client.MarketTableReply;
+import io.leglock.transport.ActorHost;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the market tables that the client's topology names. It is thread-safe. */
+final class MarketCache {
+  private static final Executor RETRY_EXECUTOR =
+      CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Runnable::run);
+
+  private final Supplier<CompletableFuture<Topology>> topologySource;
+  private final Function<ClusterRequest, CompletableFuture<ClientReply>> requestSender;
+  private final Map<String, MarketTable> tablesByHash = new ConcurrentHashMap<>();
+  private @Nullable Catalog requestedCatalog;
+  private CompletableFuture<Markets> requestedMarkets = new CompletableFuture<>();
+
+  MarketCache(
+      Supplier<CompletableFuture<Topology>> topologySource,
+      Function<ClusterRequest, CompletableFuture<ClientReply>> requestSender) {
+    this.topologySource = topologySource;
+    this.requestSender = requestSender;
+  }
+
+  /**
+   * During a change a node can have another revision than the topology, so NOT_FOUND is retried.
+   */
+  CompletableFuture<Markets> getMarkets(long deadlineNs) {
+    return topologySource
+        .get()
+        .thenCompose(topology -> fetchMarkets(topology, deadlineNs))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof RequestFailedException cause
+                        && cause.getCode() == ErrorCode.NOT_FOUND
+                        && ActorHost.getNowNs() < deadlineNs
+                    ? CompletableFuture.completedFuture(deadlineNs)
+                        .thenComposeAsync(this::getMarkets, RETRY_EXECUTOR)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * Fetches one table at a time, which bounds the node's output buffer. Callers share the result.
+   */
+  private synchronized CompletableFuture<Markets> fetchMarkets(Topology topology, long deadlineNs) {
+    Catalog catalog = topology.catalog();
+    if (!catalog.equals(requestedCatalog) || requestedMarkets.isCompletedExceptionally()) {
+      List<String> hashes = catalog.manifest().listHashes();
+      tablesByHash.keySet().retainAll(hashes);
+      Map<String, MarketTable> tables = new ConcurrentHashMap<>(tablesByHash);
+      CompletableFuture<?> fetches = CompletableFuture.completedFuture(null);
+      for (String hash : hashes) {
+        if (!tables.containsKey(hash)) {
+          fetches =
+              fetches
+                  .thenCompose(unused -> fetchTable(hash, deadlineNs))
+                  .thenAccept(
+                      table -> {
+                        tables.put(hash, table);
+                        tablesByHash.put(hash, table);
+                      });
+        }
+      }
+      requestedCatalog = catalog;
+      requestedMarkets = fetches.thenApply(unused -> Markets.of(catalog, tables));
+    }
+    return requestedMarkets;
+  }
+
+  /** Any replica of shard 0 answers. A large table is decoded off the client's thread. */
+  private CompletableFuture<MarketTable> fetchTable(String hash, long deadlineNs) {
+    return requestSender
+        .apply(
+            new ClusterRequest(
+                0, (attemptId, link) -> new MarketTableQuery(attemptId, hash), deadlineNs))
+        .thenApplyAsync(reply -> MarketTable.decodeBytes(((MarketTableReply) reply).table()));
+  }
+}

@@ -1,0 +1,117 @@
+package io.leglock.venue.book;
+
+import io.leglock.participant.Liquidity;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.IndexedLeg;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.market.Instrument;
+import io.leglock.protocol.market.MarketTable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Trades named instruments in {@link OrderBooks}, whose symbols are dense and whose prices share
+ * one center. It shifts each price by the instrument's reference price.
+ */
+final class NamedBooks {
+  /** The fills are fixed, so a later reference price does not move a lock. */
+  record ShiftedHold(Liquidity.Hold bookHold, List<Fill> fills) implements Liquidity.Hold {}
+
+  private final OrderBooks books;
+  private final int numberedCount;
+  private MarketTable instruments = MarketTable.EMPTY;
+
+  NamedBooks(OrderBooks books, int numberedCount) {
+    this.books = books;
+    this.numberedCount = numberedCount;
+  }
+
+  static boolean hasNamedLeg(VenueOrder order) {
+    for (int index = 0; index < order.legs().size(); index++) {
+      if (Catalog.isNamed(order.legs().get(index).leg().symbol())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static Liquidity.Hold toBookHold(Liquidity.Hold hold) {
+    return hold instanceof ShiftedHold shifted ? shifted.bookHold() : hold;
+  }
+
+  void setInstruments(MarketTable newInstruments) {
+    instruments = newInstruments;
+  }
+
+  int getBookCount() {
+    return Math.max(1, numberedCount + instruments.listEntries().size());
+  }
+
+  Liquidity.LockResult lockOrder(VenueOrder order) {
+    long[] offsetsByLegIndex = new long[Group.MAX_LEG_COUNT];
+    for (IndexedLeg indexed : order.legs()) {
+      if (Catalog.isNamed(indexed.leg().symbol()) && findInstrument(indexed.leg()) == null) {
+        return new Liquidity.Refusal(
+            new AbortReason(AbortCode.VENUE_REFUSED, indexed.index(), indexed.leg().venue()));
+      }
+      offsetsByLegIndex[indexed.index()] = getOffsetTicks(indexed.leg());
+    }
+    Liquidity.LockResult result = books.lockOrder(toBookOrder(order));
+    return result instanceof Liquidity.Hold hold
+        ? new ShiftedHold(hold, shiftFills(hold.fills(), offsetsByLegIndex))
+        : result;
+  }
+
+  /** The books put a price outside their levels on the nearest level. */
+  Liquidity.Hold restoreHold(VenueOrder order, List<Fill> fills) {
+    return new ShiftedHold(books.restoreHold(toBookOrder(order), fills), fills);
+  }
+
+  private VenueOrder toBookOrder(VenueOrder order) {
+    List<IndexedLeg> legs = new ArrayList<>(order.legs().size());
+    for (IndexedLeg indexed : order.legs()) {
+      Leg leg = indexed.leg();
+      int book =
+          Catalog.isNamed(leg.symbol())
+              ? leg.symbol() - Catalog.FIRST_NAMED_INDEX + numberedCount
+              : leg.symbol();
+      legs.add(
+          new IndexedLeg(
+              indexed.index(),
+              new Leg(
+                  leg.venue(),
+                  book,
+                  leg.side(),
+                  leg.quantity(),
+                  leg.limitTicks() - getOffsetTicks(leg))));
+    }
+    return new VenueOrder(order.id(), legs);
+  }
+
+  private static List<Fill> shiftFills(List<Fill> fills, long[] offsetsByLegIndex) {
+    List<Fill> shifted = new ArrayList<>(fills.size());
+    for (Fill fill : fills) {
+      shifted.add(
+          new Fill(
+              fill.legIndex(),
+              fill.quantity(),
+              fill.priceTicks() + offsetsByLegIndex[fill.legIndex()]));
+    }
+    return shifted;
+  }
+
+  private long getOffsetTicks(Leg leg) {
+    Instrument instrument = findInstrument(leg);
+    return instrument == null ? 0 : instrument.referenceTicks() - BookSide.CENTER_TICKS;
+  }
+
+  private @Nullable Instrument findInstrument(Leg leg) {
+    return (Instrument) instruments.findEntry(leg.symbol() - Catalog.FIRST_NAMED_INDEX);
+  }
+}
