@@ -43,7 +43,8 @@ final class Connection extends ByteToMessageDecoder {
   private byte @Nullable [] deferredMessages;
 
   private boolean isInputDeferred;
-  private boolean isClosed;
+  private boolean isUserTimeoutSuspended;
+private boolean isClosed;
 
   Connection(Router router, Channel channel, @Nullable Address dialedAddress) {
     this.router = router;
@@ -152,7 +153,11 @@ final class Connection extends ByteToMessageDecoder {
     } else if (closesWhenIdle && getIdleMs() > timeouts.idleMs()) {
       close();
     } else {
-      if (activity.takeHeartbeatDue()) {
+      boolean isNodeSilent = !isClient && silenceMs > LinkActivity.TICK_MS;
+if (isNodeSilent || isUserTimeoutSuspended) {
+isUserTimeoutSuspended = Sockets.adjustUserTimeout(channel, isNodeSilent);
+}
+if (activity.takeHeartbeatDue()) {
         writeControlFrame(FrameKind.HEARTBEAT, out -> {});
       }
       checkBacklog();

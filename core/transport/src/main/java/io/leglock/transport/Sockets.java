@@ -1,5 +1,6 @@
 package io.leglock.transport;
 
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.leglock.protocol.actor.Address.Role;
 import io.leglock.protocol.cluster.Endpoint;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -36,10 +37,8 @@ final class Sockets {
   /** Below TCP's first SYN retransmission at 1 s, so that a new attempt replaces the backoff. */
   private static final int CONNECT_TIMEOUT_MS = 500;
 
-  /**
-   * Allows two retransmissions. A paused peer's kernel still acknowledges, so it is not cut off.
-   */
-  private static final int NODE_USER_TIMEOUT_MS = 700;
+  /** Allows two retransmissions. See {@link #adjustUserTimeout} for a paused peer. */
+private static final int NODE_USER_TIMEOUT_MS = 700;
 
   private static final int CLIENT_USER_TIMEOUT_MS = 10_000;
   private static final int HANDSHAKE_KEEPALIVE_SECONDS = 1;
@@ -109,6 +108,22 @@ final class Sockets {
         .maxMessagesPerRead(isClient ? 1 : MAX_NODE_READS_PER_ITERATION);
     setTimeouts(
         config, isClient ? CLIENT_USER_TIMEOUT_MS : NODE_USER_TIMEOUT_MS, KEEPALIVE_SECONDS);
+  }
+
+  /**
+   * Linux also applies the user timeout to a full receive window, which would cut off a paused node.
+   * So it is suspended while the kernel of a silent node has answered the last transmission. Returns
+   * whether it is suspended.
+   */
+  static boolean adjustUserTimeout(Channel channel, boolean isPeerSilent) {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+      return false;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    // Both values are ages in milliseconds.
+    boolean isPaused = isPeerSilent && info.lastAckRecv() <= info.lastDataSent();
+    socket.config().setTcpUserTimeout(isPaused ? 0 : NODE_USER_TIMEOUT_MS);
+    return isPaused;
   }
 
   private static void setTimeouts(ChannelConfig config, int userTimeoutMs, int keepaliveSeconds) {
