@@ -202,36 +202,16 @@ public final class JvmOptions {
     if (home != null) {
       options.add("-Dleglock.home=".concat(home));
     }
-    String extra = System.getenv(variable);
-    if (extra != null && !extra.isBlank()) {
-      applyOverrides(options, List.of(extra.strip().split("\\s+")));
+    JvmOverrides.fitHeapToContainer(options);
+    // The JVM reads these variables itself, but the command line would override them.
+    JvmOverrides.removeConflicts(options, JvmOverrides.readOptions("JAVA_TOOL_OPTIONS"));
+    JvmOverrides.removeConflicts(options, JvmOverrides.readOptions("JDK_JAVA_OPTIONS"));
+    List<String> overrides = JvmOverrides.readOptions(variable);
+    if (!overrides.isEmpty()) {
+      JvmOverrides.applyOverrides(options, overrides);
       options.add(NO_STDOUT_LOG);
     }
     return options;
-  }
-
-  /** The last of two equal options wins, but two collectors or -Xms above -Xmx are an error. */
-  static void applyOverrides(List<String> options, List<String> overrides) {
-    if (overrides.stream().anyMatch(JvmOptions::selectsCollector)) {
-      options.removeIf(JvmOptions::selectsCollector);
-    }
-    if (findSmallestHeapBytes(overrides) < findSmallestHeapBytes(options)) {
-      options.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
-    }
-    options.addAll(overrides);
-  }
-
-  /** Returns the smallest -Xms or -Xmx in {@code options}, or infinity if there is none. */
-  private static double findSmallestHeapBytes(List<String> options) {
-    Pattern heapOption = Pattern.compile("-xm[sx](\\d+)([kmgt]?)");
-    return options.stream()
-        .map(option -> heapOption.matcher(option.toLowerCase(Locale.ROOT)))
-        .filter(Matcher::matches)
-        .mapToDouble(
-            size ->
-                Double.parseDouble(size.group(1)) * Math.pow(1024, " kmgt".indexOf(size.group(2))))
-        .min()
-        .orElse(Double.POSITIVE_INFINITY);
   }
 
   private static List<String> joinLists(List<String> first, String... others) {
@@ -240,7 +220,4 @@ public final class JvmOptions {
     return options;
   }
 
-  private static boolean selectsCollector(String option) {
-    return option.matches("-XX:\\+Use\\w+GC");
   }
-}

@@ -21,6 +21,7 @@ class LauncherScriptTest {
     "LEGLOCK_OPTIONS,   -Xmx64m -Xmn128m,                   [warning]",
     "JDK_JAVA_OPTIONS,  -Xmx64m -Xmn128m,                   [warning]",
     "JAVA_TOOL_OPTIONS, -verbose:gc,                        Using Serial",
+    "JAVA_TOOL_OPTIONS, -verbose:gc -XX:+UseParallelGC,     Using Parallel",
     "LEGLOCK_OPTIONS,   -Xlog:gc -Xlog:gc:stderr,           Using Serial",
     "LEGLOCK_OPTIONS,   -XX:+PrintFlagsFinal,               MaxHeapSize"
   })
