@@ -24,18 +24,23 @@ def submit_group(url: str, token: str, group: dict[str, Any]) -> dict[str, Any]:
     """Returns the outcome. Retrying is safe, because an ID is attempted at most once."""
     headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
     request = Request(f"{url}/v1/groups", json.dumps(group).encode(), headers)
+    may_have_traded = False
     for attempt in range(6):
         try:
             with urlopen(request, timeout=30) as response:
                 return json.load(response)
         except HTTPError as error:
             print(error.code, error.read().decode(), file=sys.stderr)
+            may_have_traded |= error.code in (410, 422, 500, 502, 504)
             if error.code not in (429, 503, 504):
-                raise
+                break
         except (OSError, HTTPException) as error:
             print(error, file=sys.stderr)
+            may_have_traded = True
         time.sleep(0.1 * 2**attempt)
-    raise TimeoutError(f"group {group['id']} has no outcome and may have traded: retry this ID")
+    if may_have_traded:
+        sys.exit(f"group {group['id']} may have traded: read its status before you send a new ID")
+    sys.exit(f"group {group['id']} was refused: these requests started nothing")
 
 
 if __name__ == "__main__":

@@ -38,6 +38,8 @@ def parse_group(document: Json) -> Reply:
 def parse_response(http_code: int, document: Json) -> Reply:
     if http_code == 200:
         return parse_group(document)
+    if (http_code, document["code"]) == (403, "LIMIT_EXCEEDED"):
+        return Reply("REFUSED", "LIMIT_EXCEEDED")
     return Reply(STATUS_BY_HTTP_CODE.get(http_code, f"HTTP_{http_code}"), document["code"])
 
 

@@ -101,19 +101,19 @@ public final class ProblemException extends RuntimeException {
   private boolean isRetryable() {
     return status == 503
         || status == 504
-        || (status == 429 && !code.equals(ErrorCode.LIMIT_EXCEEDED.name()));
+        || status == 429;
   }
 
   private static int toHttpStatus(ErrorCode code) {
     return switch (code) {
       case INVALID -> 400;
       case UNAUTHENTICATED -> 401;
-      case FORBIDDEN -> 403;
+      case FORBIDDEN, LIMIT_EXCEEDED -> 403;
       case NOT_FOUND -> 404;
       case TRADE_DATE_CLOSED -> 409;
       case TRADE_DATE_DROPPED -> 410;
       case CONFLICT -> 422;
-      case OVERLOADED, RATE_LIMITED, LIMIT_EXCEEDED -> 429;
+      case OVERLOADED, RATE_LIMITED -> 429;
       case NO_QUORUM, VENUE_UNAVAILABLE, START_TIMEOUT, DISK_FULL, HALTED, NOT_TRADABLE -> 503;
       case UNKNOWN, SHARD_STOPPED -> 504;
     };

@@ -53,7 +53,7 @@ class TradingRoutesTest extends GatewayFixture {
   @ParameterizedTest
   @CsvSource({
     "CONFLICT,422,false",
-    "LIMIT_EXCEEDED,429,false",
+    "LIMIT_EXCEEDED,403,false",
     "RATE_LIMITED,429,true",
     "HALTED,503,true"
   })
