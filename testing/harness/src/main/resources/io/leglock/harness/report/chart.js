@@ -75,19 +75,35 @@ function drawAxes(svg, {startMs, endMs, ticks, plotWidth, toX, toY}) {
   }
 }
 
-function drawFaults(svg, faults, {endMs, plotHeight, toX}) {
-  let labelEndX = 0;
-  faults.forEach((fault, index) => {
-    if (fault.atMs > endMs) return;
-    const x = toX(fault.atMs);
-    const width = Math.max(1, toX(fault.durationMs == null ? endMs : fault.atMs + fault.durationMs) - x);
-    svg.append(createSvg('rect', {class: 'fault', x, width, y: CHART.top, height: plotHeight},
-        createSvg('title', {}, fault.label)));
-    if (x > labelEndX) {
-      svg.append(createSvg('text', {class: 'fault-label', x, y: CHART.top - 5, 'text-anchor': 'middle'}, index + 1));
-      labelEndX = x + 24;
-    }
+function computeFaultSpan(fault, {endMs, toX}) {
+  const x = toX(fault.atMs);
+  return {x, width: Math.max(1, toX(fault.durationMs == null ? endMs : fault.atMs + fault.durationMs) - x)};
+}
+
+function drawFaults(svg, faults, scales) {
+  svg.append(...faults.filter((fault) => fault.atMs <= scales.endMs).map((fault) =>
+    createSvg('rect', {class: 'fault', ...computeFaultSpan(fault, scales), y: CHART.top, height: scales.plotHeight},
+        createSvg('title', {}, fault.label))));
+}
+
+/** Draws each fault as a numbered bar. Faults that overlap get separate rows. */
+function createFaultChart(rows, faults, width) {
+  const {endMs, toX} = createScales(rows, {series: []}, width);
+  const rowHeight = 17;
+  const rowEnds = [];
+  const bars = faults.flatMap((fault, index) => {
+    if (fault.atMs > endMs) return [];
+    const {x, width: barWidth} = computeFaultSpan(fault, {endMs, toX});
+    const freeRow = rowEnds.findIndex((endX) => endX + 24 < x);
+    const row = freeRow < 0 ? rowEnds.length : freeRow;
+    rowEnds[row] = x + barWidth;
+    const y = row * rowHeight;
+    return [
+      createSvg('rect', {class: 'fault', x, width: barWidth, y: y + 2, height: 12}, createSvg('title', {}, fault.label)),
+      createSvg('text', {class: 'fault-label', x: x - 3, y: y + 12, 'text-anchor': 'end'}, index + 1)];
   });
+  return bars.length === 0 ? '' : createHtml('figure', {}, createHtml('figcaption', {}, createHtml('b', {}, 'Faults')),
+      createSvg('svg', {width, height: rowEnds.length * rowHeight, role: 'img', 'aria-label': 'Faults'}, ...bars));
 }
 
 /** A null value breaks the line, and a value between two nulls is drawn as a dot. */

@@ -1,7 +1,9 @@
 const PROMISE_NAMES = {P1: 'atomicity', P2: 'durability', P3: 'termination', P4: 'monotonic status', P5: 'quorum loss'};
 const STEPS_PER_SECOND = 10;
+const MIN_COMMIT_RATIO = 0.9;
 
 const report = JSON.parse(document.getElementById('data').textContent);
+const hasLowCommitRatio = !(report.commitRatio >= MIN_COMMIT_RATIO);
 const faults = report.faults.map((fault, index) => ({...fault, label: `${index + 1}. ${fault.detail || formatFault(fault)}`}));
 
 function formatFault(fault) {
@@ -37,11 +39,12 @@ function createHeader() {
       `${formatNumber(report.audited.groups)} groups audited`;
   return createHtml('header', {},
       createHtml('div', {}, createHtml('h1', {}, report.title), createHtml('p', {class: 'muted'}, subtitle)),
-      createHtml('div', {class: `verdict ${report.passed ? 'pass' : 'fail'}`}, getVerdict()));
+      createHtml('div', {class: `verdict ${!report.passed ? 'fail' : hasLowCommitRatio ? 'warning' : 'pass'}`}, getVerdict()));
 }
 
 function getVerdict() {
-  return report.passed ? 'PASS' : report.violationExamples.length ? 'FAIL' : 'INCOMPLETE';
+  if (!report.passed) return report.violationExamples.length ? 'FAIL' : 'INCOMPLETE';
+  return hasLowCommitRatio ? `PASS, but only ${Math.floor(100 * report.commitRatio)}% committed` : 'PASS';
 }
 
 function createPromises() {
@@ -56,7 +59,7 @@ function createKeyFigures() {
   const latency = report.commitLatencyMs;
   return createHtml('div', {class: 'figures'},
       createFigure('Committed', formatNumber(report.committedPerSecond, '/s', 0),
-          `${formatPercent(report.commitRatio)} of ${formatNumber(report.offered)}`),
+          `${formatPercent(report.commitRatio)} of ${formatNumber(report.offered)}`, hasLowCommitRatio ? 'warning' : ''),
       createFigure('Commit latency p99', formatNumber(latency.p99, ' ms'),
           `p50 ${formatNumber(latency.p50)} · p99.9 ${formatNumber(latency.p999)}`),
       createFigure('Longest failover', formatNumber(report.maxFailoverMs || null, ' ms'), `faults: ${faults.length}`),
@@ -102,11 +105,12 @@ function createTimeline() {
   const charts = createHtml('div', {});
   const drawCharts = () => {
     const rows = subsets[selector.selectedIndex].timeline;
-    charts.replaceChildren(...listCharts(rows).map((chart) => createChart(chart, rows, faults, charts.clientWidth)));
+    charts.replaceChildren(createFaultChart(rows, faults, charts.clientWidth),
+        ...listCharts(rows).map((chart) => createChart(chart, rows, faults, charts.clientWidth)));
   };
   selector.hidden = subsets.length === 1;
   selector.onchange = window.onresize = window.onload = drawCharts;
-  const note = 'Steps of 100 ms. Time before 0 is warm-up. Numbered bands are faults.';
+  const note = 'Steps of 100 ms. Time before 0 is warm-up. Shaded bands are faults, numbered as in the table below.';
   return createCard('Timeline', createHtml('header', {}, createHtml('p', {class: 'muted'}, note), selector), charts);
 }
 
