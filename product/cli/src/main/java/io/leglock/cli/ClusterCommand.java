@@ -158,12 +158,12 @@ final class ClusterCommand {
   @Command(
       name = "renew",
       description =
-          "Issues new certificates and missing credentials, and rewrites the hosts' directories.")
+          "Renews the CAs and certificates, issues missing credentials and rewrites the hosts' directories.")
   void renewCertificates(@Mixin ClusterOption cluster) throws IOException {
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config = directory.readConfig();
     if (!Provisioner.issueMissingCredentials(directory, config) && config.usesTls()) {
-      Provisioner.issueCertificates(directory, config);
+      Provisioner.renewCertificates(directory, config);
     }
     HostBundles.rewriteBundles(directory, config);
     System.err.printf(

@@ -138,6 +138,13 @@ public final class Provisioner {
         .forEach(process -> CertificateAuthority.issueCertificate(directory, process));
   }
 
+  /** Extends both CAs, and replaces the key and certificate of every process. */
+  public static void renewCertificates(ClusterDirectory directory, ClusterConfig config) {
+    CertificateAuthority.renewAuthority(directory, /* isCoordinator= */ true);
+    CertificateAuthority.renewAuthority(directory, /* isCoordinator= */ false);
+    issueCertificates(directory, config);
+  }
+
   /** Writes a new key and certificate for every process that is not drained. */
   public static void issueCertificates(ClusterDirectory directory, ClusterConfig config) {
     config.listProcesses().parallelStream()
