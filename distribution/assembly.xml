@@ -23,6 +23,42 @@
         <include>docs/**</include>
         <include>examples/**</include>
         <include>scenarios/**</include>
+        <!-- The docs link to these. -->
+        <include>experiments/**</include>
+        <include>journal/**</include>
+        <include>model/**</include>
+        <include>testing/audit/*</include>
+      </includes>
+      <excludes>
+        <exclude>**/target/**</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>deploy</directory>
+      <outputDirectory>deploy</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../libraries/client/target</directory>
+      <outputDirectory>api</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../libraries/participant/target</directory>
+      <outputDirectory>api</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../libraries/venue-sdk/target</directory>
+      <outputDirectory>api</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -44,7 +44,7 @@ final class Connection extends ByteToMessageDecoder {
 
   private boolean isInputDeferred;
   private boolean isUserTimeoutSuspended;
-private boolean isClosed;
+  private boolean isClosed;
 
   Connection(Router router, Channel channel, @Nullable Address dialedAddress) {
     this.router = router;
@@ -154,10 +154,10 @@ private boolean isClosed;
       close();
     } else {
       boolean isNodeSilent = !isClient && silenceMs > LinkActivity.TICK_MS;
-if (isNodeSilent || isUserTimeoutSuspended) {
-isUserTimeoutSuspended = Sockets.adjustUserTimeout(channel, isNodeSilent);
-}
-if (activity.takeHeartbeatDue()) {
+      if (isNodeSilent || isUserTimeoutSuspended) {
+        isUserTimeoutSuspended = Sockets.adjustUserTimeout(channel, isNodeSilent);
+      }
+      if (activity.takeHeartbeatDue()) {
         writeControlFrame(FrameKind.HEARTBEAT, out -> {});
       }
       checkBacklog();

@@ -3,6 +3,7 @@ package io.leglock.transport;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,10 +33,11 @@ final class LinkMetrics {
     writeCount = metrics.getCounter("link_writes");
     droppedMessageCount = metrics.getCounter("link_dropped_messages");
     connectionCount = metrics.getGauge("link_connections");
+    List.of(LinkError.values()).forEach(this::getErrorCounter);
   }
 
   void reportError(LinkError error, String peerName, String detail) {
-    long count = metrics.getCounter("link_errors", "error", error.getLabel()).incrementAndGet();
+    long count = getErrorCounter(error).incrementAndGet();
     long nowNs = ActorHost.getNowNs();
     if (nowNs >= nextLogNs.getOrDefault(error, 0L)) {
       nextLogNs.put(error, nowNs + LOG_INTERVAL_NS);
@@ -46,5 +48,9 @@ final class LinkMetrics {
               .replaceAll("\\P{Print}", "?");
       LOG.warn("{} closed the connection to {} (occurrence {})", self, description, count);
     }
+  }
+
+  private AtomicLong getErrorCounter(LinkError error) {
+    return metrics.getCounter("link_errors", "error", error.getLabel());
   }
 }

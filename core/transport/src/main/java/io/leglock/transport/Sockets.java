@@ -1,6 +1,5 @@
 package io.leglock.transport;
 
-import io.netty.channel.epoll.EpollTcpInfo;
 import io.leglock.protocol.actor.Address.Role;
 import io.leglock.protocol.cluster.Endpoint;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -19,6 +18,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -38,7 +38,7 @@ final class Sockets {
   private static final int CONNECT_TIMEOUT_MS = 500;
 
   /** Allows two retransmissions. See {@link #adjustUserTimeout} for a paused peer. */
-private static final int NODE_USER_TIMEOUT_MS = 700;
+  private static final int NODE_USER_TIMEOUT_MS = 700;
 
   private static final int CLIENT_USER_TIMEOUT_MS = 10_000;
   private static final int HANDSHAKE_KEEPALIVE_SECONDS = 1;
@@ -111,9 +111,9 @@ private static final int NODE_USER_TIMEOUT_MS = 700;
   }
 
   /**
-   * Linux also applies the user timeout to a full receive window, which would cut off a paused node.
-   * So it is suspended while the kernel of a silent node has answered the last transmission. Returns
-   * whether it is suspended.
+   * Linux also applies the user timeout to a full receive window, which would cut off a paused
+   * node. So it is suspended while the kernel of a silent node has answered the last transmission.
+   * Returns whether it is suspended.
    */
   static boolean adjustUserTimeout(Channel channel, boolean isPeerSilent) {
     if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {

@@ -1,6 +1,5 @@
 package io.leglock.transport;
 
-import java.util.concurrent.TimeUnit;
 import static io.leglock.transport.TestHosts.C0;
 import static io.leglock.transport.TestHosts.C1;
 import static io.leglock.transport.TestHosts.TIMEOUT_MS;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -134,24 +134,25 @@ class MisbehavingPeerTest {
   }
 
   @Test
-void aPausedNodeWithAFullReceiveWindowLosesNoMessage() throws Exception {
-  RecordingActor sender = hosts.startNode(C0);
-  RecordingActor receiver = hosts.startNode(TestHosts.C1);
-  ConsensusMessage message = new ConsensusMessage(0, new byte[1 << 20]);
-  sender.sendMessage(TestHosts.C1, message);
-  takeNext(receiver.deliveries);
-
-  receiver.host.execute(() -> new CompletableFuture<>().completeOnTimeout(true, 4, TimeUnit.SECONDS).join());
-  int messageCount = 24;
-  for (int index = 0; index < messageCount; index++) {
+  void aPausedNodeWithAFullReceiveWindowLosesNoMessage() throws Exception {
+    RecordingActor sender = hosts.startNode(C0);
+    RecordingActor receiver = hosts.startNode(TestHosts.C1);
+    ConsensusMessage message = new ConsensusMessage(0, new byte[1 << 20]);
     sender.sendMessage(TestHosts.C1, message);
+    takeNext(receiver.deliveries);
+
+    receiver.host.execute(
+        () -> new CompletableFuture<>().completeOnTimeout(true, 4, TimeUnit.SECONDS).join());
+    int messageCount = 24;
+    for (int index = 0; index < messageCount; index++) {
+      sender.sendMessage(TestHosts.C1, message);
+    }
+
+    waitUntil(() -> receiver.deliveries.size() == messageCount || !sender.disconnects.isEmpty());
+    assertThat(sender.disconnects).isEmpty();
   }
 
-  waitUntil(() -> receiver.deliveries.size() == messageCount || !sender.disconnects.isEmpty());
-  assertThat(sender.disconnects).isEmpty();
-}
-
-@Test
+  @Test
   void aClientThatDoesNotReadIsCutOff() throws Exception {
     RecordingActor coordinator = hosts.startNode(C0);
     try (RawPeer client = RawPeer.connectAs(CLIENT, hosts.getEndpoint(C0))) {

@@ -18,6 +18,7 @@ import io.leglock.runtime.control.ConfigStore;
 import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.http.HttpSettings;
 import io.leglock.runtime.http.NodeInfo;
+import io.leglock.runtime.monitor.ProcessMonitor;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.log.FileLog;
 import io.leglock.transport.ActorHost;
@@ -64,6 +65,7 @@ public final class ServerContext implements AutoCloseable {
   public final ProcessConfig self;
   public final Path dataPath;
   public final Metrics metrics = new Metrics();
+  public final ProcessMonitor monitor = new ProcessMonitor(metrics);
   public final DiskFaults diskFaults = new DiskFaults();
 
   private final @Nullable LinkFaults linkFaults;
@@ -96,6 +98,12 @@ public final class ServerContext implements AutoCloseable {
     ClusterConfig config = configStore.getConfig();
     linkFaults = config.faultControl() ? new LinkFaults() : null;
     tls = config.usesTls() ? directory.loadNodeTls(self.name()) : null;
+    addResource(monitor).watchDiskSpace(dataPath);
+    if (tls != null) {
+      monitor.recordCertificateExpiry("process", directory.getCertificateFile(self.name()));
+      monitor.recordCertificateExpiry("ca", directory.getCaFile());
+      monitor.recordCertificateExpiry("venue-ca", directory.getAuthorityFiles().venueCaFile());
+    }
   }
 
   /** Has {@link #close} close {@code resource}, before those that were added earlier. */

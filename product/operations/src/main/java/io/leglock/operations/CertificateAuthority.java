@@ -58,8 +58,8 @@ final class CertificateAuthority {
       X500Name name =
           new X500Name((isCoordinator ? "CN=Leglock CA " : "CN=Leglock venue CA ") + clusterId);
       writeKey(directory.getCaKeyFile(isCoordinator), keys.getPrivate());
-writeCaCertificate(directory.getAuthorityFiles().getCaFile(isCoordinator), name, keys);
-} catch (IOException e) {
+      writeCaCertificate(directory.getAuthorityFiles().getCaFile(isCoordinator), name, keys);
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("the JDK cannot sign with P-256 keys", e);
@@ -67,15 +67,19 @@ writeCaCertificate(directory.getAuthorityFiles().getCaFile(isCoordinator), name,
   }
 
   /**
-   * Extends a CA's validity. It keeps its name and key, so the old and the new CA certificate verify
-   * the same processes, and hosts and clients can switch in any order.
+   * Extends a CA's validity. It keeps its name and key, so the old and the new CA certificate
+   * verify the same processes, and hosts and clients can switch in any order.
    */
   static void renewAuthority(ClusterDirectory directory, boolean isCoordinator) {
     Path caFile = directory.getAuthorityFiles().getCaFile(isCoordinator);
     try {
       X509CertificateHolder current = readPem(caFile, X509CertificateHolder.class);
-      PublicKey publicKey = new JcaPEMKeyConverter().getPublicKey(current.getSubjectPublicKeyInfo());
-      writeCaCertificate(caFile, current.getSubject(), new KeyPair(publicKey, readKey(directory.getCaKeyFile(isCoordinator))));
+      PublicKey publicKey =
+          new JcaPEMKeyConverter().getPublicKey(current.getSubjectPublicKeyInfo());
+      writeCaCertificate(
+          caFile,
+          current.getSubject(),
+          new KeyPair(publicKey, readKey(directory.getCaKeyFile(isCoordinator))));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (GeneralSecurityException | OperatorCreationException e) {
@@ -89,8 +93,7 @@ writeCaCertificate(directory.getAuthorityFiles().getCaFile(isCoordinator), name,
     Path caKeyFile = directory.getCaKeyFile(process.isCoordinator());
     try {
       X509CertificateHolder issuer = readPem(caFile, X509CertificateHolder.class);
-      PrivateKey issuerKey =
-          readKey(caKeyFile);
+      PrivateKey issuerKey = readKey(caKeyFile);
       KeyPair keys = generateKeys();
       int hostType =
           IPAddress.isValid(process.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
@@ -147,16 +150,20 @@ writeCaCertificate(directory.getAuthorityFiles().getCaFile(isCoordinator), name,
             new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
   }
 
-  private static void writeCaCertificate(Path file, X500Name name, KeyPair keys) throws GeneralSecurityException, IOException, OperatorCreationException {
-  X509v3CertificateBuilder builder = createBuilder(name, name, keys.getPublic(), CA_LIFETIME)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-  writeCertificate(file, builder, keys.getPrivate());
-}
+  private static void writeCaCertificate(Path file, X500Name name, KeyPair keys)
+      throws GeneralSecurityException, IOException, OperatorCreationException {
+    X509v3CertificateBuilder builder =
+        createBuilder(name, name, keys.getPublic(), CA_LIFETIME)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    writeCertificate(file, builder, keys.getPrivate());
+  }
 
-private static PrivateKey readKey(Path file) throws IOException { return new JcaPEMKeyConverter().getPrivateKey(readPem(file, PrivateKeyInfo.class)); }
+  private static PrivateKey readKey(Path file) throws IOException {
+    return new JcaPEMKeyConverter().getPrivateKey(readPem(file, PrivateKeyInfo.class));
+  }
 
-private static void writeKey(Path file, PrivateKey key) throws IOException {
+  private static void writeKey(Path file, PrivateKey key) throws IOException {
     AtomicFiles.writeSecret(file, formatPem(new JcaPKCS8Generator(key, null)));
   }
 

@@ -3,10 +3,7 @@ package io.leglock.operations;
 import io.leglock.runtime.config.ProcessConfig;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * The JVM options of every Leglock process. The environment variables {@code
@@ -219,5 +216,4 @@ public final class JvmOptions {
     options.addAll(List.of(others));
     return options;
   }
-
-  }
+}

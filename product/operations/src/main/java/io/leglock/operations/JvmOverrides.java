@@ -3,6 +3,7 @@ package io.leglock.operations;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+
 /** Adapts default JVM options to the memory limit and to the operator's own options. */
 final class JvmOverrides {
   /** The rest is for direct buffers, compiled code and the page cache. */
@@ -26,9 +27,13 @@ final class JvmOverrides {
       String key = getKey(override);
       if (key.matches("-XX:(MaxRAM|(Max|Initial)(RAMPercentage|HeapSize))")) {
         options.removeIf(JvmOverrides::isHeapSize);
-      } else if (isHeapSize(override) && !key.equals("-Xmn") && parseBytes(override) < findBytes(options, "-Xms")) {
+      } else if (isHeapSize(override)
+          && !key.equals("-Xmn")
+          && parseBytes(override) < findBytes(options, "-Xms")) {
         options.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
-      } else if (isHeapSize(override) && key.equals("-Xms") && parseBytes(override) > findBytes(options, "-Xmx")) {
+      } else if (isHeapSize(override)
+          && key.equals("-Xms")
+          && parseBytes(override) > findBytes(options, "-Xmx")) {
         options.removeIf(option -> option.startsWith("-Xmx"));
       }
       options.removeIf(option -> getKey(option).equals(key));
@@ -38,15 +43,24 @@ final class JvmOverrides {
   static void fitHeapToContainer(List<String> options) {
     // Short commands set no heap size, and so do not load the management classes.
     if (findBytes(options, "-Xms") > 0) {
-      fitHeap(options, ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+      fitHeap(
+          options,
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
     }
   }
 
   /** Scales all heap sizes down by one factor, until they fit {@code memoryBytes}. */
   static void fitHeap(List<String> options, long memoryBytes) {
-    double factor = MAX_HEAP_FRACTION * memoryBytes / Math.max(findBytes(options, "-Xms"), findBytes(options, "-Xmx"));
+    double factor =
+        MAX_HEAP_FRACTION
+            * memoryBytes
+            / Math.max(findBytes(options, "-Xms"), findBytes(options, "-Xmx"));
     if (factor < 1) {
-      options.replaceAll(option -> isHeapSize(option) ? getKey(option) + (long) (factor * parseBytes(option) / (1 << 20)) + "m" : option);
+      options.replaceAll(
+          option ->
+              isHeapSize(option)
+                  ? getKey(option) + (long) (factor * parseBytes(option) / (1 << 20)) + "m"
+                  : option);
     }
   }
 
@@ -55,7 +69,9 @@ final class JvmOverrides {
     if (option.matches("-XX:\\+Use\\w+GC")) {
       return "collector";
     }
-    return isHeapSize(option) ? option.substring(0, 4) : option.replaceAll("(?<=^-XX:)[+-]|=.*", "");
+    return isHeapSize(option)
+        ? option.substring(0, 4)
+        : option.replaceAll("(?<=^-XX:)[+-]|=.*", "");
   }
 
   private static boolean isHeapSize(String option) {

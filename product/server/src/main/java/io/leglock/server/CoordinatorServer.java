@@ -3,6 +3,7 @@ package io.leglock.server;
 import io.leglock.client.LeglockClient;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
+import io.leglock.coordinator.leader.LeaderMetrics;
 import io.leglock.gateway.http.HttpGateway;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
@@ -137,6 +138,7 @@ final class CoordinatorServer implements Server {
 
   @Override
   public void applyConfig(ClusterConfig config) {
+    LeaderMetrics.registerSeries(context.metrics, config.venues().size());
     Topology topology = config.toTopology();
     AccessPolicy policy = context.configStore.getPolicy();
     for (ServerContext.HostedActor<CoordinatorLane> lane : lanes) {

@@ -99,9 +99,7 @@ public final class ProblemException extends RuntimeException {
   }
 
   private boolean isRetryable() {
-    return status == 503
-        || status == 504
-        || status == 429;
+    return status == 503 || status == 504 || status == 429;
   }
 
   private static int toHttpStatus(ErrorCode code) {

@@ -15,14 +15,17 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exposes {@link Metrics} in the Prometheus text format. Counters named {@code *_bucket}, with the
@@ -35,6 +38,8 @@ public final class PrometheusText {
   private static final String BUCKET_SUFFIX = "_bucket";
 
   private static final String SUM_SUFFIX = "_sum";
+
+  private static final Properties HELP_BY_NAME = loadHelp();
 
   private PrometheusText() {}
 
@@ -71,7 +76,7 @@ public final class PrometheusText {
   }
 
   private static MetricSnapshot toCounter(String name, List<Sample> samples) {
-    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(name);
+    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(name).help(findHelp(name));
     for (Sample sample : samples) {
       counter.dataPoint(
           CounterDataPointSnapshot.builder()
@@ -83,7 +88,7 @@ public final class PrometheusText {
   }
 
   private static MetricSnapshot toGauge(String name, List<Sample> samples) {
-    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name);
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(findHelp(name));
     for (Sample sample : samples) {
       gauge.dataPoint(
           GaugeDataPointSnapshot.builder()
@@ -97,7 +102,8 @@ public final class PrometheusText {
   private static MetricSnapshot toHistogram(String name, List<Sample> buckets, List<Sample> sums) {
     Map<Labels, Long> sumsByLabels =
         sums.stream().collect(Collectors.toMap(PrometheusText::toLabels, Sample::value));
-    HistogramSnapshot.Builder histogram = HistogramSnapshot.builder().name(name);
+    HistogramSnapshot.Builder histogram =
+        HistogramSnapshot.builder().name(name).help(findHelp(name));
     buckets.stream()
         .collect(Collectors.groupingBy(PrometheusText::toLabels))
         .forEach(
@@ -128,5 +134,19 @@ public final class PrometheusText {
     Map<String, String> labels = new TreeMap<>(sample.labels());
     labels.remove("le");
     return Labels.of(List.copyOf(labels.keySet()), List.copyOf(labels.values()));
+  }
+
+  private static @Nullable String findHelp(String name) {
+    return HELP_BY_NAME.getProperty(name.substring(PREFIX.length()));
+  }
+
+  private static Properties loadHelp() {
+    try (InputStream in = PrometheusText.class.getResourceAsStream("metric-help.properties")) {
+      Properties help = new Properties();
+      help.load(in);
+      return help;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -1,7 +1,10 @@
 package io.leglock.coordinator.leader;
 
+import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,12 +12,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** The counters and gauges that a shard leader publishes. */
-final class LeaderMetrics {
+public final class LeaderMetrics {
   private static final int[] LATENCY_BOUNDS_MS = {
     10, 15, 20, 25, 30, 40, 50, 62, 76, 100, 250, 1_000
   };
+
+  /** The causes of refusals, apart from those that are named after their code. */
+  private static final Map<ErrorCode, List<String>> CAUSES_BY_CODE =
+      Map.of(
+          ErrorCode.OVERLOADED,
+              List.of("LOG_DELAYED", "SHARD_CONGESTED", "VENUE_NO_BUDGET", "VENUE_CONGESTED"),
+          ErrorCode.VENUE_UNAVAILABLE, List.of("VENUE_SLOW"),
+          ErrorCode.RATE_LIMITED, List.of("FAIR_SHARE"),
+          ErrorCode.DISK_FULL, List.of("TRADE_DATE_LIMIT"));
 
   private final Metrics metrics;
   private final String shardLabel;
@@ -25,6 +38,7 @@ final class LeaderMetrics {
   private final int[] unpublishedCounts = new int[LATENCY_BOUNDS_MS.length + 1];
   private final Map<String, AtomicLong> refusalsByCause = new HashMap<>();
 
+  private final Map<Integer, AtomicLong> failuresByVenue = new HashMap<>();
   private long unpublishedLatencyNs;
 
   LeaderMetrics(Metrics metrics, int shard) {
@@ -40,10 +54,27 @@ final class LeaderMetrics {
     latencyBuckets.add(metrics.getCounter("commit_latency_ms_bucket", "le", "+Inf"));
   }
 
+  /** Creates the series at 0, since Prometheus sees no increase in the first sample of a series. */
+  public static void registerSeries(Metrics metrics, int venueCount) {
+    LeaderMetrics series = new LeaderMetrics(metrics, 0);
+    for (AbortCode code : AbortCode.values()) {
+      series.getAbortCounter(code);
+    }
+    for (ErrorCode code : ErrorCode.values()) {
+      if (code.isRefusal()) {
+        series.getRefusalCounter(code, code.name());
+      }
+    }
+    CAUSES_BY_CODE.forEach(
+        (code, causes) -> causes.forEach(cause -> series.getRefusalCounter(code, cause)));
+    IntStream.range(0, venueCount).forEach(series::getVenueFailureCounter);
+  }
+
   void countOutcome(Outcome outcome, long latencyNs) {
     AbortReason reason = outcome.abortReason();
     if (reason != null) {
-      metrics.getCounter("groups_aborted", "reason", reason.code().name()).incrementAndGet();
+      getAbortCounter(reason.code()).incrementAndGet();
+      countVenueFailure(reason.venue());
       return;
     }
     int bucket = 0;
@@ -74,12 +105,9 @@ final class LeaderMetrics {
 
   void countRefusal(Refusal refusal) {
     refusalsByCause
-        .computeIfAbsent(
-            refusal.cause(),
-            cause ->
-                metrics.getCounter(
-                    "groups_refused", "reason", refusal.code().name(), "cause", cause))
+        .computeIfAbsent(refusal.cause(), cause -> getRefusalCounter(refusal.code(), cause))
         .incrementAndGet();
+    countVenueFailure(refusal.venue());
   }
 
   void setGauges(int openGroupCount, long logDelayNs, int killSwitchCount) {
@@ -88,5 +116,23 @@ final class LeaderMetrics {
         .getGauge("log_delay_micros", "shard", shardLabel)
         .set(TimeUnit.NANOSECONDS.toMicros(logDelayNs));
     metrics.getGauge("kill_switches", "shard", shardLabel).set(killSwitchCount);
+  }
+
+  private void countVenueFailure(int venue) {
+    if (venue >= 0) {
+      failuresByVenue.computeIfAbsent(venue, this::getVenueFailureCounter).incrementAndGet();
+    }
+  }
+
+  private AtomicLong getAbortCounter(AbortCode code) {
+    return metrics.getCounter("groups_aborted", "reason", code.name());
+  }
+
+  private AtomicLong getRefusalCounter(ErrorCode code, String cause) {
+    return metrics.getCounter("groups_refused", "reason", code.name(), "cause", cause);
+  }
+
+  private AtomicLong getVenueFailureCounter(int venue) {
+    return metrics.getCounter("groups_failed_at_venue", "venue", NameFormat.VENUE.format(venue));
   }
 }

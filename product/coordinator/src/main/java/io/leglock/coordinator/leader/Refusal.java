@@ -6,9 +6,18 @@ import io.leglock.protocol.message.client.ErrorCode;
  * Why a group was not started.
  *
  * @param cause a metric label, which tells apart the checks that share a {@code code}
+ * @param venue the index of the venue that caused the refusal, or -1
  */
-record Refusal(ErrorCode code, String detail, String cause) {
+record Refusal(ErrorCode code, String detail, String cause, int venue) {
+  Refusal(ErrorCode code, String detail, String cause) {
+    this(code, detail, cause, -1);
+  }
+
   Refusal(ErrorCode code, String detail) {
     this(code, detail, code.name());
+  }
+
+  Refusal atVenue(int venueIndex) {
+    return new Refusal(code, detail, cause, venueIndex);
   }
 }

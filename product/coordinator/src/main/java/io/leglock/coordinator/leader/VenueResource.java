@@ -21,15 +21,20 @@ final class VenueResource implements Resource {
     this.link = link;
     String name = "venue " + venueName;
     unavailable =
-        new Refusal(ErrorCode.VENUE_UNAVAILABLE, name + " is unreachable or takes no new locks");
+        new Refusal(ErrorCode.VENUE_UNAVAILABLE, name + " is unreachable or takes no new locks")
+            .atVenue(link.getVenue());
     slow =
         new Refusal(
-            ErrorCode.VENUE_UNAVAILABLE,
-            name + " does not answer within the lock TTL",
-            "VENUE_SLOW");
+                ErrorCode.VENUE_UNAVAILABLE,
+                name + " does not answer within the lock TTL",
+                "VENUE_SLOW")
+            .atVenue(link.getVenue());
     noBudget =
-        new Refusal(ErrorCode.OVERLOADED, name + " has no session budget left", "VENUE_NO_BUDGET");
-    congested = new Refusal(ErrorCode.OVERLOADED, name + " is at its capacity", "VENUE_CONGESTED");
+        new Refusal(ErrorCode.OVERLOADED, name + " has no session budget left", "VENUE_NO_BUDGET")
+            .atVenue(link.getVenue());
+    congested =
+        new Refusal(ErrorCode.OVERLOADED, name + " is at its capacity", "VENUE_CONGESTED")
+            .atVenue(link.getVenue());
   }
 
   @Override

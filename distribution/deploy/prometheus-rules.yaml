@@ -1,0 +1,66 @@
+# Each cluster is one Prometheus job, whose name starts with "leglock".
+groups:
+  - name: leglock
+    rules:
+      - record: leglock:group_results:rate1m
+        expr: sum by (job) (rate(leglock_groups_committed_total[1m]))
+          + sum by (job) (rate(leglock_groups_aborted_total[1m]))
+          + sum by (job) (rate(leglock_groups_refused_total[1m]))
+      - record: leglock:commit_ratio:rate1m
+        expr: sum by (job) (rate(leglock_groups_committed_total[1m])) / leglock:group_results:rate1m
+      - alert: LeglockCommitRatioLow
+        expr: leglock:commit_ratio:rate1m < 0.9
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Only {{ $value | humanizePercentage }} of groups commit."}
+      - alert: LeglockCommitRatioCritical
+        expr: leglock:commit_ratio:rate1m < 0.5
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Only {{ $value | humanizePercentage }} of groups commit."}
+      - alert: LeglockVenueFailsGroups
+        expr: sum by (job, venue) (rate(leglock_groups_failed_at_venue_total[1m]))
+          / on (job) group_left leglock:group_results:rate1m > 0.05
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.venue }} fails {{ $value | humanizePercentage }} of all groups."}
+      - alert: LeglockNoQuorum
+        expr: sum by (job) (rate(leglock_groups_refused_total{reason="NO_QUORUM"}[1m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Groups are refused because a shard has no quorum."}
+      - alert: LeglockShardStopped
+        expr: max by (job, shard, cause) (leglock_shard_stopped) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Shard {{ $labels.shard }} is stopped with {{ $labels.cause }}."}
+      - alert: LeglockOverdueLocks
+        expr: leglock_overdue_locks > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} locks are overdue. `leglock cluster status` lists them."}
+      - alert: LeglockProcessDown
+        expr: up{job=~"leglock.*"} == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: LeglockKillSwitchOn
+        expr: max by (job) (leglock_kill_switches) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A kill switch is on."}
+      - alert: LeglockDiskLow
+        expr: leglock_disk_free_bytes / leglock_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the data disk is free."}
+      - alert: LeglockCertificateExpiring
+        expr: leglock_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.certificate }} certificate expires within 30 days."}
+      - alert: LeglockStorageDamaged
+        expr: increase(leglock_events_total{event=~"archive_page_repaired|raft_log_lost"}[15m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found damaged data. Check its disk."}
+      - alert: LeglockThrottleRejects
+        expr: rate(leglock_throttle_rejects_total{sender="coordinator"}[1m]) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A venue's throttle is below the budget in use."}

@@ -1,0 +1,28 @@
+# A cluster that is healthy for five minutes, and then has every problem.
+rule_files: [deploy/prometheus-rules.yaml]
+evaluation_interval: 15s
+tests:
+  - interval: 15s
+    input_series:
+      - {series: 'up{job="leglock"}', values: 1x20 0x60}
+      - {series: 'leglock_groups_committed_total{job="leglock"}', values: 0+100x20 2000x60}
+      - {series: 'leglock_groups_aborted_total{job="leglock"}', values: 0+1x80}
+      - {series: 'leglock_groups_refused_total{job="leglock",reason="NO_QUORUM"}', values: 0x20 0+100x60}
+      - {series: 'leglock_groups_failed_at_venue_total{job="leglock",venue="V01"}', values: 0x20 0+50x60}
+      - {series: 'leglock_shard_stopped{job="leglock",shard="0",cause="DATA_LOST"}', values: 0x20 1x60}
+      - {series: 'leglock_overdue_locks{job="leglock"}', values: 0x20 3x60}
+      - {series: 'leglock_kill_switches{job="leglock"}', values: 0x20 1x60}
+      - {series: 'leglock_disk_free_bytes{job="leglock"}', values: 50x20 5x60}
+      - {series: 'leglock_disk_size_bytes{job="leglock"}', values: 100x80}
+      - {series: 'leglock_certificate_expiry_timestamp_seconds{job="leglock"}', values: 2592400x80}
+      - {series: 'leglock_events_total{job="leglock",event="raft_log_lost"}', values: 0x20 1x60}
+      - {series: 'leglock_throttle_rejects_total{job="leglock",sender="coordinator"}', values: 0x20 0+1x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 15m, exp_samples: [{labels: "{}", value: 12}]}
+    alert_rule_test:
+      - alertname: LeglockVenueFailsGroups
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {job: leglock, venue: V01, severity: warning}
+            exp_annotations: {summary: V01 fails 49.5% of all groups.}

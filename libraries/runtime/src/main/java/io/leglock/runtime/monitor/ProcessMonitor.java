@@ -1,0 +1,124 @@
+package io.leglock.runtime.monitor;
+
+import io.leglock.protocol.metrics.Metrics;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Samples one process every second, on a thread of its own. */
+public final class ProcessMonitor implements AutoCloseable {
+  static final int WINDOW_SECONDS = 10;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ProcessMonitor.class);
+
+  /**
+   * The events that the Prometheus rules use. The series of others appear with their first event.
+   */
+  private static final List<String> ALERT_EVENTS =
+      List.of(
+          "archive_page_repaired",
+          "raft_log_lost",
+          "client_memory_limit",
+          "client_connection_limit");
+
+  private final Metrics metrics;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("monitor", true));
+  private final Deque<Map<Metrics.Series, Long>> groupCountsBySecond =
+      new ArrayDeque<>(List.of(Map.of()));
+
+  public ProcessMonitor(Metrics metrics) {
+    this.metrics = metrics;
+    ALERT_EVENTS.forEach(event -> metrics.getCounter("events", "event", event));
+    repeatEverySecond(this::advanceWindow);
+  }
+
+  /** Runs {@code task} now and then every second. A failure is logged and stops nothing. */
+  public void repeatEverySecond(Runnable task) {
+    Runnable guardedTask =
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException e) {
+            LOG.warn("a monitoring task failed: {}", e.toString());
+          }
+        };
+    var unused = timer.scheduleWithFixedDelay(guardedTask, 0, 1, TimeUnit.SECONDS);
+  }
+
+  public void watchDiskSpace(Path directory) {
+    repeatEverySecond(
+        () -> {
+          metrics.getGauge("disk_free_bytes").set(directory.toFile().getUsableSpace());
+          metrics.getGauge("disk_size_bytes").set(directory.toFile().getTotalSpace());
+        });
+  }
+
+  /**
+   * Reads {@code file} only once, because a process keeps the certificates with which it started.
+   */
+  public void recordCertificateExpiry(String label, Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      X509Certificate certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+      metrics
+          .getGauge("certificate_expiry_timestamp_seconds", "certificate", label)
+          .set(certificate.getNotAfter().toInstant().getEpochSecond());
+    } catch (IOException | CertificateException e) {
+      throw new IllegalArgumentException("cannot read the certificate " + file + ": " + e, e);
+    }
+  }
+
+  /** Returns the increase of each {@code groups_*} counter that grew within the window. */
+  public synchronized List<NodeStatus.Sample> listRecentCounts() {
+    List<NodeStatus.Sample> increases = new ArrayList<>();
+    readGroupCounts()
+        .forEach(
+            (series, count) -> {
+              long increase = count - groupCountsBySecond.getFirst().getOrDefault(series, 0L);
+              if (increase > 0) {
+                increases.add(NodeStatus.createSample(series, increase));
+              }
+            });
+    return increases;
+  }
+
+  synchronized void advanceWindow() {
+    groupCountsBySecond.add(readGroupCounts());
+    if (groupCountsBySecond.size() > WINDOW_SECONDS) {
+      groupCountsBySecond.removeFirst();
+    }
+  }
+
+  private Map<Metrics.Series, Long> readGroupCounts() {
+    Map<Metrics.Series, Long> counts = new HashMap<>();
+    metrics.forEach(
+        (series, count) -> {
+          if (series.name().startsWith("groups_")) {
+            counts.put(series, count);
+          }
+        });
+    return counts;
+  }
+
+  @Override
+  public void close() {
+    timer.shutdown();
+  }
+}
