@@ -16,6 +16,7 @@
     <module>checker</module>
     <module>harness</module>
     <module>simulation</module>
+    <module>certifier</module>
     <module>fuzz</module>
     <module>tools</module>
     <module>end-to-end</module>

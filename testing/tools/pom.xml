@@ -25,5 +25,10 @@
       <artifactId>leglock-simulation</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.leglock.testing</groupId>
+      <artifactId>leglock-certifier</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -12,12 +12,12 @@ import java.util.List;
  *
  * @param isRare whether catching it takes too many seeds for every build
  */
-record Mutant(String name, boolean isRare, List<SourcePatch> patches) {
+public record Mutant(String name, boolean isRare, List<SourcePatch> patches) {
   private static final String RARE_SUFFIX = " (rare)";
   private static final int LINES_PER_PATCH = 3;
 
   /** Reads mutants.txt, whose first paragraph gives its format. */
-  static List<Mutant> readMutants() throws IOException {
+  public static List<Mutant> readMutants() throws IOException {
     return readFile("mutants.txt");
   }
 
@@ -26,7 +26,7 @@ record Mutant(String name, boolean isRare, List<SourcePatch> patches) {
   }
 
   private static List<Mutant> readFile(String fileName) throws IOException {
-    String text = Files.readString(Path.of("src/test/resources", fileName));
+    String text = Files.readString(Path.of("../simulation/src/test/resources", fileName));
     return Arrays.stream(text.split("\n\n")).skip(1).map(Mutant::parseParagraph).toList();
   }
 

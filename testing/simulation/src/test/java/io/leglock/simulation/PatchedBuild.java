@@ -21,7 +21,7 @@ import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
  * The product with source patches, compiled and loaded apart from the real classes. So no unsafe
  * variant is ever a switch in the product.
  */
-final class PatchedBuild implements AutoCloseable {
+public final class PatchedBuild implements AutoCloseable {
   /** Runs inside the patched class loader, so its signatures have only JDK types. */
   public static final class EntryPoints {
     private EntryPoints() {}
@@ -52,6 +52,18 @@ final class PatchedBuild implements AutoCloseable {
   private final URLClassLoader loader;
 
   PatchedBuild(List<SourcePatch> patches, Path outputDirectory) throws IOException {
+    compilePatches(patches, outputDirectory);
+    String classPath = System.getProperty("java.class.path");
+    List<URL> urls = new ArrayList<>(List.of(outputDirectory.toUri().toURL()));
+    for (String entry : classPath.split(File.pathSeparator, -1)) {
+      urls.add(Path.of(entry).toUri().toURL());
+    }
+    loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+  }
+
+  /** Writes the patched classes to {@code outputDirectory}. */
+  public static void compilePatches(List<SourcePatch> patches, Path outputDirectory)
+      throws IOException {
     String classPath = System.getProperty("java.class.path");
     List<String> arguments =
         new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", outputDirectory.toString()));
@@ -66,11 +78,6 @@ final class PatchedBuild implements AutoCloseable {
         != 0) {
       throw new IllegalStateException("the patched source does not compile: " + patches);
     }
-    List<URL> urls = new ArrayList<>(List.of(outputDirectory.toUri().toURL()));
-    for (String entry : classPath.split(File.pathSeparator, -1)) {
-      urls.add(Path.of(entry).toUri().toURL());
-    }
-    loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
   }
 
   Optional<String> findViolation(long seed) {

@@ -13,9 +13,9 @@ import java.util.stream.Stream;
  *
  * @param className relative to {@code io.leglock}, so that it starts with its module's name
  */
-record SourcePatch(String className, String original, String replacement) {
+public record SourcePatch(String className, String original, String replacement) {
   Path getSourceFile() {
-    String module = className.substring(0, className.indexOf('.'));
+    String module = className.substring(0, className.indexOf('.')).replace("sdk", "venue-sdk");
     String file = "src/main/java/io/leglock/" + className.replace('.', '/') + ".java";
     return Stream.of("core", "libraries", "product")
         .map(layer -> Path.of("../..", layer, module, file))

@@ -1,0 +1,141 @@
+import io.leglock.participant.Liquidity;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.IndexedLeg;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.market.Instrument;
+import io.leglock.protocol.market.MarketTable;
+import io.leglock.sdk.Venue;
+import io.leglock.sdk.VenueHost;
+import io.leglock.sdk.VenueSetup;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A venue on the SDK, with price-time order books and one market maker.
+ *
+ * <p>Usage: {@code ExampleVenue CONFIG_FILE NAME}
+ */
+public final class ExampleVenue implements Venue {
+  private static final int QUOTE_LEVEL_COUNT = 10;
+  private static final long QUOTE_LOTS = 1_000;
+
+  /** A locked part of a leg. {@code isQuote} is false for a lock that was restored. */
+  private record LockedPart(int legIndex, OrderBook book, OrderBook.Slice slice, boolean isQuote) {
+    Fill toFill() {
+      return new Fill(legIndex, slice.lots(), slice.order().priceTicks);
+    }
+  }
+
+  private record BookHold(List<LockedPart> parts) implements Hold {
+    @Override
+    public List<Fill> fills() {
+      return parts.stream().map(LockedPart::toFill).toList();
+    }
+  }
+
+  private final Map<Integer, OrderBook> booksBySideIndex = new HashMap<>();
+  private final AtomicLong tradedLots;
+  private MarketTable instruments = MarketTable.EMPTY;
+
+  private ExampleVenue(VenueSetup setup) {
+    tradedLots = setup.metrics().getCounter("example_traded_lots");
+  }
+
+  public static void main(String[] arguments) {
+    if (arguments.length != 2) {
+      System.err.println("usage: ExampleVenue CONFIG_FILE NAME");
+      System.exit(2);
+    }
+    VenueHost.runVenue(Path.of(arguments[0]), arguments[1], ExampleVenue::new);
+  }
+
+  @Override
+  public LockResult lock(VenueOrder order, long nowNs) {
+    BookHold hold = new BookHold(new ArrayList<>());
+    for (IndexedLeg indexed : order.legs()) {
+      AbortCode refusal = lockLeg(indexed.index(), indexed.leg(), hold);
+      if (refusal != null) {
+        release(hold, nowNs);
+        return new Refusal(new AbortReason(refusal, indexed.index(), indexed.leg().venue()));
+      }
+    }
+    return hold;
+  }
+
+  /** Adds the lots of {@code leg} to {@code hold} and returns null, or returns why it cannot. */
+  private AbortCode lockLeg(int legIndex, Leg leg, BookHold hold) {
+    OrderBook book =
+        booksBySideIndex.computeIfAbsent(
+            Liquidity.toSideIndex(leg.symbol(), leg.side()), unused -> openBook(leg));
+    if (book == null) {
+      return AbortCode.VENUE_REFUSED;
+    }
+    List<OrderBook.Slice> slices = book.lockLots(leg.quantity(), leg.limitTicks());
+    if (slices.isEmpty()) {
+      // On LIQUIDITY_LOCKED the SDK waits briefly for other locks to end, and calls again.
+      return book.countLots(leg.limitTicks()) < leg.quantity()
+          ? AbortCode.NO_LIQUIDITY
+          : AbortCode.LIQUIDITY_LOCKED;
+    }
+    slices.forEach(slice -> hold.parts().add(new LockedPart(legIndex, book, slice, true)));
+    return null;
+  }
+
+  /** The books are in memory, so a restored lock gets orders of its own, outside them. */
+  @Override
+  public Hold restore(VenueOrder order, List<Fill> fills, long nowNs) {
+    OrderBook book = new OrderBook(Side.BUY);
+    List<LockedPart> parts = new ArrayList<>();
+    for (Fill fill : fills) {
+      OrderBook.RestingOrder resting = book.addOrder(fill.priceTicks(), fill.quantity());
+      parts.add(new LockedPart(fill.legIndex(), book, resting.lockLots(fill.quantity()), false));
+    }
+    return new BookHold(parts);
+  }
+
+  @Override
+  public void execute(Hold hold, long nowNs) {
+    for (LockedPart part : ((BookHold) hold).parts()) {
+      tradedLots.addAndGet(part.slice().lots());
+      if (part.book().executeSlice(part.slice()) && part.isQuote()) {
+        part.book().addOrder(part.slice().order().priceTicks, QUOTE_LOTS);
+      }
+    }
+  }
+
+  @Override
+  public void release(Hold hold, long nowNs) {
+    ((BookHold) hold).parts().forEach(part -> part.book().releaseSlice(part.slice()));
+  }
+
+  @Override
+  public void updateInstruments(MarketTable newInstruments, long nowNs) {
+    instruments = newInstruments;
+  }
+
+  /** Returns a book with the maker's quotes, or null if the symbol is unknown. */
+  private OrderBook openBook(Leg leg) {
+    Instrument instrument =
+        Catalog.isNamed(leg.symbol())
+            ? (Instrument) instruments.findEntry(leg.symbol() - Catalog.FIRST_NAMED_INDEX)
+            : Instrument.NUMBERED;
+    if (instrument == null) {
+      return null;
+    }
+    OrderBook book = new OrderBook(leg.side());
+    for (int level = 1; level <= QUOTE_LEVEL_COUNT; level++) {
+      book.addOrder(
+          instrument.referenceTicks() + (leg.side() == Side.BUY ? level : -level), QUOTE_LOTS);
+    }
+    return book;
+  }
+}
