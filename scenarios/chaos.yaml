@@ -53,3 +53,25 @@ chaos:
       settings:
         throttle: {windowLimit: 10}
     - {action: retry_storm, groupCount: 5000, repeatCount: 3}
+# The markets change beside the rounds, so that most faults meet a change in progress.
+faults:
+  - {action: change_markets, atSeconds: 1, everySeconds: 10}
+markets:
+  accounts: [energy/spreads]
+  venues:
+    - name: NYMEX
+      instruments:
+        - {symbol: CLH7-CLJ7, tickSize: "0.01", multiplier: "1000", currency: USD, referencePrice: "-1.25"}
+    - name: ICE
+      instruments:
+        - {symbol: WBSH7-WBSJ7, tickSize: "0.005", lotSize: "0.25", multiplier: "1000", currency: USD, referencePrice: "0"}
+baskets:
+  share: 0.1
+  groups:
+    # The net limit is near the mean cost, so it aborts about half of these groups.
+    - id: calendar-box
+      account: energy/spreads
+      maxNetCost: "-2470"
+      legs:
+        - {venue: NYMEX, symbol: CLH7-CLJ7, side: BUY, quantity: 2, limitPrice: "-1.00"}
+        - {venue: ICE, symbol: WBSH7-WBSJ7, side: SELL_SHORT, quantity: "1.75", limitPrice: "-0.125"}

@@ -1,5 +1,7 @@
 package io.leglock.operations;
 
+import java.nio.charset.StandardCharsets;
+import java.io.ByteArrayInputStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -92,8 +94,11 @@ public final class MarketsFileReader {
     }
   }
 
-  /** Reads JSON if {@code source} ends with .json, since YAML allows no tab, and otherwise YAML. */
-  public static MarketsFile readStream(String source, InputStream in, Catalog catalog)
+  public static MarketsFile readText(String source, String text, Catalog catalog) {
+try { return readStream(source, new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), catalog); } catch (IOException e) { throw new UncheckedIOException(e); } }
+
+/** Reads JSON if {@code source} ends with .json, since YAML allows no tab, and otherwise YAML. */
+  private static MarketsFile readStream(String source, InputStream in, Catalog catalog)
       throws IOException {
     LoaderOptions options = new LoaderOptions();
     options.setCodePointLimit(MAX_FILE_BYTES);

@@ -151,7 +151,7 @@ public final class Markets {
     // The process name of a named venue is no alias, so an order for V00 never trades elsewhere.
     int venue = named != null ? named : parseNumbered(NameFormat.VENUE, name, 0);
     if (venue < 0) {
-      List<String> names = catalog.manifest().venues().stream().map(Manifest.Venue::name).toList();
+      List<String> names = catalog.manifest().listVenueNames();
       throw new InvalidGroupException(
           "venue \"%.80s\" is unknown: expected one of %.300s".formatted(name, names));
     }

@@ -1,5 +1,7 @@
 package io.leglock.runtime.monitor;
 
+import io.leglock.protocol.access.PolicySource;
+import io.leglock.protocol.group.NameFormat;
 import io.leglock.transport.AuthorityFiles;
 import java.net.ConnectException;
 import java.net.URI;
@@ -28,20 +30,20 @@ public final class ClusterMonitor {
 
   /** Has either a {@code status} or an {@code error}. */
   record ProcessStatus(
-      String name, String role, @Nullable NodeStatus status, @Nullable String error) {}
+      String name, String role, @Nullable String venue, @Nullable NodeStatus status, @Nullable String error) {}
 
   private final Supplier<Map<String, URI>> httpUrls;
-  private final ProcessHttpClient http;
+  private final ProcessHttpClient http; private final PolicySource policy;
   private final Executor workers;
 
   private @Nullable CompletableFuture<byte[]> latestRound;
   private long latestRoundNs;
 
   public ClusterMonitor(
-      Supplier<Map<String, URI>> httpUrls, @Nullable AuthorityFiles authorities, Executor workers) {
+      Supplier<Map<String, URI>> httpUrls, PolicySource policy, @Nullable AuthorityFiles authorities, Executor workers) {
     this.httpUrls = httpUrls;
     this.http = new ProcessHttpClient(authorities);
-    this.workers = workers;
+    this.workers = workers; this.policy = policy;
   }
 
   public synchronized CompletableFuture<byte[]> fetchClusterJson(String adminToken) {
@@ -66,7 +68,7 @@ public final class ClusterMonitor {
 
   private CompletableFuture<ProcessStatus> fetchProcess(String name, URI url, String adminToken) {
     boolean isCoordinator = name.startsWith("C");
-    String role = isCoordinator ? "coordinator" : "venue";
+    String role = isCoordinator ? "coordinator" : "venue"; String venue = isCoordinator ? null : policy.getMarkets().formatVenue(NameFormat.VENUE.parse(name));
     HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(NodeStatus.PATH));
     // A venue is another party, so it never sees a token that can trade.
     if (isCoordinator) {
@@ -81,10 +83,10 @@ public final class ClusterMonitor {
         .handle(
             (status, failure) -> {
               if (failure == null) {
-                return new ProcessStatus(name, role, status, null);
+                return new ProcessStatus(name, role, venue, status, null);
               }
               response.cancel(true);
-              return new ProcessStatus(name, role, null, describeFailure(failure));
+              return new ProcessStatus(name, role, venue, null, describeFailure(failure));
             });
   }
 

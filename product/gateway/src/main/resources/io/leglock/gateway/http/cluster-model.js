@@ -64,6 +64,7 @@ function describeVenue(process) {
   const messageRate = getRate(process.samples, "session_messages");
   return {
     ...process,
+    name: process.venue,
     messageRate,
     sessionUse: messageRate / (getValue(process.samples, "session_capacity_per_second") || 1),
     rejectRate: getRate(process.samples, "throttle_rejects"),

@@ -159,21 +159,21 @@ components:
               retryAfterMs: {type: integer}
   schemas:
     Id: {type: string, pattern: "^[ -~]{1,64}$", description: Unique within the account.}
-    Price: {type: string, description: An exact multiple of 0.01., examples: ["100.25"]}
+    Price: {type: string, description: An exact multiple of the tick size., examples: ["100.25"]}
     Leg:
       type: object
       required: [venue, symbol, side, quantity, limitPrice]
       properties:
         venue: {type: string, examples: [V00]}
         symbol: {type: string, examples: [S0001]}
-        side: {type: string, enum: [BUY, SELL]}
-        quantity: {type: integer, minimum: 1, maximum: 1000000000}
+        side: {type: string, enum: [BUY, SELL, SELL_SHORT, SELL_SHORT_EXEMPT]}
+        quantity: {type: [number, string], description: A positive multiple of the lot size.}
         limitPrice: {$ref: "#/components/schemas/Price"}
     Fill:
       type: object
       required: [quantity, price]
       properties:
-        quantity: {type: integer}
+        quantity: {type: number}
         price: {$ref: "#/components/schemas/Price"}
     Group:
       type: object
@@ -182,6 +182,7 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Id"}
         account: {type: string, examples: [A0007]}
+        maxNetCost: {type: string, description: "The most that the fills may cost, with sells negative."}
         timeoutMs:
           description: How long the group may wait before it starts.
           type: integer
@@ -199,6 +200,8 @@ components:
         reason: {type: [string, "null"], examples: [NO_LIQUIDITY on leg 1 at V03]}
         reasonCode: {type: string, examples: [NO_LIQUIDITY]}
         reasonLegIndex: {type: integer}
+        maxNetCost: {type: string}
+        netCost: {type: string, description: Present if a group with maxNetCost committed.}
         legs:
           type: array
           items:

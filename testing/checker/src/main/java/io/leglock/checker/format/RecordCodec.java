@@ -39,11 +39,10 @@ public final class RecordCodec {
     out.putVarint(request.node() + 1L).putVarint(request.shard() + 1L);
     out.putVarint(request.legs().size());
     for (OrderLeg leg : request.legs()) {
-      out.putVarint(leg.venue()).putVarint(leg.limitTicks());
-      writeOrder(leg, out);
+      LegCodec.writeSubmittedLeg(leg, out);
     }
     out.putEnum(request.result()).putText(request.reason());
-    writeFills(request.fills(), out);
+    LegCodec.writeFills(request.fills(), out);
   }
 
   /** Writes {@code events}, which share their key, venue, shard and sequence number. */
@@ -71,12 +70,12 @@ public final class RecordCodec {
         legs = event.legs();
         out.putVarint(legs.size());
         for (OrderLeg leg : legs) {
-          writeOrder(leg, out.putVarint(leg.index()));
+          LegCodec.writeRecordedLeg(leg, out);
         }
       }
       if ((flags & NEW_FILLS_FLAG) != 0) {
         fills = event.fills();
-        writeFills(fills, out);
+        LegCodec.writeFills(fills, out);
       }
     }
   }
@@ -124,14 +123,14 @@ public final class RecordCodec {
         answeredMicros,
         in.readEnum(RESULTS),
         in.readText(),
-        readFills(in));
+        LegCodec.readFills(in));
   }
 
   private static List<OrderLeg> readSubmittedLegs(ByteReader in) {
     int legCount = in.readCount();
     List<OrderLeg> legs = new ArrayList<>(legCount);
     for (int index = 0; index < legCount; index++) {
-      legs.add(readOrder(index, in.readInt(), in.readVarint(), in));
+      legs.add(LegCodec.readSubmittedLeg(index, in));
     }
     return legs;
   }
@@ -151,11 +150,11 @@ public final class RecordCodec {
         int legCount = in.readCount();
         legs = new ArrayList<>(legCount);
         while (legs.size() < legCount) {
-          legs.add(readOrder(in.readInt(), venue, 0, in));
+          legs.add(LegCodec.readRecordedLeg(venue, in));
         }
       }
       if ((flags & NEW_FILLS_FLAG) != 0) {
-        fills = readFills(in);
+        fills = LegCodec.readFills(in);
       }
       boolean hasFills = (flags & (NEW_FILLS_FLAG | SAME_FILLS_FLAG)) != 0;
       sink.addEvent(
@@ -172,37 +171,5 @@ public final class RecordCodec {
     }
   }
 
-  private static void writeOrder(OrderLeg leg, ByteWriter out) {
-    out.putVarint(2L * leg.symbol() + (leg.buy() ? 0 : 1)).putVarint(leg.quantity());
-  }
-
-  private static OrderLeg readOrder(int index, int venue, long limitTicks, ByteReader in) {
-    int symbolAndSide = in.readInt();
-    return new OrderLeg(
-        index, venue, symbolAndSide / 2, symbolAndSide % 2 == 0, in.readVarint(), limitTicks);
-  }
-
-  private static void writeFills(List<LegFill> fills, ByteWriter out) {
-    out.putVarint(fills.size());
-    long previousTicks = 0;
-    for (LegFill fill : fills) {
-      out.putVarint(fill.legIndex())
-          .putVarint(fill.quantity())
-          .putSignedVarint(fill.priceTicks() - previousTicks);
-      previousTicks = fill.priceTicks();
-    }
-  }
-
-  private static List<LegFill> readFills(ByteReader in) {
-    int fillCount = in.readCount();
-    List<LegFill> fills = new ArrayList<>(fillCount);
-    long previousTicks = 0;
-    while (fills.size() < fillCount) {
-      LegFill fill =
-          new LegFill(in.readInt(), in.readVarint(), previousTicks + in.readSignedVarint());
-      previousTicks = fill.priceTicks();
-      fills.add(fill);
-    }
-    return fills;
-  }
+  
 }

@@ -13,8 +13,7 @@ final class JsonFields {
   private static final int MAX_TEXT_LENGTH = 1024;
   private static final int MAX_ARRAY_LENGTH = 1 << 16;
   private static final int MAX_NAME_DIGITS = 9;
-  private static final BigDecimal MAX_PRICE = BigDecimal.TEN.pow(15);
-  private static final BigDecimal TICK = BigDecimal.valueOf(1, Names.PRICE_SCALE);
+  private static final int MAX_DECIMAL_DIGITS = 18;
 
   private final JsonNode object;
   private final String prefix;
@@ -80,21 +79,21 @@ final class JsonFields {
     throw createError(field, "one of " + Arrays.toString(values));
   }
 
-  long readPriceTicks(String field) {
-    String expected = "a multiple of 0.01 from 0.01 to 10^15";
-    try {
-      String text = object.path(field).asText();
-      BigDecimal price = text.length() > MAX_TEXT_LENGTH ? BigDecimal.ZERO : new BigDecimal(text);
-      if (price.compareTo(TICK) < 0 || price.compareTo(MAX_PRICE) > 0) {
-        throw createError(field, expected);
-      }
-      return price.movePointRight(Names.PRICE_SCALE).longValueExact();
-    } catch (NumberFormatException | ArithmeticException e) {
-      throw createError(field, expected);
-    }
-  }
+  /** Reads the index of a venue from one of {@code venueNames}, or from its process name. */
+int readVenue(List<String> venueNames) {
+String name = object.path("venue").asText();
+for (int venue = 0; venue < venueNames.size(); venue++) { if (venueNames.get(venue).equalsIgnoreCase(name)) { return venue; } }
+if (!venueNames.isEmpty() && Names.findIndex(name, Names::formatVenue) < 0) { throw createError("venue", "one of " + venueNames); }
+return readName("venue", 'V'); }
 
-  /** Reads an array of objects. A missing field is an empty array. */
+BigDecimal readDecimal(String field) {
+String expected = "a decimal with at most " + MAX_DECIMAL_DIGITS + " digits on each side of the point";
+try { String text = object.path(field).asText();
+BigDecimal value = new BigDecimal(text.length() > MAX_TEXT_LENGTH ? "" : text).stripTrailingZeros();
+if (Math.max(value.scale(), (long) value.precision() - value.scale()) > MAX_DECIMAL_DIGITS) { throw createError(field, expected); }
+return value; } catch (NumberFormatException | ArithmeticException e) { throw createError(field, expected); } }
+
+/** Reads an array of objects. A missing field is an empty array. */
   List<JsonFields> readObjects(String field) {
     JsonNode array = object.path(field);
     if ((hasField(field) && !array.isArray()) || array.size() > MAX_ARRAY_LENGTH) {

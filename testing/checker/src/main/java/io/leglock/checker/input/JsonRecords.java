@@ -1,5 +1,8 @@
 package io.leglock.checker.input;
 
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+import java.util.Locale;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -19,26 +22,23 @@ final class JsonRecords {
   /** The rules keep a set of legs in the bits of a {@code long}. */
   private static final int MAX_LEG_INDEX = Long.SIZE - 1;
 
-  private enum Side {
-    BUY,
-    SELL
-  }
+  
 
   private JsonRecords() {}
 
-  static void parseLedgerLine(JsonFields line, RecordSink sink) {
-    sink.addEvent(parseEvent(line));
+  static void parseLedgerLine(JsonFields line, List<String> venueNames, RecordSink sink) {
+    sink.addEvent(parseEvent(line, venueNames));
     for (JsonFields size : line.readObjects("ledgerSizes")) {
-      sink.addLedgerSize(new LedgerSize(size.readName("venue", 'V'), size.readLong("lineCount")));
+      sink.addLedgerSize(new LedgerSize(size.readVenue(venueNames), size.readLong("lineCount")));
     }
   }
 
-  private static VenueEvent parseEvent(JsonFields line) {
-    OrderLeg leg = parseLeg(line, (int) line.readInteger("legIndex", MAX_LEG_INDEX), 0);
+  private static VenueEvent parseEvent(JsonFields line, List<String> venueNames) {
+    OrderLeg leg = parseLeg(line, (int) line.readInteger("legIndex", MAX_LEG_INDEX), null, venueNames);
     List<LegFill> fills = new ArrayList<>();
     parseFills(line, leg.index(), fills);
     return new VenueEvent(
-        new GroupKey(line.readName("account", 'A'), line.readText("groupId")),
+        GroupKey.of(line.readText("account"), line.readText("groupId")),
         line.readEnum("event", VenueEvent.Type.values()),
         leg.venue(),
         line.readOptionalInt("shard", -1),
@@ -49,7 +49,7 @@ final class JsonRecords {
         line.readOptionalInt("replacedDisk", 0));
   }
 
-  static Request parseRequest(JsonFields line) {
+  static Request parseRequest(JsonFields line, List<String> venueNames) {
     Request.Kind kind = line.readEnum("kind", Request.Kind.values());
     List<JsonFields> legObjects = line.readObjects("legs");
     if (legObjects.size() > MAX_LEG_INDEX + 1
@@ -61,7 +61,7 @@ final class JsonRecords {
     for (int index = 0; index < legObjects.size(); index++) {
       JsonFields leg = legObjects.get(index);
       if (kind != Request.Kind.STATUS) {
-        legs.add(parseLeg(leg, index, leg.readPriceTicks("limitPrice")));
+        legs.add(parseLeg(leg, index, line, venueNames));
       }
       parseFills(leg, index, fills);
     }
@@ -71,7 +71,7 @@ final class JsonRecords {
       throw line.createError("answeredMicros", "at least sentMicros " + sentMicros);
     }
     return new Request(
-        new GroupKey(line.readName("account", 'A'), line.readText("id")),
+        GroupKey.of(line.readText("account"), line.readText("id")),
         kind,
         line.readOptionalInt("client", 0),
         line.hasField("node") ? line.readName("node", 'C') : -1,
@@ -90,8 +90,8 @@ final class JsonRecords {
         JsonNodeFactory.instance
             .objectNode()
             .put("kind", request.kind().name())
-            .put("account", Names.formatAccount(request.key().account()))
-            .put("id", request.key().id())
+            .put("account", request.key().getAccountName())
+            .put("id", request.key().getClientId())
             .put("client", request.client());
     if (request.node() >= 0) {
       line.put("node", "C" + request.node());
@@ -107,13 +107,13 @@ final class JsonRecords {
       line.put("reason", request.reason());
     }
     ArrayNode legs = line.putArray("legs");
-    for (OrderLeg leg : request.legs()) {
+    for (OrderLeg leg : request.legs()) { if (leg.maxNetCost() != null) { line.put("maxNetCost", leg.maxNetCost().toPlainString()); }
       legs.addObject()
           .put("venue", Names.formatVenue(leg.venue()))
-          .put("symbol", Names.formatSymbol(leg.symbol()))
-          .put("side", Names.formatSide(leg.buy()))
+          .put("symbol", leg.symbol())
+          .put("side", leg.side().name())
           .put("quantity", leg.quantity())
-          .put("limitPrice", Names.formatPrice(leg.limitTicks()));
+          .put("limitPrice", leg.limitPrice().toPlainString());
     }
     for (LegFill fill : request.fills()) {
       while (legs.size() <= fill.legIndex()) {
@@ -123,24 +123,20 @@ final class JsonRecords {
           .withArrayProperty("fills")
           .addObject()
           .put("quantity", fill.quantity())
-          .put("price", Names.formatPrice(fill.priceTicks()));
+          .put("price", fill.price().toPlainString());
     }
     return line;
   }
 
-  private static OrderLeg parseLeg(JsonFields leg, int index, long limitTicks) {
-    return new OrderLeg(
-        index,
-        leg.readName("venue", 'V'),
-        leg.readName("symbol", 'S'),
-        leg.readEnum("side", Side.values()) == Side.BUY,
-        leg.readLong("quantity"),
-        limitTicks);
-  }
+  /** {@code request} is null for a ledger line. */
+private static OrderLeg parseLeg(JsonFields leg, int index, @Nullable JsonFields request, List<String> venueNames) {
+return new OrderLeg(index, leg.readVenue(venueNames), leg.readText("symbol").toUpperCase(Locale.ROOT), leg.readEnum("side", OrderLeg.Side.values()), leg.readDecimal("quantity"),
+request == null ? BigDecimal.ZERO : leg.readDecimal("limitPrice"), request != null && request.hasField("maxNetCost") ? request.readDecimal("maxNetCost") : null,
+request == null && leg.hasField("multiplier") ? leg.readDecimal("multiplier") : BigDecimal.ONE); }
 
   private static void parseFills(JsonFields leg, int legIndex, List<LegFill> fills) {
     for (JsonFields fill : leg.readObjects("fills")) {
-      fills.add(new LegFill(legIndex, fill.readLong("quantity"), fill.readPriceTicks("price")));
+      fills.add(new LegFill(legIndex, fill.readDecimal("quantity"), fill.readDecimal("price")));
     }
   }
 }

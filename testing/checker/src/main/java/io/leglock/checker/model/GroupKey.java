@@ -1,9 +1,19 @@
 package io.leglock.checker.model;
 
-/** Identifies a group: the index of its account, and the client's ID. */
+import java.util.Locale;
+/** Identifies a group: the index of its account, and the client's ID. The ID of a named account starts with the name and a tab, which no ID contains. */
 public record GroupKey(int account, String id) {
-  @Override
+  private static final int NAMED_ACCOUNT = 1 << 20;
+
+public static GroupKey of(String accountName, String id) { String name = accountName.toUpperCase(Locale.ROOT); int account = Names.findIndex(name, Names::formatAccount);
+return account >= 0 ? new GroupKey(account, id) : new GroupKey(NAMED_ACCOUNT, name + '\t' + id); }
+
+public String getAccountName() { return account == NAMED_ACCOUNT ? id.substring(0, Math.max(0, id.indexOf('\t'))) : Names.formatAccount(account); }
+
+public String getClientId() { return id.substring(id.indexOf('\t') + 1); }
+
+@Override
   public String toString() {
-    return Names.formatAccount(account) + "/" + id;
+    return getAccountName() + "/" + getClientId();
   }
 }

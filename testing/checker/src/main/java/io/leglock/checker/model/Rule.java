@@ -26,9 +26,10 @@ public enum Rule {
   READ_WITHOUT_QUORUM(Promise.P5),
   START_LOST(Promise.P4),
   STALE_PENDING(Promise.P3),
-  RESUBMISSION_REFUSED(Promise.P2);
+  RESUBMISSION_REFUSED(Promise.P2),
+NET_LIMIT_EXCEEDED(Promise.P1);
 
-  /** Atomicity, durability, termination, monotonic status and behavior without a quorum. */
+/** Atomicity, durability, termination, monotonic status and behavior without a quorum. */
   public enum Promise {
     P1,
     P2,

@@ -1,5 +1,6 @@
 package io.leglock.checker.model;
 
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ public record VenueLock(int venue, long lots, long startMicros, long endMicros, 
       executed |= event.type() == VenueEvent.Type.EXECUTED;
       for (OrderLeg leg : event.legs()) {
         if (event.type() == VenueEvent.Type.RESERVED) {
-          lots += leg.quantity();
+          lots += leg.quantity().setScale(0, RoundingMode.CEILING).longValue();
           startMicros = Math.min(startMicros, event.hostMicros());
           reservedLegs |= 1L << leg.index();
         } else if (event.type().endsLock()) {

@@ -1,5 +1,6 @@
 package io.leglock.checker.result;
 
+import java.math.RoundingMode;
 import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.model.GroupRecords;
 import io.leglock.checker.model.OrderLeg;
@@ -44,7 +45,7 @@ public final class StatisticsRecorder {
     if (isMeasured(first)) {
       long maxQuantity = 0;
       for (OrderLeg leg : first.legs()) {
-        maxQuantity = Math.max(maxQuantity, leg.quantity());
+        maxQuantity = Math.max(maxQuantity, leg.quantity().setScale(0, RoundingMode.CEILING).longValue());
       }
       recordTally(
           result

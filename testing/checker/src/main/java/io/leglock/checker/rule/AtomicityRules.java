@@ -1,5 +1,7 @@
 package io.leglock.checker.rule;
 
+import java.util.stream.IntStream;
+import java.math.BigDecimal;
 import io.leglock.checker.fault.LockDeadlines;
 import io.leglock.checker.model.Fault;
 import io.leglock.checker.model.GroupRecords;
@@ -68,7 +70,7 @@ final class AtomicityRules {
       List<OrderLeg> legs, List<VenueEvent> events, List<VenueLock> locks, Findings findings) {
     int[] executionCounts = new int[legs.size()];
     VenueEvent execution = null;
-    VenueEvent release = null;
+    VenueEvent release = null; BigDecimal netCost = BigDecimal.ZERO; BigDecimal maxNetCost = legs.isEmpty() ? null : legs.get(0).maxNetCost();
     for (VenueEvent event : events) {
       boolean isExecution = event.type() == VenueEvent.Type.EXECUTED;
       if (isExecution) {
@@ -85,13 +87,13 @@ final class AtomicityRules {
           continue;
         }
         OrderLeg submitted = legs.get(recorded.index());
-        if (!recorded.equals(submitted.withoutLimit())) {
+        if (!recorded.isSameOrder(submitted)) {
           findings.add(
               Rule.WRONG_LEG, "the ledger has " + recorded + ", but the client sent " + submitted);
         }
         if (isExecution) {
           executionCounts[recorded.index()]++;
-          checkFills(submitted, event.fills(), findings);
+          checkFills(submitted, event.fills(), findings); netCost = maxNetCost == null ? netCost : netCost.add(computeCost(recorded, event.fills()));
         }
       }
     }
@@ -108,11 +110,16 @@ final class AtomicityRules {
                   release.type()));
     }
     for (OrderLeg leg : legs) {
-      checkExecutionCount(leg, executionCounts[leg.index()], locks, findings);
-    }
-  }
+      checkExecutionCount(leg, executionCounts[leg.index()], locks, findings); }
+if (maxNetCost != null && IntStream.of(executionCounts).allMatch(count -> count == 1) && netCost.compareTo(maxNetCost) > 0) {
+findings.add(Rule.NET_LIMIT_EXCEEDED, "the fills cost %s, but maxNetCost is %s".formatted(netCost.toPlainString(), maxNetCost.toPlainString())); } }
 
-  /** A venue that lost its disk regains committed fills by replay, without their RESERVED event. */
+private static BigDecimal computeCost(OrderLeg recorded, List<LegFill> fills) {
+BigDecimal amount = BigDecimal.ZERO;
+for (LegFill fill : fills) { if (fill.legIndex() == recorded.index()) { amount = amount.add(fill.quantity().multiply(fill.price())); } }
+return (recorded.buy() ? amount : amount.negate()).multiply(recorded.multiplier()); }
+
+/** A venue that lost its disk regains committed fills by replay, without their RESERVED event. */
   private void checkLockExists(VenueEvent execution, List<VenueLock> locks, Findings findings) {
     if (VenueLock.findLock(locks, execution.venue()) == null
         && !deadlines.hasLostDisk(execution.venue(), execution.hostMicros())) {
@@ -137,21 +144,21 @@ final class AtomicityRules {
   }
 
   private static void checkFills(OrderLeg leg, List<LegFill> fills, Findings findings) {
-    long filledQuantity = 0;
+    BigDecimal filledQuantity = BigDecimal.ZERO;
     for (LegFill fill : fills) {
       if (fill.legIndex() != leg.index()) {
         continue;
       }
-      filledQuantity += fill.quantity();
-      if (fill.quantity() < 1 || fill.quantity() > leg.quantity()) {
+      filledQuantity = filledQuantity.add(fill.quantity());
+      if (fill.quantity().signum() <= 0 || fill.quantity().compareTo(leg.quantity()) > 0) {
         findings.add(Rule.WRONG_QUANTITY, leg + " has a fill of quantity " + fill.quantity());
       }
-      if (leg.buy() ? fill.priceTicks() > leg.limitTicks() : fill.priceTicks() < leg.limitTicks()) {
+      int comparison = fill.price().compareTo(leg.limitPrice()); if (leg.buy() ? comparison > 0 : comparison < 0) {
         findings.add(
-            Rule.LIMIT_EXCEEDED, leg + " traded at " + Names.formatPrice(fill.priceTicks()));
+            Rule.LIMIT_EXCEEDED, leg + " traded at " + fill.price().toPlainString());
       }
     }
-    if (filledQuantity != leg.quantity()) {
+    if (filledQuantity.compareTo(leg.quantity()) != 0) {
       findings.add(Rule.WRONG_QUANTITY, leg + " traded a quantity of " + filledQuantity);
     }
   }

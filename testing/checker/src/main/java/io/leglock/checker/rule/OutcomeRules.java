@@ -1,5 +1,8 @@
 package io.leglock.checker.rule;
 
+import java.util.Set;
+import java.math.BigDecimal;
+import java.util.stream.Collectors;
 import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.model.GroupRecords;
 import io.leglock.checker.model.LegFill;
@@ -176,12 +179,12 @@ final class OutcomeRules {
     return first.equals(second) || sumByLegAndPrice(first).equals(sumByLegAndPrice(second));
   }
 
-  private static Map<LegFill, Long> sumByLegAndPrice(List<LegFill> fills) {
-    Map<LegFill, Long> quantities = new HashMap<>();
+  private static Set<LegFill> sumByLegAndPrice(List<LegFill> fills) {
+    Map<LegFill, BigDecimal> quantities = new HashMap<>();
     for (LegFill fill : fills) {
       quantities.merge(
-          new LegFill(fill.legIndex(), 0, fill.priceTicks()), fill.quantity(), Long::sum);
+          new LegFill(fill.legIndex(), BigDecimal.ZERO, fill.price()), fill.quantity(), BigDecimal::add);
     }
-    return quantities;
+    return quantities.entrySet().stream().map(sum -> new LegFill(sum.getKey().legIndex(), sum.getValue(), sum.getKey().price())).collect(Collectors.toSet());
   }
 }

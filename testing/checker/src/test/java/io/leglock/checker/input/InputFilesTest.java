@@ -83,7 +83,7 @@ class InputFilesTest {
 
     List<Request> parsed = new ArrayList<>();
     for (String line : json.toString().lines().toList()) {
-      parsed.add(JsonRecords.parseRequest(new JsonFields(JsonDocument.MAPPER.readTree(line), "")));
+      parsed.add(JsonRecords.parseRequest(new JsonFields(JsonDocument.MAPPER.readTree(line), ""), List.of()));
     }
     assertThat(parsed).isEqualTo(requests);
   }
@@ -102,7 +102,7 @@ class InputFilesTest {
 
     for (byte[] bytes : corruptFiles) {
       Files.write(file, bytes);
-      assertThatThrownBy(() -> readInputs(InputFiles.openHistories(directory)))
+      assertThatThrownBy(() -> readInputs(InputFiles.openHistories(directory, List.of())))
           .isInstanceOf(IOException.class)
           .hasMessageStartingWith(file.toString());
     }
@@ -130,12 +130,12 @@ class InputFilesTest {
       textBlock =
           """
       V00            | X00             | venue is "X00": expected V followed by digits
-      100.01         | 100.011         | fills[0].price is "100.011": expected a multiple of 0.01
+      100.01         | 1e-19           | fills[0].price is "1e-19": expected a decimal
       100.01         | 1e999999999     | fills[0].price is "1e999999999"
       EXECUTED       | DONE            | event is "DONE": expected one of
       hostMicros     | time            | hostMicros is missing
       "legIndex":0   | "legIndex":-1   | legIndex is -1
-      "quantity":10, | "quantity":1.5, | quantity is 1.5
+      "quantity":10, | "quantity":"x", | quantity is "x"
       venueMicros    | venue           | Duplicate field
       :2}            | :2}{}           | Trailing token
       :2}            | :2              | Unexpected end-of-input
@@ -147,7 +147,7 @@ class InputFilesTest {
             directory.resolve("ledger.jsonl"),
             LEDGER_LINE + "\n" + LEDGER_LINE.replace(valid, invalid));
 
-    assertThatThrownBy(() -> readInputs(InputFiles.openLedgers(file)))
+    assertThatThrownBy(() -> readInputs(InputFiles.openLedgers(file, List.of())))
         .hasMessageStartingWith(file + " line 2: " + expected);
   }
 
@@ -156,7 +156,7 @@ class InputFilesTest {
     Path file =
         Files.writeString(directory.resolve("ledger.jsonl"), " ".repeat(1 << 20) + LEDGER_LINE);
 
-    assertThatThrownBy(() -> readInputs(InputFiles.openLedgers(file)))
+    assertThatThrownBy(() -> readInputs(InputFiles.openLedgers(file, List.of())))
         .hasMessageContaining("line 1: the line is longer than");
   }
 

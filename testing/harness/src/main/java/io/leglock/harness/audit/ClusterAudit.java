@@ -1,5 +1,6 @@
 package io.leglock.harness.audit;
 
+import io.leglock.protocol.market.Markets;
 import io.leglock.checker.Checker;
 import io.leglock.checker.input.InputFiles;
 import io.leglock.checker.model.AuditSettings;
@@ -25,8 +26,8 @@ public final class ClusterAudit {
       AuditSettings settings,
       Path temporaryDirectory)
       throws IOException {
-    List<AuditInput> inputs = new ArrayList<>(InputFiles.openHistories(historyDirectory));
-    inputs.addAll(openLedgers(ledgerDirectories, 0));
+    List<AuditInput> inputs = new ArrayList<>(InputFiles.openHistories(historyDirectory, List.of()));
+    inputs.addAll(openLedgers(ledgerDirectories, 0, Markets.NUMBERED));
     return Checker.audit(inputs, settings, Resources.createDefault(temporaryDirectory));
   }
 
@@ -34,13 +35,13 @@ public final class ClusterAudit {
    * Opens each ledger and those of the disks that it replaced. Throws if one lacks its start.
    * {@code clockOffsetMicros} is added to every time.
    */
-  public static List<AuditInput> openLedgers(List<Path> ledgerDirectories, long clockOffsetMicros)
+  public static List<AuditInput> openLedgers(List<Path> ledgerDirectories, long clockOffsetMicros, Markets markets)
       throws IOException {
     List<AuditInput> inputs = new ArrayList<>();
     for (Path current : ledgerDirectories) {
-      inputs.addAll(openLedger(current, 0, clockOffsetMicros));
+      inputs.addAll(openLedger(current, 0, clockOffsetMicros, markets));
       for (int disk = 1; Files.exists(getReplacedLedger(current, disk)); disk++) {
-        inputs.addAll(openLedger(getReplacedLedger(current, disk), disk, clockOffsetMicros));
+        inputs.addAll(openLedger(getReplacedLedger(current, disk), disk, clockOffsetMicros, markets));
       }
     }
     return inputs;
@@ -54,7 +55,7 @@ public final class ClusterAudit {
   }
 
   private static List<AuditInput> openLedger(
-      Path directory, int replacedDisk, long clockOffsetMicros) throws IOException {
+      Path directory, int replacedDisk, long clockOffsetMicros, Markets markets) throws IOException {
     List<LedgerSegment> segments =
         Files.isDirectory(directory) ? LedgerSegment.listSegments(List.of(directory)) : List.of();
     if (segments.isEmpty() || segments.get(0).number() != 0) {
@@ -68,7 +69,7 @@ public final class ClusterAudit {
                     segment.readEvents(
                         event ->
                             partitioner.addEvent(
-                                Conversions.toVenueEvent(event, replacedDisk, clockOffsetMicros))))
+                                Conversions.toVenueEvent(event, replacedDisk, clockOffsetMicros, markets))))
         .toList();
   }
 

@@ -1,5 +1,13 @@
 package io.leglock.harness.audit;
 
+import io.leglock.protocol.market.MarketTable;
+import java.math.BigDecimal;
+import io.leglock.checker.model.Names;
+import io.leglock.protocol.group.Catalog;
+import org.jspecify.annotations.Nullable;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Units;
+import io.leglock.protocol.market.Markets;
 import io.leglock.checker.model.GroupKey;
 import io.leglock.checker.model.LegFill;
 import io.leglock.checker.model.OrderLeg;
@@ -17,29 +25,25 @@ import java.util.List;
 public final class Conversions {
   private Conversions() {}
 
-  public static GroupKey toGroupKey(GroupId id) {
-    return new GroupKey(id.account(), id.text());
+  public static GroupKey toGroupKey(GroupId id, Markets markets) { return Catalog.isNamed(id.account()) ? GroupKey.of(markets.formatAccount(id.account()), id.text()) : new GroupKey(id.account(), id.text());
   }
 
-  public static OrderLeg toOrderLeg(int index, Leg leg) {
-    return new OrderLeg(
-        index, leg.venue(), leg.symbol(), leg.side() == Side.BUY, leg.quantity(), leg.limitTicks());
-  }
+  /** {@code submitted} is the group of a client's leg, or null for a ledger's. */
+static OrderLeg toOrderLeg(int index, int venue, Leg leg, @Nullable Group submitted, Markets markets) {
+String symbol = Catalog.isNamed(leg.symbol()) ? MarketTable.toKey(markets.formatSymbol(leg)) : Names.formatSymbol(leg.symbol());
+OrderLeg.Side side = switch (leg.side()) { case BUY -> OrderLeg.Side.BUY; case SELL -> OrderLeg.Side.SELL; case SELL_SHORT -> OrderLeg.Side.SELL_SHORT; case SELL_SHORT_EXEMPT -> OrderLeg.Side.SELL_SHORT_EXEMPT; };
+BigDecimal quantity = markets.getQuantity(leg);
+return submitted == null ? new OrderLeg(index, venue, symbol, side, quantity, BigDecimal.ZERO, null, markets.getInstrument(leg).contract().multiplier())
+: new OrderLeg(index, venue, symbol, side, quantity, markets.getLimitPrice(leg), submitted.maxNetCost(), BigDecimal.ONE); }
 
   /** The venue of each leg is the one whose ledger holds {@code event}, whatever the order says. */
   public static VenueEvent toVenueEvent(
-      LedgerEvent event, int replacedDisk, long clockOffsetMicros) {
+      LedgerEvent event, int replacedDisk, long clockOffsetMicros, Markets markets) {
     List<OrderLeg> legs = new ArrayList<>(event.order().legs().size());
-    for (IndexedLeg indexed : event.order().legs()) {
-      Leg leg = indexed.leg();
-      legs.add(
-          new OrderLeg(
-              indexed.index(),
-              event.venue(),
-              leg.symbol(),
-              leg.side() == Side.BUY,
-              leg.quantity(),
-              0));
+    List<Fill> fills = new ArrayList<>(event.fills()); for (IndexedLeg indexed : event.order().legs()) {
+      legs.add(toOrderLeg(indexed.index(), event.venue(), indexed.leg(), null, markets));
+Units units = markets.getUnits(indexed.leg());
+fills.replaceAll(fill -> fill.legIndex() == indexed.index() ? fill.withUnits(units) : fill);
     }
     VenueEvent.Type type =
         switch (event.event()) {
@@ -51,13 +55,13 @@ public final class Conversions {
           case EXPIRED -> VenueEvent.Type.EXPIRED;
         };
     return new VenueEvent(
-        toGroupKey(event.order().id()),
+        toGroupKey(event.order().id(), markets),
         type,
         event.venue(),
         event.shard(),
         event.sequence(),
         legs,
-        toLegFills(event.fills()),
+        toLegFills(fills),
         event.hostMicros() + clockOffsetMicros,
         replacedDisk);
   }
@@ -65,7 +69,7 @@ public final class Conversions {
   public static List<LegFill> toLegFills(List<Fill> fills) {
     List<LegFill> legFills = new ArrayList<>(fills.size());
     for (Fill fill : fills) {
-      legFills.add(new LegFill(fill.legIndex(), fill.quantity(), fill.priceTicks()));
+      legFills.add(new LegFill(fill.legIndex(), fill.getQuantity(), fill.getPrice()));
     }
     return legFills;
   }

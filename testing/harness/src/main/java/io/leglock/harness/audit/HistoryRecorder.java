@@ -1,5 +1,7 @@
 package io.leglock.harness.audit;
 
+import io.leglock.protocol.market.Markets;
+import java.util.function.Supplier;
 import io.leglock.checker.format.HistoryWriter;
 import io.leglock.checker.model.LegFill;
 import io.leglock.checker.model.OrderLeg;
@@ -24,10 +26,13 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryRecorder implements Closeable {
   private final HistoryWriter writer;
   private final int client;
-  private final int shardCount;
+  private final int shardCount; private final Supplier<Markets> markets;
 
   /** Creates {@code file}. The {@code client} number must be unique among all hosts of the run. */
-  public HistoryRecorder(Path file, int client, int shardCount) throws IOException {
+  public HistoryRecorder(Path file, int client, int shardCount) throws IOException { this(file, client, shardCount, () -> Markets.NUMBERED); }
+
+/** {@code markets} must define every group that is recorded. */
+public HistoryRecorder(Path file, int client, int shardCount, Supplier<Markets> markets) throws IOException { this.markets = markets;
     this.writer = new HistoryWriter(file);
     this.client = client;
     this.shardCount = shardCount;
@@ -45,7 +50,7 @@ public final class HistoryRecorder implements Closeable {
       @Nullable ErrorCode error) {
     List<OrderLeg> legs = new ArrayList<>(group.legs().size());
     for (Leg leg : group.legs()) {
-      legs.add(Conversions.toOrderLeg(legs.size(), leg));
+      legs.add(Conversions.toOrderLeg(legs.size(), leg.venue(), leg, group, markets.get()));
     }
     Request.Kind kind = resubmit ? Request.Kind.RESUBMIT : Request.Kind.SUBMIT;
     recordRequest(
@@ -101,7 +106,7 @@ public final class HistoryRecorder implements Closeable {
     }
     writer.writeRequest(
         new Request(
-            Conversions.toGroupKey(id),
+            Conversions.toGroupKey(id, markets.get()),
             kind,
             client,
             node,

@@ -1,5 +1,9 @@
 package io.leglock.harness.audit;
 
+import io.leglock.protocol.group.Catalog;
+import io.leglock.gateway.json.GroupJson;
+import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.market.Contract;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.leglock.participant.ledger.LedgerEvent;
@@ -21,18 +25,18 @@ import java.util.TreeMap;
  * declares the size of every ledger, so that the checker detects a truncated copy.
  */
 public final class LedgerExporter {
-  private final JsonGenerator json;
+  private final JsonGenerator json; private final Markets markets;
   private final Map<Integer, Long> lineCountsByVenue = new TreeMap<>();
   private final Set<Integer> startedVenues = new HashSet<>();
 
-  private LedgerExporter(JsonGenerator json) {
+  private LedgerExporter(JsonGenerator json, Markets markets) { this.markets = markets;
     this.json = json;
   }
 
   /** A running venue can append between the two passes, so a declared size is a lower bound. */
-  public static void exportLedgers(List<Path> ledgerDirectories, Writer out) throws IOException {
+  public static void exportLedgers(List<Path> ledgerDirectories, Markets markets, Writer out) throws IOException {
     LedgerExporter exporter =
-        new LedgerExporter(new JsonFactory().setRootValueSeparator(null).createGenerator(out));
+        new LedgerExporter(GroupJson.FACTORY.copy().setRootValueSeparator(null).createGenerator(out), markets);
     List<LedgerSegment> segments = LedgerSegment.listSegments(ledgerDirectories);
     for (LedgerSegment segment : segments) {
       segment.readEvents(
@@ -57,10 +61,11 @@ public final class LedgerExporter {
   }
 
   private void writeLedgerSizes() throws IOException {
-    json.writeArrayFieldStart("ledgerSizes");
+    List<String> venueNames = markets.getCatalog().manifest().listVenueNames();
+if (!venueNames.isEmpty()) { json.writeFieldName("venueNames"); json.writeArray(venueNames.toArray(String[]::new), 0, venueNames.size()); } json.writeArrayFieldStart("ledgerSizes");
     for (Map.Entry<Integer, Long> size : lineCountsByVenue.entrySet()) {
       json.writeStartObject();
-      json.writeStringField("venue", NameFormat.VENUE.format(size.getKey()));
+      json.writeStringField("venue", markets.formatVenue(size.getKey()));
       json.writeNumberField("lineCount", size.getValue());
       json.writeEndObject();
     }
@@ -69,20 +74,22 @@ public final class LedgerExporter {
 
   private void writeLine(LedgerEvent event, IndexedLeg leg) throws IOException {
     json.writeStartObject();
-    json.writeStringField("venue", NameFormat.VENUE.format(event.venue()));
-    json.writeStringField("account", NameFormat.ACCOUNT.format(event.order().id().account()));
+    json.writeStringField("venue", markets.formatVenue(event.venue()));
+    json.writeStringField("account", markets.formatAccount(event.order().id().account()));
     json.writeStringField("groupId", event.order().id().text());
     json.writeNumberField("legIndex", leg.index());
     json.writeStringField("event", event.event().name());
-    json.writeStringField("symbol", NameFormat.SYMBOL.format(leg.leg().symbol()));
+    json.writeStringField("symbol", markets.formatSymbol(leg.leg()));
     json.writeStringField("side", leg.leg().side().name());
-    json.writeNumberField("quantity", leg.leg().quantity());
+    json.writeNumberField("quantity", markets.getQuantity(leg.leg()));
+Contract contract = markets.getInstrument(leg.leg()).contract();
+if (Catalog.isNamed(leg.leg().symbol())) { json.writeStringField("multiplier", contract.multiplier().toPlainString()); json.writeStringField("currency", contract.currency()); }
     json.writeArrayFieldStart("fills");
     for (Fill fill : event.fills()) {
       if (fill.legIndex() == leg.index()) {
         json.writeStartObject();
-        json.writeNumberField("quantity", fill.quantity());
-        json.writeStringField("price", fill.getPrice().toPlainString());
+        json.writeNumberField("quantity", contract.units().toQuantity(fill.quantity()));
+        json.writeStringField("price", contract.units().toPrice(fill.priceTicks()).toPlainString());
         json.writeEndObject();
       }
     }

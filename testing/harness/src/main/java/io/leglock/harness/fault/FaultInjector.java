@@ -42,12 +42,12 @@ final class FaultInjector {
   private final HostGroup hosts;
   private final LoadGenerator generator;
   private final TargetSelector selector;
-  private final RunClock clock;
+  private final RunClock clock; private final MarketChanger marketChanger;
   private final PrintStream progress;
   private final Queue<Fault> records = new ConcurrentLinkedQueue<>();
   private final Consumer<String> beforeKill;
 
-  FaultInjector(FaultContext context, TargetSelector selector) {
+  FaultInjector(FaultContext context, TargetSelector selector, MarketChanger marketChanger) { this.marketChanger = marketChanger;
     this.selector = selector;
     cluster = context.cluster();
     localNames = context.localNames();
@@ -89,7 +89,7 @@ final class FaultInjector {
         targets.forEach(beforeKill);
       }
       onStart.run();
-      if (spec.action() == Action.RETRY_STORM ? generator.isStarted() : !targets.isEmpty()) {
+      boolean hasLocalPart = switch (spec.action()) { case RETRY_STORM -> generator.isStarted(); case CHANGE_MARKETS -> localNames.contains("C0"); default -> !targets.isEmpty(); }; if (hasLocalPart) {
         runResolved(
             new ResolvedFault(spec.action(), spec, targets, peers, durationNs), localRandom);
       }
@@ -130,7 +130,7 @@ final class FaultInjector {
       throws IOException, InterruptedException {
     printProgress(fault.formatDescription());
     long startMicros = clock.getHostMicros();
-    applyFault(fault);
+    applyFault(fault, random);
     long activeMicros = clock.getHostMicros();
     long healMicros = Fault.NEVER;
     long endMicros = Fault.NEVER;
@@ -145,7 +145,7 @@ final class FaultInjector {
     }
   }
 
-  private void applyFault(ResolvedFault fault) throws IOException, InterruptedException {
+  private void applyFault(ResolvedFault fault, SplittableRandom random) throws IOException, InterruptedException {
     FaultSpec spec = fault.spec();
     switch (fault.action()) {
       case KILL -> cluster.killAll(fault.targets());
@@ -161,7 +161,7 @@ final class FaultInjector {
       case VENUE_SETTINGS -> sendRequest(fault, FaultRequest.changeVenueSettings(spec.settings()));
       case CLOCK_STEP -> sendRequest(fault, FaultRequest.stepClock(spec.stepMs()));
       case RETRY_STORM -> generator.beginRetryStorm(spec.groupCount(), spec.repeatCount());
-      case COPY_DISK -> {
+      case CHANGE_MARKETS -> marketChanger.changeMarkets(random); case COPY_DISK -> {
         fault.targets().forEach(cluster::pause);
         sleepFor(STOP_DELAY_NS);
         for (String name : fault.targets()) {
@@ -179,7 +179,7 @@ final class FaultInjector {
       case SLOW_DISK -> sendRequest(fault, FaultRequest.delayFsync(0));
       case FULL_DISK -> sendRequest(fault, FaultRequest.fillDisk(false));
       case VENUE_SETTINGS -> sendRequest(fault, FaultRequest.changeVenueSettings(Map.of()));
-      case CLOCK_STEP, RETRY_STORM -> {}
+      case CLOCK_STEP, RETRY_STORM, CHANGE_MARKETS -> {}
     }
   }
 

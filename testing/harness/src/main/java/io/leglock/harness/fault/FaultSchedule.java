@@ -55,7 +55,7 @@ public final class FaultSchedule {
     generator = context.generator();
     hosts = context.hosts();
     rootRandom = new SplittableRandom(scenario.seed());
-    injector = new FaultInjector(context, new TargetSelector(scenario, rootRandom));
+    injector = new FaultInjector(context, new TargetSelector(scenario, rootRandom), new MarketChanger(scenario.createMarkets(), context.cluster().getDirectory()));
     endOffsetNs = RunClock.toNanos(scenario.durationSeconds());
   }
 

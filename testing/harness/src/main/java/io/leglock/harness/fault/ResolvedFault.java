@@ -41,7 +41,7 @@ record ResolvedFault(
       case FULL_DISK -> Fault.Kind.DISK_FULL;
       case VENUE_SETTINGS -> Fault.Kind.VENUE_CHANGE;
       case CLOCK_STEP -> Fault.Kind.CLOCK_STEP;
-      case RETRY_STORM -> Fault.Kind.OTHER;
+      case RETRY_STORM, CHANGE_MARKETS -> Fault.Kind.OTHER;
     };
   }
 
@@ -56,7 +56,7 @@ record ResolvedFault(
           case CLOCK_STEP -> " by " + spec.stepMs() + " ms";
           case RETRY_STORM ->
               "of " + spec.groupCount() + " groups, " + spec.repeatCount() + " times";
-          case PAUSE, FULL_DISK, COPY_DISK -> "";
+          case PAUSE, FULL_DISK, COPY_DISK, CHANGE_MARKETS -> "";
         };
     String duration = action.hasDuration() ? " for " + durationNs / 1_000_000 + " ms" : "";
     return action + " " + formatNames(targets) + duration + parameters;

@@ -31,14 +31,14 @@ public final class Trace {
 
   /** Reads JSON Lines of groups, each with {@code atMicros}, in any order. */
   public static Trace readFile(Path file, Scenario scenario) throws IOException {
-    List<Arrival> arrivals = new ArrayList<>();
+    List<Arrival> arrivals = new ArrayList<>(); Markets markets = scenario.createMarkets();
     // ISO 8859-1 preserves the bytes of each line, which the JSON parser then decodes.
     try (BufferedReader reader = Files.newBufferedReader(file, ISO_8859_1)) {
       long lineNumber = 1;
       for (String line = reader.readLine(); line != null; line = reader.readLine(), lineNumber++) {
         try {
           if (!line.isBlank()) {
-            arrivals.add(parseArrival(line.getBytes(ISO_8859_1), scenario));
+            arrivals.add(parseArrival(line.getBytes(ISO_8859_1), scenario, markets));
           }
         } catch (InvalidGroupException e) {
           throw new IllegalArgumentException(
@@ -57,9 +57,9 @@ public final class Trace {
     return new Trace(arrivals);
   }
 
-  private static Arrival parseArrival(byte[] line, Scenario scenario) {
-    GroupRequest request = GroupJson.readRequest(line, Markets.NUMBERED);
-    scenario.getCatalog().validateGroup(request.group());
+  private static Arrival parseArrival(byte[] line, Scenario scenario, Markets markets) {
+    GroupRequest request = GroupJson.readRequest(line, markets);
+    markets.validateGroup(request.group());
     Long atMicros = request.atMicros();
     if (atMicros == null || atMicros < 0 || atMicros > MAX_AT_MICROS) {
       throw new InvalidGroupException(

@@ -1,5 +1,6 @@
 package io.leglock.harness.run;
 
+import io.leglock.protocol.market.Markets;
 import io.leglock.checker.Checker;
 import io.leglock.checker.format.FaultFile;
 import io.leglock.checker.input.InputFiles;
@@ -88,7 +89,7 @@ final class RunAudit {
         ClusterAudit.listShardReplicas(config.toTopology()),
         ReportSplits.listSplits(scenario),
         faults,
-        config.venues().size() > 1);
+        config.toCatalog().manifest().initialVenueCount() > 1);
   }
 
   /** Returns the result of all groups on the first host, and an empty one on the others. */
@@ -152,13 +153,13 @@ final class RunAudit {
   private List<AuditInput> openInputs() throws IOException {
     List<AuditInput> inputs = new ArrayList<>();
     if (hosts.listGenerators().contains(hosts.getName())) {
-      inputs.addAll(InputFiles.openHistories(context.directory().getHistoryDirectory()));
+      inputs.addAll(InputFiles.openHistories(context.directory().getHistoryDirectory(), List.of()));
     }
     List<Path> ledgers =
         hosts.selectLocalNames(config.venues()).stream()
             .map(name -> context.cluster().getDataDirectory(name).resolve("ledger"))
             .toList();
-    inputs.addAll(ClusterAudit.openLedgers(ledgers, startReading.offsetMicros()));
+    inputs.addAll(ClusterAudit.openLedgers(ledgers, startReading.offsetMicros(), ledgers.isEmpty() ? Markets.NUMBERED : context.cluster().getDirectory().readMarkets()));
     return inputs;
   }
 

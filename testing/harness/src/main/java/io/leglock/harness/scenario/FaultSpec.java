@@ -45,12 +45,13 @@ public record FaultSpec(
     VENUE_SETTINGS,
     CLOCK_STEP,
     COPY_DISK,
-    RETRY_STORM;
+    RETRY_STORM, CHANGE_MARKETS;
 
     /** Returns whether the fault has a length, after which it is undone. */
     public boolean hasDuration() {
-      return this != CLOCK_STEP && this != COPY_DISK && this != RETRY_STORM;
-    }
+      return this != CLOCK_STEP && this != COPY_DISK && hasTarget(); }
+
+boolean hasTarget() { return this != RETRY_STORM && this != CHANGE_MARKETS; }
 
     boolean isVenueOnly() {
       return this == CLOCK_STEP || this == VENUE_SETTINGS;
@@ -97,7 +98,7 @@ public record FaultSpec(
     requireRange("groupCount", groupCount, 0, 10_000_000);
     requireRange("repeatCount", repeatCount, 0, 100);
 
-    requireFieldIf(action != Action.RETRY_STORM, action, "target", !target.isEmpty());
+    requireFieldIf(action.hasTarget(), action, "target", !target.isEmpty());
     requireFieldIf(action == Action.CLOCK_STEP, action, "stepMs", stepMs != 0);
     requireFieldIf(action == Action.SLOW_DISK, action, "fsyncDelayMs", fsyncDelayMs != 0);
     requireFieldIf(action == Action.VENUE_SETTINGS, action, "settings", !settings.isEmpty());

@@ -1,5 +1,9 @@
 package io.leglock.harness.scenario;
 
+import java.util.Map;
+import io.leglock.operations.MarketsFileReader;
+import io.leglock.protocol.market.Markets;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static io.leglock.protocol.validation.FieldChecks.requireRange;
 
 import io.leglock.protocol.group.Catalog;
@@ -11,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * A cluster, its load and its faults. docs/scenarios.md describes each field.
  *
  * @param durationSeconds the measured period, from whose start all fault times count
- * @param warmUpSeconds the load before the measured period, which is audited but not scored
+ * @param markets the content of a markets file, which names the first venues and adds to the numbered market
+* @param warmUpSeconds the load before the measured period, which is audited but not scored
  */
 public record Scenario(
     String description,
@@ -22,7 +27,7 @@ public record Scenario(
     VenueProfile venues,
     Workload workload,
     List<FaultSpec> faults,
-    @Nullable ChaosSpec chaos) {
+    @Nullable ChaosSpec chaos, @Nullable ObjectNode markets, @Nullable Baskets baskets) {
   static final double MAX_SECONDS = 7 * 86_400;
 
   public Scenario {
@@ -30,7 +35,7 @@ public record Scenario(
     requireRange("warmUpSeconds", warmUpSeconds, 0, MAX_SECONDS);
     workload.validateVenueCount(cluster.venueCount());
     venues.createSettings(cluster, workload, seed);
-    ScenarioChecks.validateFaults(cluster, durationSeconds, faults, chaos);
+    ScenarioChecks.validateFaults(cluster, durationSeconds, faults, chaos); Markets initialMarkets = createMarkets(cluster, workload, markets); if (baskets != null) { baskets.resolveGroups(initialMarkets); }
   }
 
   /** Scales the start and end time of each fault. Lengths and periods stay as they are. */
@@ -39,12 +44,14 @@ public record Scenario(
     List<FaultSpec> scaled =
         faults.stream().map(fault -> fault.scaleTimes(seconds / durationSeconds)).toList();
     return new Scenario(
-        description, seed, seconds, warmUpSeconds, cluster, venues, workload, scaled, chaos);
+        description, seed, seconds, warmUpSeconds, cluster, venues, workload, scaled, chaos, markets, baskets);
   }
 
-  public Catalog getCatalog() {
-    return new Catalog(cluster.venueCount(), workload.symbolCount(), workload.accountCount());
-  }
+  public Markets createMarkets() { return createMarkets(cluster, workload, markets); }
+
+private static Markets createMarkets(ClusterSize cluster, Workload workload, @Nullable ObjectNode markets) {
+Catalog catalog = new Catalog(cluster.venueCount(), workload.symbolCount(), workload.accountCount());
+return markets == null ? Markets.of(catalog, Map.of()) : MarketsFileReader.readText("markets", markets.toString(), catalog).createMarkets(catalog); }
 
   /** Returns how many of the latest groups the load generator must keep for retry storms. */
   public int getMaxStormGroupCount() {

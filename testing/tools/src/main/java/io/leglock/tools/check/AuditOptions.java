@@ -97,16 +97,16 @@ final class AuditOptions {
         measuredStartMicros,
         measuredEndMicros,
         config == null ? List.of() : ClusterAudit.listShardReplicas(config.toTopology()),
-        listSplits(),
+        listSplits(config),
         faults,
-        config == null || config.venues().size() > 1);
+        config == null || config.toCatalog().manifest().initialVenueCount() > 1);
   }
 
   Resources getResources() {
     return Resources.createDefault(temporaryDirectory).withMaxDiskBytes(maxTemporaryBytes);
   }
 
-  private List<Split> listSplits() {
+  private List<Split> listSplits(@Nullable ClusterConfig config) {
     List<Split> splits = new ArrayList<>();
     for (String range : accountRanges) {
       String[] names = range.split("-", 2);
@@ -120,9 +120,9 @@ final class AuditOptions {
       }
       splits.add(split);
     }
-    for (String venue : venues) {
-      splits.add(Split.ofVenue("uses " + venue, NameFormat.VENUE.parse(venue), true));
-      splits.add(Split.ofVenue("avoids " + venue, NameFormat.VENUE.parse(venue), false));
+    for (String venue : venues) { int index = config == null ? NameFormat.VENUE.parse(venue) : config.getProcess(venue).requireRole("venue").getIndex();
+      splits.add(Split.ofVenue("uses " + venue, index, true));
+      splits.add(Split.ofVenue("avoids " + venue, index, false));
     }
     return splits;
   }

@@ -35,16 +35,18 @@ final class InputOptions {
   }
 
   /** Reads {@code ledgerDirectories} unless {@code --ledger} was given. */
-  List<AuditInput> openInputs(List<Path> ledgerDirectories) throws IOException {
+  List<AuditInput> openInputs(List<Path> ledgerDirectories, @Nullable ClusterDirectory cluster) throws IOException {
+List<String> venueNames = cluster == null ? List.of() : cluster.readConfig().toCatalog().manifest().listVenueNames();
+for (Path ledger : ledgers) { venueNames = venueNames.isEmpty() ? InputFiles.readVenueNames(ledger) : venueNames; }
     List<AuditInput> inputs = new ArrayList<>();
     for (Path history : histories) {
-      inputs.addAll(InputFiles.openHistories(history));
+      inputs.addAll(InputFiles.openHistories(history, venueNames));
     }
     for (Path ledger : ledgers) {
-      inputs.addAll(InputFiles.openLedgers(ledger));
+      inputs.addAll(InputFiles.openLedgers(ledger, venueNames));
     }
-    if (ledgers.isEmpty()) {
-      inputs.addAll(ClusterAudit.openLedgers(ledgerDirectories, 0));
+    if (ledgers.isEmpty() && cluster != null) {
+      inputs.addAll(ClusterAudit.openLedgers(ledgerDirectories, 0, cluster.readMarkets()));
     }
     return inputs;
   }

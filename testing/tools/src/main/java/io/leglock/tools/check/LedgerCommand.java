@@ -41,7 +41,7 @@ public final class LedgerCommand {
               ledgers.size(), venueCount);
     }
     try (Writer out = CheckedOutput.open(command)) {
-      LedgerExporter.exportLedgers(ledgers, out);
+      LedgerExporter.exportLedgers(ledgers, directory.readMarkets(), out);
     }
   }
 }
