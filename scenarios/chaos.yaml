@@ -68,7 +68,7 @@ markets:
 baskets:
   share: 0.1
   groups:
-    # The net limit is near the mean cost, so it aborts about half of these groups.
+    # The net limit is near the mean cost, so it aborts some of these groups.
     - id: calendar-box
       account: energy/spreads
       maxNetCost: "-2470"

@@ -1,7 +1,5 @@
 package io.leglock.operations;
 
-import io.leglock.protocol.validation.FieldChecks;
-import java.util.Objects;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Instrument;
@@ -11,10 +9,12 @@ import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.market.NamedAccount;
 import io.leglock.protocol.market.TradingStatus;
+import io.leglock.protocol.validation.FieldChecks;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,16 +35,25 @@ public record MarketsFile(@Nullable List<NamedAccount> accounts, @Nullable List<
         Markets.of(new Catalog(0, 0, 0, new Manifest(venues.size(), null, List.of())), Map.of()));
   }
 
-  /** Returns the markets of a new cluster with a numbered market, whose first venues get the names. */
-public Markets createMarkets(Catalog numbered) {
-List<Venue> named = Objects.requireNonNullElse(venues, List.of());
-FieldChecks.requireRange("size of markets.venues", named.size(), 0, numbered.venueCount());
-Markets initial = Markets.of(numbered, Map.of());
-List<Markets.Listing> listings = new ArrayList<>();
-for (int index = 0; index < numbered.venueCount(); index++) { listings.add(createListing(index, index < named.size() ? named.get(index) : getUnlistedVenue(index, initial), initial)); }
-return initial.withTables(mergeEntries(MarketTable.EMPTY, accounts), listings); }
+  /**
+   * Returns the markets of a new cluster with a numbered market, whose first venues get the names.
+   */
+  public Markets createMarkets(Catalog numbered) {
+    List<Venue> named = Objects.requireNonNullElse(venues, List.of());
+    FieldChecks.requireRange("size of markets.venues", named.size(), 0, numbered.venueCount());
+    Markets initial = Markets.of(numbered, Map.of());
+    List<Markets.Listing> listings = new ArrayList<>();
+    for (int index = 0; index < numbered.venueCount(); index++) {
+      listings.add(
+          createListing(
+              index,
+              index < named.size() ? named.get(index) : getUnlistedVenue(index, initial),
+              initial));
+    }
+    return initial.withTables(mergeEntries(MarketTable.EMPTY, accounts), listings);
+  }
 
-public Markets applyTo(Markets current) {
+  public Markets applyTo(Markets current) {
     Catalog catalog = current.getCatalog();
     Map<String, Venue> newVenues = new LinkedHashMap<>();
     if (venues != null) {

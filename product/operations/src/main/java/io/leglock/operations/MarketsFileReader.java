@@ -1,7 +1,5 @@
 package io.leglock.operations;
 
-import java.nio.charset.StandardCharsets;
-import java.io.ByteArrayInputStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -21,10 +19,12 @@ import io.leglock.protocol.market.TradingStatus;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.YamlFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -95,9 +95,15 @@ public final class MarketsFileReader {
   }
 
   public static MarketsFile readText(String source, String text, Catalog catalog) {
-try { return readStream(source, new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), catalog); } catch (IOException e) { throw new UncheckedIOException(e); } }
+    try {
+      return readStream(
+          source, new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), catalog);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-/** Reads JSON if {@code source} ends with .json, since YAML allows no tab, and otherwise YAML. */
+  /** Reads JSON if {@code source} ends with .json, since YAML allows no tab, and otherwise YAML. */
   private static MarketsFile readStream(String source, InputStream in, Catalog catalog)
       throws IOException {
     LoaderOptions options = new LoaderOptions();
@@ -212,8 +218,10 @@ try { return readStream(source, new ByteArrayInputStream(text.getBytes(StandardC
       }
     }
     return new Contract(
-        new Units(getPositive(fields, "tickSize"), getPositive(fields, "lotSize")),
-        getPositive(fields, "multiplier"),
+        new Units(
+            getPositive(fields, "tickSize"),
+            getPositive(fields, "lotSize"),
+            getPositive(fields, "multiplier")),
         currency,
         attributes);
   }

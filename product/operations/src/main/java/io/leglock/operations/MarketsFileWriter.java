@@ -58,7 +58,7 @@ public final class MarketsFileWriter {
       fields.put("symbol", entry.name());
       fields.put("tickSize", contract.units().tickSize().toPlainString());
       fields.put("lotSize", contract.units().lotSize().toPlainString());
-      fields.put("multiplier", contract.multiplier().toPlainString());
+      fields.put("multiplier", contract.units().multiplier().toPlainString());
       fields.put("currency", contract.currency());
       fields.put(
           "referencePrice", contract.units().toPrice(instrument.referenceTicks()).toPlainString());

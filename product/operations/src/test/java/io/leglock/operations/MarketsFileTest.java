@@ -1,28 +1,31 @@
 package io.leglock.operations;
 
-import java.io.IOException;
-import io.leglock.protocol.group.Leg;
-import io.leglock.protocol.market.MarketTable;
-import io.leglock.protocol.group.InvalidGroupException;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.leglock.protocol.group.Group;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leglock.protocol.codec.Encoded;
+import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.market.MarketTable;
+import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.market.TradingStatus;
+import io.leglock.runtime.config.MarketChange;
+import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.IntStream;
-import io.leglock.protocol.codec.Encoded;
-import io.leglock.protocol.group.Catalog;
-import io.leglock.protocol.market.TradingStatus;
-import io.leglock.protocol.market.Markets;
 import org.junit.jupiter.api.Test;
-import io.leglock.protocol.group.Side;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.io.StringWriter;
-import io.leglock.runtime.config.MarketChange;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class MarketsFileTest {
-  private static final String FILE = """
+  private static final String FILE =
+      """
       accounts: [desk/a, desk/b]
       venues:
         - name: CME
@@ -39,33 +42,61 @@ class MarketsFileTest {
 
   @Test
   void convertsExactlyAndSurvivesEncoding() {
-    Group group = markets.createGroup("DESK/B", "id", List.of(createLeg(markets, "esh7", "2", "6000.250"),
-        markets.createLeg("cme", "0700", Side.SELL_SHORT_EXEMPT, new BigDecimal("0.375"), new BigDecimal("-1.08346")))).withMaxNetCost(new BigDecimal("-1.50"));
+    Group group =
+        markets
+            .createGroup(
+                "DESK/B",
+                "id",
+                List.of(
+                    createLeg(markets, "esh7", "2", "6000.250"),
+                    markets.createLeg(
+                        "cme",
+                        "0700",
+                        Side.SELL_SHORT_EXEMPT,
+                        new BigDecimal("0.375"),
+                        new BigDecimal("-1.08346"))))
+            .withMaxNetCost(new BigDecimal("-1.50"));
 
     Group decoded = Encoded.of(group).toValue(Group::decode);
     assertThat(decoded).isEqualTo(group.withMaxNetCost(new BigDecimal("-1.5")));
     assertThat(markets.formatAccount(decoded.id().account())).isEqualTo("desk/b");
     assertThat(decoded.legs()).extracting(Leg::quantity).containsExactly(2L, 3L);
     assertThat(decoded.legs()).extracting(Leg::limitTicks).containsExactly(24_001L, -108_346L);
-    assertThatThrownBy(() -> markets.validateGroup(group)).hasMessage("maxNetCost needs one currency, but legs[0] is in USD and legs[1] is in HKD");
+    assertThatThrownBy(() -> markets.validateGroup(group))
+        .hasMessage("maxNetCost needs one currency, but legs[0] is in USD and legs[1] is in HKD");
   }
 
   @Test
   void computesNetCostBeyondSixtyFourBits() {
     Leg leg = createLeg(markets, "ESH7", "1000000000", "250000000000000");
     Fill fill = new Fill(0, leg.quantity(), leg.limitTicks(), markets.getUnits(leg));
-    assertThat(markets.computeNetCost(markets.createGroup("desk/a", "id", List.of(leg, leg)), List.of(Encoded.of(fill).toValue(Fill::decode)))).isEqualByComparingTo("1.25e25");
+    assertThat(
+            markets
+                .createGroup("desk/a", "id", List.of(leg, leg))
+                .computeNetCost(List.of(Encoded.of(fill).toValue(Fill::decode))))
+        .isEqualByComparingTo("1.25e25");
   }
 
   @ParameterizedTest
-  @CsvSource({"ESH7, 1, 6000.1, limitPrice 6000.1 is not a multiple of the tick size 0.25", "ESH7, 1, 1e-999999999, is not a multiple", "ESH7, 1, -1e999999999, is outside",
-     "0700, 0.2, 1, quantity 0.2 is not a multiple of the lot size 0.125", "S0001, 1, 100, is unknown at CME"})
-  void rejectsInexactOrUnknownLeg(String symbol, String quantity, String price, String expectedMessage) {
-    assertThatThrownBy(() -> createLeg(markets, symbol, quantity, price)).isInstanceOf(InvalidGroupException.class).hasMessageContaining(expectedMessage);
+  @CsvSource({
+    "ESH7, 1, 6000.1, limitPrice 6000.1 is not a multiple of the tick size 0.25",
+    "ESH7, 1, 1e-999999999, is not a multiple",
+    "ESH7, 1, -1e999999999, is outside",
+    "0700, 0.2, 1, quantity 0.2 is not a multiple of the lot size 0.125",
+    "S0001, 1, 100, is unknown at CME"
+  })
+  void rejectsInexactOrUnknownLeg(
+      String symbol, String quantity, String price, String expectedMessage) {
+    assertThatThrownBy(() -> createLeg(markets, symbol, quantity, price))
+        .isInstanceOf(InvalidGroupException.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       desk/b         | DESK/A     | line 1: accounts has "DESK/A" on line 1 too
       desk/b         | all        | line 1: account is "all"
       "0.25"         | 0          | line 5: tickSize 0 is not positive
@@ -79,7 +110,9 @@ class MarketsFileTest {
       hkd            | 'a: b'     | line 9: mapping values
       """)
   void namesTheLineOfEachError(String text, String replacement, String expectedMessage) {
-    assertThatThrownBy(() -> readFile(FILE.replace(text, replacement))).isInstanceOf(IllegalArgumentException.class).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> readFile(FILE.replace(text, replacement)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(expectedMessage);
   }
 
   @Test
@@ -96,24 +129,39 @@ class MarketsFileTest {
     assertThat(createLeg(staged, "ESH7", "1", "6000.5")).isEqualTo(oldLeg);
     assertThat(createLeg(readFile(FILE).applyTo(next), "ESH7", "1", "6000.5")).isEqualTo(oldLeg);
     new MarketChange(staged, next).requireStableIntegers();
-    assertThatThrownBy(new MarketChange(next, markets)::requireStableIntegers).hasMessageContaining("would lose \"ESH7\"");
+    assertThatThrownBy(new MarketChange(next, markets)::requireStableIntegers)
+        .hasMessageContaining("would lose \"ESH7\"");
   }
 
   @Test
   void readsBackWhatItWritesAtFullSize() throws IOException {
     StringBuilder text = new StringBuilder("\uFEFFaccounts:\n");
-    IntStream.range(0, 100_000).forEach(index -> text.append("  - desk/").append(index).append('\n'));
+    IntStream.range(0, 100_000)
+        .forEach(index -> text.append("  - desk/").append(index).append('\n'));
     text.append(FILE.substring(FILE.indexOf("venues")));
-    IntStream.range(0, 100_000).forEach(index -> text.append("      - {symbol: X").append(index).append(", tickSize: 0.01, currency: USD, referencePrice: 5, priceCollar: 1, putOrCall: p, status: suspended}\n"));
+    IntStream.range(0, 100_000)
+        .forEach(
+            index ->
+                text.append("      - {symbol: X")
+                    .append(index)
+                    .append(
+                        ", tickSize: 0.01, currency: USD, referencePrice: 5, priceCollar: 1, putOrCall: p, status: suspended}\n"));
     Markets large = readFile(text.toString()).createMarkets();
 
     StringWriter written = new StringWriter();
     MarketsFileWriter.writeMarkets(large, written);
-    assertThat(readFile(written.toString()).applyTo(large).getCatalog()).isEqualTo(large.getCatalog());
-    assertThat(MarketTable.decodeBytes(large.getInstruments(0).getBytes()).findIndex("x99999")).isEqualTo(100_001);
+    assertThat(readFile(written.toString()).applyTo(large).getCatalog())
+        .isEqualTo(large.getCatalog());
+    assertThat(MarketTable.decodeBytes(large.getInstruments(0).getBytes()).findIndex("x99999"))
+        .isEqualTo(100_001);
   }
 
-  private static MarketsFile readFile(String text) { return MarketsFileReader.readText("markets.yaml", text, new Catalog(0, 0, 0)); }
+  private static MarketsFile readFile(String text) {
+    return MarketsFileReader.readText("markets.yaml", text, new Catalog(0, 0, 0));
+  }
 
-  private static Leg createLeg(Markets markets, String symbol, String quantity, String price) { return markets.createLeg("CME", symbol, Side.BUY, new BigDecimal(quantity), new BigDecimal(price)); }
+  private static Leg createLeg(Markets markets, String symbol, String quantity, String price) {
+    return markets.createLeg(
+        "CME", symbol, Side.BUY, new BigDecimal(quantity), new BigDecimal(price));
+  }
 }

@@ -1,6 +1,5 @@
 package io.leglock.checker;
 
-import java.math.BigDecimal;
 import static io.leglock.checker.RunBuilder.FILLS;
 import static io.leglock.checker.RunBuilder.KEY;
 import static io.leglock.checker.RunBuilder.LEGS;
@@ -35,6 +34,7 @@ import io.leglock.checker.model.Rule;
 import io.leglock.checker.model.VenueEvent;
 import io.leglock.checker.model.Violation;
 import io.leglock.checker.result.Violations;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -58,13 +58,33 @@ class SafetyRulesTest {
   }
 
   /** The fills cost 1,002.50 less 997.50. */
-private static RunBuilder createWithNetLimit(String maxNetCost) {
-List<OrderLeg> legs = LEGS.stream().map(leg -> new OrderLeg(leg.index(), leg.venue(), leg.symbol(), leg.side(), leg.quantity(), leg.limitPrice(), new BigDecimal(maxNetCost), BigDecimal.ONE)).toList();
-return new RunBuilder().addRequest(0, legs, 0, COMMITTED).addEvents(RESERVED, 5).addEvents(EXECUTED, 20); }
+  private static RunBuilder createWithNetLimit(String maxNetCost) {
+    List<OrderLeg> legs =
+        LEGS.stream()
+            .map(
+                leg ->
+                    new OrderLeg(
+                        leg.index(),
+                        leg.venue(),
+                        leg.symbol(),
+                        leg.side(),
+                        leg.quantity(),
+                        leg.limitPrice(),
+                        new BigDecimal(maxNetCost),
+                        BigDecimal.ONE))
+            .toList();
+    return new RunBuilder()
+        .addRequest(0, legs, 0, COMMITTED)
+        .addEvents(RESERVED, 5)
+        .addEvents(EXECUTED, 20);
+  }
 
-@Test void allowsNetCostThatEqualsTheLimit() { assertThat(createWithNetLimit("5").findBrokenRules()).isEmpty(); }
+  @Test
+  void allowsNetCostThatEqualsTheLimit() {
+    assertThat(createWithNetLimit("5").findBrokenRules()).isEmpty();
+  }
 
-private static RunBuilder plantViolation(Rule rule) {
+  private static RunBuilder plantViolation(Rule rule) {
     return switch (rule) {
       case PARTIAL_EXECUTION ->
           new RunBuilder().addSubmit(0, UNKNOWN).addEvent(0, RESERVED, 5).addEvent(0, EXECUTED, 20);
@@ -73,7 +93,8 @@ private static RunBuilder plantViolation(Rule rule) {
       case EXECUTION_WITHOUT_LOCK ->
           new RunBuilder().addSubmit(0, COMMITTED).addEvent(0, RESERVED, 5).addEvents(EXECUTED, 20);
       case LIMIT_EXCEEDED -> createSale(UNKNOWN, LEGS.get(1), new LegFill(1, 10, 9_974));
-      case NET_LIMIT_EXCEEDED -> createWithNetLimit("4.99"); case WRONG_QUANTITY -> createSale(UNKNOWN, LEGS.get(1), new LegFill(1, 9, 9_975));
+      case NET_LIMIT_EXCEEDED -> createWithNetLimit("4.99");
+      case WRONG_QUANTITY -> createSale(UNKNOWN, LEGS.get(1), new LegFill(1, 9, 9_975));
       case WRONG_LEG -> createSale(COMMITTED, new OrderLeg(1, 1, 3, false, 10, 0), FILLS.get(1));
       case UNSENT_GROUP -> {
         RunBuilder run = createExecuted(COMMITTED);

@@ -85,7 +85,11 @@ class CheckCommandTest {
       case EXECUTION_WITH_RELEASE -> new Input(COMMITTED, LEDGER + formatEvent(1, "RELEASED", 25));
       case EXECUTION_WITHOUT_LOCK -> new Input(COMMITTED, EXECUTIONS);
       case LIMIT_EXCEEDED -> new Input(COMMITTED.replace("100.25", "100"), LEDGER);
-      case NET_LIMIT_EXCEEDED -> new Input(COMMITTED.replace("'legs'", "'maxNetCost':'100009.99','legs'"), LEDGER.replace("'side'", "'multiplier':'50','side'")); case WRONG_QUANTITY -> new Input(UNKNOWN, LEDGER.replace(":10}", ":11}"));
+      case NET_LIMIT_EXCEEDED ->
+          new Input(
+              COMMITTED.replace("'legs'", "'maxNetCost':'100009.99','legs'"),
+              LEDGER.replace("'side'", "'multiplier':'50','side'"));
+      case WRONG_QUANTITY -> new Input(UNKNOWN, LEDGER.replace(":10}", ":11}"));
       case WRONG_LEG -> new Input(COMMITTED, LEDGER.replace("V01", "V02"));
       case UNSENT_GROUP -> new Input(UNKNOWN, LEDGER.replace("basket-1", "basket-11"));
       case COMMIT_NOT_EXECUTED -> new Input(COMMITTED, LEDGER.replace("EXECUTED", "EXPIRED"));

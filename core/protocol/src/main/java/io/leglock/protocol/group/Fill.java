@@ -33,6 +33,11 @@ public record Fill(int legIndex, long quantity, long priceTicks, Units units) im
     return units.toPrice(priceTicks);
   }
 
+  /** Returns quantity x multiplier x price, exactly. */
+  public BigDecimal computeValue() {
+    return getQuantity().multiply(units.multiplier()).multiply(getPrice());
+  }
+
   @Override
   public String toString() {
     return "Fill[legIndex=%d, quantity=%s, price=%s]"

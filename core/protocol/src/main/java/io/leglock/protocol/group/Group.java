@@ -42,6 +42,18 @@ public record Group(GroupId id, List<Leg> legs, @Nullable BigDecimal maxNetCost)
     return new Group(id, legs, newMaxNetCost);
   }
 
+  /** Returns the sum of the values of {@code fills}, with sells negative. */
+  public BigDecimal computeNetCost(List<Fill> fills) {
+    BigDecimal cost = BigDecimal.ZERO;
+    for (Fill fill : fills) {
+      cost =
+          legs.get(fill.legIndex()).side() == Side.BUY
+              ? cost.add(fill.computeValue())
+              : cost.subtract(fill.computeValue());
+    }
+    return cost;
+  }
+
   /** Returns the participants: each venue once, in the order of its first leg. */
   public List<Integer> listVenues() {
     List<Integer> venues = new ArrayList<>(legs.size());

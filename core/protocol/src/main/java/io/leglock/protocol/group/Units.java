@@ -7,17 +7,23 @@ import io.leglock.protocol.codec.MalformedDataException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
-/** The decimal values of one tick and one lot. Nodes count prices and quantities in these units. */
-public record Units(BigDecimal tickSize, BigDecimal lotSize) implements Encodable {
+/**
+ * The decimal values of one tick and one lot, in which nodes count prices and quantities, and the
+ * multiplier that turns their product into money.
+ */
+public record Units(BigDecimal tickSize, BigDecimal lotSize, BigDecimal multiplier)
+    implements Encodable {
   /** Bounds the price of a named instrument, on both sides of zero. */
   public static final long MAX_TICKS = 1_000_000_000_000_000L;
 
   /** The units of every numbered symbol. */
-  public static final Units NUMBERED = new Units(new BigDecimal("0.01"), BigDecimal.ONE);
+  public static final Units NUMBERED =
+      new Units(new BigDecimal("0.01"), BigDecimal.ONE, BigDecimal.ONE);
 
   public Units {
     tickSize = Decimals.normalizePositive("tickSize", tickSize);
     lotSize = Decimals.normalizePositive("lotSize", lotSize);
+    multiplier = Decimals.normalizePositive("multiplier", multiplier);
   }
 
   public BigDecimal toPrice(long ticks) {
@@ -67,12 +73,12 @@ public record Units(BigDecimal tickSize, BigDecimal lotSize) implements Encodabl
 
   @Override
   public void encode(Encoder out) {
-    out.writeDecimal(tickSize).writeDecimal(lotSize);
+    out.writeDecimal(tickSize).writeDecimal(lotSize).writeDecimal(multiplier);
   }
 
   public static Units decode(Decoder in) {
     try {
-      return new Units(in.readDecimal(), in.readDecimal());
+      return new Units(in.readDecimal(), in.readDecimal(), in.readDecimal());
     } catch (InvalidGroupException e) {
       throw new MalformedDataException(String.valueOf(e.getMessage()));
     }

@@ -3,9 +3,7 @@ package io.leglock.protocol.market;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
-import io.leglock.protocol.group.Decimals;
 import io.leglock.protocol.group.Units;
-import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,37 +12,31 @@ import java.util.TreeMap;
  * The part of an instrument that gives a stored leg its meaning. It never changes under one
  * integer.
  */
-public record Contract(
-    Units units, BigDecimal multiplier, String currency, Map<InstrumentField, String> attributes)
+public record Contract(Units units, String currency, Map<InstrumentField, String> attributes)
     implements Encodable {
   public static final String CURRENCY_REGEX = "[A-Z][A-Z0-9]{2,7}";
 
   private static final InstrumentField[] FIELDS = InstrumentField.values();
 
   public Contract {
-    multiplier = Decimals.normalizePositive("multiplier", multiplier);
-    attributes = Map.copyOf(attributes);
-  }
 
-  /** Returns quantity x multiplier x price, exactly. */
-  public BigDecimal computeValue(long lots, long ticks) {
-    return units.toPrice(ticks).multiply(units.toQuantity(lots)).multiply(multiplier);
+    attributes = Map.copyOf(attributes);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.write(units).writeDecimal(multiplier).writeString(currency).writeInt(attributes.size());
+    out.write(units).writeString(currency).writeInt(attributes.size());
     new TreeMap<>(attributes).forEach((field, value) -> out.writeEnum(field).writeString(value));
   }
 
   static Contract decode(Decoder in) {
     Units units = Units.decode(in);
-    BigDecimal multiplier = in.readDecimal();
+
     String currency = in.readString();
     Map<InstrumentField, String> attributes = new HashMap<>();
     for (int count = in.readInt(); count > 0; count--) {
       attributes.put(in.readEnum(FIELDS), in.readString());
     }
-    return new Contract(units, multiplier, currency, attributes);
+    return new Contract(units, currency, attributes);
   }
 }

@@ -3,7 +3,6 @@ package io.leglock.protocol.market;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Units;
-import java.math.BigDecimal;
 import java.util.Map;
 
 /**
@@ -21,8 +20,7 @@ public record Instrument(
   public static final Instrument NUMBERED =
       new Instrument(
           "",
-          new Contract(
-              Units.NUMBERED, BigDecimal.ONE, "USD", Map.of(InstrumentField.SECURITY_TYPE, "CS")),
+          new Contract(Units.NUMBERED, "USD", Map.of(InstrumentField.SECURITY_TYPE, "CS")),
           10_000,
           NO_COLLAR,
           TradingStatus.ACTIVE);

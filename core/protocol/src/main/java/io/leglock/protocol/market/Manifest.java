@@ -37,9 +37,11 @@ public record Manifest(int initialVenueCount, @Nullable String accountsHash, Lis
         : new Venue(NameFormat.VENUE.format(venue), TradingStatus.ACTIVE, null);
   }
 
-  public List<String> listVenueNames() { return venues.stream().map(Venue::name).toList(); }
+  public List<String> listVenueNames() {
+    return venues.stream().map(Venue::name).toList();
+  }
 
-public List<String> listHashes() {
+  public List<String> listHashes() {
     return Stream.concat(
             Stream.ofNullable(accountsHash),
             venues.stream().flatMap(venue -> Stream.ofNullable(venue.instrumentsHash)))

@@ -2,7 +2,6 @@ package io.leglock.protocol.market;
 
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Catalog;
-import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
@@ -236,20 +235,6 @@ public final class Markets {
     return entry == null ? TradingStatus.RETIRED : entry.status();
   }
 
-  /** Returns the sum over {@code fills} of quantity x multiplier x price, with sells negative. */
-  public BigDecimal computeNetCost(Group group, List<Fill> fills) {
-    BigDecimal cost = BigDecimal.ZERO;
-    for (Fill fill : fills) {
-      Leg leg = group.legs().get(fill.legIndex());
-      BigDecimal value =
-          fill.getQuantity()
-              .multiply(fill.getPrice())
-              .multiply(getInstrument(leg).contract().multiplier());
-      cost = leg.side() == Side.BUY ? cost.add(value) : cost.subtract(value);
-    }
-    return cost;
-  }
-
   /**
    * Throws for the first invalid field. A status is not checked, since the ID may have an outcome.
    */
@@ -296,7 +281,7 @@ public final class Markets {
     String expected =
         switch (field) {
           case CURRENCY -> contract.currency();
-          case MULTIPLIER -> contract.multiplier().toPlainString();
+          case MULTIPLIER -> contract.units().multiplier().toPlainString();
           case SECURITY_EXCHANGE ->
               contract
                   .attributes()

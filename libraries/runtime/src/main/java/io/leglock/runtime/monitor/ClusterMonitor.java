@@ -30,20 +30,29 @@ public final class ClusterMonitor {
 
   /** Has either a {@code status} or an {@code error}. */
   record ProcessStatus(
-      String name, String role, @Nullable String venue, @Nullable NodeStatus status, @Nullable String error) {}
+      String name,
+      String role,
+      @Nullable String venue,
+      @Nullable NodeStatus status,
+      @Nullable String error) {}
 
   private final Supplier<Map<String, URI>> httpUrls;
-  private final ProcessHttpClient http; private final PolicySource policy;
+  private final ProcessHttpClient http;
+  private final PolicySource policy;
   private final Executor workers;
 
   private @Nullable CompletableFuture<byte[]> latestRound;
   private long latestRoundNs;
 
   public ClusterMonitor(
-      Supplier<Map<String, URI>> httpUrls, PolicySource policy, @Nullable AuthorityFiles authorities, Executor workers) {
+      Supplier<Map<String, URI>> httpUrls,
+      PolicySource policy,
+      @Nullable AuthorityFiles authorities,
+      Executor workers) {
     this.httpUrls = httpUrls;
     this.http = new ProcessHttpClient(authorities);
-    this.workers = workers; this.policy = policy;
+    this.workers = workers;
+    this.policy = policy;
   }
 
   public synchronized CompletableFuture<byte[]> fetchClusterJson(String adminToken) {
@@ -68,7 +77,9 @@ public final class ClusterMonitor {
 
   private CompletableFuture<ProcessStatus> fetchProcess(String name, URI url, String adminToken) {
     boolean isCoordinator = name.startsWith("C");
-    String role = isCoordinator ? "coordinator" : "venue"; String venue = isCoordinator ? null : policy.getMarkets().formatVenue(NameFormat.VENUE.parse(name));
+    String role = isCoordinator ? "coordinator" : "venue";
+    String venue =
+        isCoordinator ? null : policy.getMarkets().formatVenue(NameFormat.VENUE.parse(name));
     HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(NodeStatus.PATH));
     // A venue is another party, so it never sees a token that can trade.
     if (isCoordinator) {

@@ -44,7 +44,8 @@ final class PreTradeLimits {
     }
     List<Fill> limitFills = new ArrayList<>(group.legs().size());
     for (Leg leg : group.legs()) {
-      limitFills.add(new Fill(limitFills.size(), leg.quantity(), leg.limitTicks()));
+      limitFills.add(
+          new Fill(limitFills.size(), leg.quantity(), leg.limitTicks(), markets.getUnits(leg)));
     }
     return checkNotional(group, limitFills, markets, limits);
   }
@@ -57,7 +58,7 @@ final class PreTradeLimits {
       return AbortCode.LIMIT_EXCEEDED;
     }
     if (group.maxNetCost() != null
-        && policy.markets().computeNetCost(group, fills).compareTo(group.maxNetCost()) > 0) {
+        && group.computeNetCost(fills).compareTo(group.maxNetCost()) > 0) {
       return AbortCode.NET_LIMIT_EXCEEDED;
     }
     return null;
@@ -137,10 +138,7 @@ final class PreTradeLimits {
     Map<String, BigDecimal> notionalByCurrency = new TreeMap<>();
     for (Fill fill : fills) {
       Contract contract = markets.getInstrument(group.legs().get(fill.legIndex())).contract();
-      notionalByCurrency.merge(
-          contract.currency(),
-          contract.computeValue(fill.quantity(), fill.priceTicks()).abs(),
-          BigDecimal::add);
+      notionalByCurrency.merge(contract.currency(), fill.computeValue().abs(), BigDecimal::add);
     }
     for (Map.Entry<String, BigDecimal> notional : notionalByCurrency.entrySet()) {
       BigDecimal limit =

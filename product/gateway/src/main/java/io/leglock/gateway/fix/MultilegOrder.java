@@ -105,12 +105,12 @@ final class MultilegOrder extends OrderMessage {
     Contract first = markets.getInstrument(legs.get(0)).contract();
     for (Leg leg : legs) {
       Contract contract = markets.getInstrument(leg).contract();
-      if (contract.multiplier().compareTo(first.multiplier()) != 0
+      if (contract.units().multiplier().compareTo(first.units().multiplier()) != 0
           || !contract.currency().equals(first.currency())) {
         return null;
       }
     }
-    return first.multiplier();
+    return first.units().multiplier();
   }
 
   private String readVenue(FixFields leg) {

@@ -1,7 +1,9 @@
 package io.leglock.gateway.fix;
 
+import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Side;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.math.BigDecimal;
@@ -90,11 +92,17 @@ record MultilegReports(OrderEcho order, List<String> legRefIds) implements Group
 
   /** Returns the order's quantity, at the cost of its buys less the proceeds of its sells. */
   private FillTotal computeNetTotal(Group group, Outcome outcome, Markets markets) {
-    BigDecimal multiplier = MultilegOrder.findCommonMultiplier(group.legs(), markets);
-    BigDecimal amount =
-        multiplier == null
-            ? BigDecimal.ZERO
-            : markets.computeNetCost(group, outcome.fills()).divide(multiplier);
+    BigDecimal amount = BigDecimal.ZERO;
+    if (MultilegOrder.findCommonMultiplier(group.legs(), markets) != null) {
+      for (Fill fill : outcome.fills()) {
+        BigDecimal fillAmount = fill.getQuantity().multiply(fill.getPrice());
+        amount =
+            amount.add(
+                group.legs().get(fill.legIndex()).side() == Side.BUY
+                    ? fillAmount
+                    : fillAmount.negate());
+      }
+    }
     return new FillTotal(1, order.parseQuantity(), amount);
   }
 

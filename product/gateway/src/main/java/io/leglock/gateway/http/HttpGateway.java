@@ -48,7 +48,9 @@ public final class HttpGateway {
         new MonitoringRoutes(node, shardStatuses, workers)
             .listNodeRoutes(Route.Access.ADMIN_WITHOUT_LEASE));
     routes.addAll(
-        listOperatorRoutes(new ClusterMonitor(node.httpUrls(), node.accessPolicy(), settings.authorities(), workers)));
+        listOperatorRoutes(
+            new ClusterMonitor(
+                node.httpUrls(), node.accessPolicy(), settings.authorities(), workers)));
     server.bindPort(settings, node, routes);
     return server;
   }

@@ -135,8 +135,7 @@ public final class GroupJson {
       }
     }
     if (group.maxNetCost() != null && outcome != null && outcome.isCommitted()) {
-      out.writeStringField(
-          "netCost", markets.computeNetCost(group, outcome.fills()).toPlainString());
+      out.writeStringField("netCost", group.computeNetCost(outcome.fills()).toPlainString());
     }
     writeLegs(out, group, outcome == null ? List.of() : outcome.fills(), markets);
     out.writeEndObject();

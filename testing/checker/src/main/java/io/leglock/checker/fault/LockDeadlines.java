@@ -111,7 +111,8 @@ public final class LockDeadlines {
     int[] venues = legs.stream().mapToInt(OrderLeg::venue).toArray();
     boolean hasQuorum;
     if (IntStream.of(venues).distinct().count() == 1) {
-      boolean hasWitness = settings.hasWitnesses() || venue > 0; boolean reachesWitness = hasWitness && isReachable.test(venue == 0 ? 1 : venue - 1);
+      boolean hasWitness = settings.hasWitnesses() || venue > 0;
+      boolean reachesWitness = hasWitness && isReachable.test(venue == 0 ? 1 : venue - 1);
       boolean needsWitness = hasWitness && hasRestarted.test(venue);
       hasQuorum = reachesWitness || (reachesShard && !needsWitness);
     } else if (reachesShard) {

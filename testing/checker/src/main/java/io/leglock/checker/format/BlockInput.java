@@ -23,7 +23,10 @@ public final class BlockInput {
   public BlockInput(InputStream stream) throws IOException {
     in = new DataInputStream(new BufferedInputStream(stream, 1 << 16));
     requireEqual("magic number", readInt(), BlockOutput.MAGIC);
-    int version = readInt(); if (version != BlockOutput.MIN_VERSION) { requireEqual("format version", version, BlockOutput.VERSION); }
+    int version = readInt();
+    if (version != BlockOutput.MIN_VERSION) {
+      requireEqual("format version", version, BlockOutput.VERSION);
+    }
   }
 
   /** Returns whether {@code file} starts with the magic number of a block stream. */

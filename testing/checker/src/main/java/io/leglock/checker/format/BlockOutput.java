@@ -19,8 +19,8 @@ public final class BlockOutput {
   static final int MAGIC = 0x4C474C48;
   static final int VERSION = 2;
 
-/** Version 1 has the same bytes, and no leg or fill in text form. */
-static final int MIN_VERSION = 1;
+  /** Version 1 has the same bytes, and no leg or fill in text form. */
+  static final int MIN_VERSION = 1;
 
   static final int END_MARKER = -1;
   static final int MAX_BLOCK_BYTES = 4 << 20;

@@ -1,11 +1,12 @@
 package io.leglock.checker.format;
 
-import java.math.BigDecimal;
-import io.leglock.checker.model.Names;
 import io.leglock.checker.model.LegFill;
-import java.util.List;
+import io.leglock.checker.model.Names;
 import io.leglock.checker.model.OrderLeg;
+import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.List;
+
 /** The binary form of legs and fills: varints in the numbered market, and otherwise text. */
 final class LegCodec {
   /** Replaces the symbol and side of a leg in text form. */
@@ -25,11 +26,17 @@ final class LegCodec {
     writeOrder(leg, symbol, out);
   }
 
-  static OrderLeg readSubmittedLeg(int index, ByteReader in) { return readOrder(index, in.readInt(), in.readVarint(), in); }
+  static OrderLeg readSubmittedLeg(int index, ByteReader in) {
+    return readOrder(index, in.readInt(), in.readVarint(), in);
+  }
 
-  static void writeRecordedLeg(OrderLeg leg, ByteWriter out) { writeOrder(leg, findNumberedSymbol(leg), out.putVarint(leg.index())); }
+  static void writeRecordedLeg(OrderLeg leg, ByteWriter out) {
+    writeOrder(leg, findNumberedSymbol(leg), out.putVarint(leg.index()));
+  }
 
-  static OrderLeg readRecordedLeg(int venue, ByteReader in) { return readOrder(in.readInt(), venue, 0, in); }
+  static OrderLeg readRecordedLeg(int venue, ByteReader in) {
+    return readOrder(in.readInt(), venue, 0, in);
+  }
 
   static void writeFills(List<LegFill> fills, ByteWriter out) {
     out.putVarint(fills.size());
@@ -37,10 +44,14 @@ final class LegCodec {
     for (LegFill fill : fills) {
       if (fitsVarints(fill.quantity(), fill.price())) {
         long ticks = toTicks(fill.price());
-        out.putVarint(fill.legIndex()).putVarint(fill.quantity().longValue()).putSignedVarint(ticks - previousTicks);
+        out.putVarint(fill.legIndex())
+            .putVarint(fill.quantity().longValue())
+            .putSignedVarint(ticks - previousTicks);
         previousTicks = ticks;
       } else {
-        out.putVarint(TEXT_FILL_OFFSET + (long) fill.legIndex()).putText(fill.quantity().toPlainString()).putText(fill.price().toPlainString());
+        out.putVarint(TEXT_FILL_OFFSET + (long) fill.legIndex())
+            .putText(fill.quantity().toPlainString())
+            .putText(fill.price().toPlainString());
       }
     }
   }
@@ -64,37 +75,66 @@ final class LegCodec {
 
   private static void writeOrder(OrderLeg leg, int numberedSymbol, ByteWriter out) {
     if (numberedSymbol >= 0) {
-      out.putVarint(2L * numberedSymbol + (leg.buy() ? 0 : 1)).putVarint(leg.quantity().longValue());
+      out.putVarint(2L * numberedSymbol + (leg.buy() ? 0 : 1))
+          .putVarint(leg.quantity().longValue());
       return;
     }
-    out.putVarint(TEXT_LEG_MARKER).putText(leg.maxNetCost() == null ? "" : leg.maxNetCost().toPlainString()).putText(leg.symbol()).putEnum(leg.side());
-    out.putText(leg.quantity().toPlainString()).putText(leg.limitPrice().toPlainString()).putText(leg.multiplier().toPlainString());
+    out.putVarint(TEXT_LEG_MARKER)
+        .putText(leg.maxNetCost() == null ? "" : leg.maxNetCost().toPlainString())
+        .putText(leg.symbol())
+        .putEnum(leg.side());
+    out.putText(leg.quantity().toPlainString())
+        .putText(leg.limitPrice().toPlainString())
+        .putText(leg.multiplier().toPlainString());
   }
 
   private static OrderLeg readOrder(int index, int venue, long limitTicks, ByteReader in) {
     int symbolAndSide = in.readInt();
-    if (symbolAndSide != TEXT_LEG_MARKER) { return new OrderLeg(index, venue, symbolAndSide / 2, symbolAndSide % 2 == 0, in.readVarint(), limitTicks); }
+    if (symbolAndSide != TEXT_LEG_MARKER) {
+      return new OrderLeg(
+          index, venue, symbolAndSide / 2, symbolAndSide % 2 == 0, in.readVarint(), limitTicks);
+    }
     String maxNetCost = in.readText();
-    return new OrderLeg(index, venue, in.readText(), in.readEnum(SIDES), readDecimal(in), readDecimal(in), maxNetCost.isEmpty() ? null : parseDecimal(maxNetCost), readDecimal(in));
+    return new OrderLeg(
+        index,
+        venue,
+        in.readText(),
+        in.readEnum(SIDES),
+        readDecimal(in),
+        readDecimal(in),
+        maxNetCost.isEmpty() ? null : parseDecimal(maxNetCost),
+        readDecimal(in));
   }
 
   /** Returns -1 if any field of {@code leg} needs the text form. */
   private static int findNumberedSymbol(OrderLeg leg) {
-    boolean isPlain = leg.maxNetCost() == null && (leg.buy() || leg.side() == OrderLeg.Side.SELL) && leg.multiplier().compareTo(BigDecimal.ONE) == 0 && fitsVarints(leg.quantity(), leg.limitPrice());
+    boolean isPlain =
+        leg.maxNetCost() == null
+            && (leg.buy() || leg.side() == OrderLeg.Side.SELL)
+            && leg.multiplier().compareTo(BigDecimal.ONE) == 0
+            && fitsVarints(leg.quantity(), leg.limitPrice());
     return isPlain ? Names.findIndex(leg.symbol(), Names::formatSymbol) : -1;
   }
 
   private static boolean fitsVarints(BigDecimal quantity, BigDecimal price) {
-    return quantity.scale() == 0 && price.scale() == Names.PRICE_SCALE && Math.max(quantity.precision(), price.precision()) <= MAX_VARINT_DIGITS;
+    return quantity.scale() == 0
+        && price.scale() == Names.PRICE_SCALE
+        && Math.max(quantity.precision(), price.precision()) <= MAX_VARINT_DIGITS;
   }
 
-  private static long toTicks(BigDecimal price) { return price.scaleByPowerOfTen(Names.PRICE_SCALE).longValue(); }
+  private static long toTicks(BigDecimal price) {
+    return price.scaleByPowerOfTen(Names.PRICE_SCALE).longValue();
+  }
 
-  private static BigDecimal readDecimal(ByteReader in) { return parseDecimal(in.readText()); }
+  private static BigDecimal readDecimal(ByteReader in) {
+    return parseDecimal(in.readText());
+  }
 
   /** An exponent would let a few bytes expand to gigabytes. */
   private static BigDecimal parseDecimal(String text) {
-    if (text.indexOf('e') >= 0 || text.indexOf('E') >= 0) { throw new IllegalArgumentException("decimal %.80s has an exponent".formatted(text)); }
+    if (text.indexOf('e') >= 0 || text.indexOf('E') >= 0) {
+      throw new IllegalArgumentException("decimal %.80s has an exponent".formatted(text));
+    }
     return new BigDecimal(text);
   }
 }

@@ -170,6 +170,4 @@ public final class RecordCodec {
               replacedDisk));
     }
   }
-
-  
 }

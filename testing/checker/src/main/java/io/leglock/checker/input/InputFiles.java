@@ -1,7 +1,7 @@
 package io.leglock.checker.input;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.checker.format.BlockInput;
 import io.leglock.checker.format.RecordCodec;
 import io.leglock.checker.partition.AuditInput;
@@ -22,20 +22,34 @@ public final class InputFiles {
   private InputFiles() {}
 
   /** Returns the venue names by index that an exported ledger declares, or none. */
-public static List<String> readVenueNames(Path ledgerPath) throws IOException {
-List<String> names = new ArrayList<>();
-for (Path file : listFiles(ledgerPath, List.of(".jsonl"))) {
-try { new ObjectMapper().readTree(file.toFile()).path("venueNames").forEach(name -> names.add(name.asText()));
-} catch (JsonProcessingException e) { continue; // The audit reports the line.
-}
-if (!names.isEmpty()) { break; } }
-return names; }
+  public static List<String> readVenueNames(Path ledgerPath) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (Path file : listFiles(ledgerPath, List.of(".jsonl"))) {
+      try {
+        new ObjectMapper()
+            .readTree(file.toFile())
+            .path("venueNames")
+            .forEach(name -> names.add(name.asText()));
+      } catch (JsonProcessingException e) {
+        continue; // The audit reports the line.
+      }
+      if (!names.isEmpty()) {
+        break;
+      }
+    }
+    return names;
+  }
 
-/** Opens exported ledgers: a JSON Lines file, or a directory of *.jsonl files. */
-public static List<AuditInput> openLedgers(Path path, List<String> venueNames) throws IOException {
+  /** Opens exported ledgers: a JSON Lines file, or a directory of *.jsonl files. */
+  public static List<AuditInput> openLedgers(Path path, List<String> venueNames)
+      throws IOException {
     List<AuditInput> inputs = new ArrayList<>();
     for (Path file : listFiles(path, List.of(".jsonl"))) {
-      inputs.addAll(JsonLinesRange.splitFile(file, RANGE_BYTES, (line, sink) -> JsonRecords.parseLedgerLine(line, venueNames, sink)));
+      inputs.addAll(
+          JsonLinesRange.splitFile(
+              file,
+              RANGE_BYTES,
+              (line, sink) -> JsonRecords.parseLedgerLine(line, venueNames, sink)));
     }
     return inputs;
   }
@@ -43,7 +57,8 @@ public static List<AuditInput> openLedgers(Path path, List<String> venueNames) t
   /**
    * Opens histories: a binary or JSON Lines file, or a directory of *.history and *.jsonl files.
    */
-  public static List<AuditInput> openHistories(Path path, List<String> venueNames) throws IOException {
+  public static List<AuditInput> openHistories(Path path, List<String> venueNames)
+      throws IOException {
     List<AuditInput> inputs = new ArrayList<>();
     for (Path file : listFiles(path, List.of(".history", ".jsonl"))) {
       if (file.toString().endsWith(".history") || BlockInput.isBlockFile(file)) {

@@ -80,20 +80,36 @@ final class JsonFields {
   }
 
   /** Reads the index of a venue from one of {@code venueNames}, or from its process name. */
-int readVenue(List<String> venueNames) {
-String name = object.path("venue").asText();
-for (int venue = 0; venue < venueNames.size(); venue++) { if (venueNames.get(venue).equalsIgnoreCase(name)) { return venue; } }
-if (!venueNames.isEmpty() && Names.findIndex(name, Names::formatVenue) < 0) { throw createError("venue", "one of " + venueNames); }
-return readName("venue", 'V'); }
+  int readVenue(List<String> venueNames) {
+    String name = object.path("venue").asText();
+    for (int venue = 0; venue < venueNames.size(); venue++) {
+      if (venueNames.get(venue).equalsIgnoreCase(name)) {
+        return venue;
+      }
+    }
+    if (!venueNames.isEmpty() && Names.findIndex(name, Names::formatVenue) < 0) {
+      throw createError("venue", "one of " + venueNames);
+    }
+    return readName("venue", 'V');
+  }
 
-BigDecimal readDecimal(String field) {
-String expected = "a decimal with at most " + MAX_DECIMAL_DIGITS + " digits on each side of the point";
-try { String text = object.path(field).asText();
-BigDecimal value = new BigDecimal(text.length() > MAX_TEXT_LENGTH ? "" : text).stripTrailingZeros();
-if (Math.max(value.scale(), (long) value.precision() - value.scale()) > MAX_DECIMAL_DIGITS) { throw createError(field, expected); }
-return value; } catch (NumberFormatException | ArithmeticException e) { throw createError(field, expected); } }
+  BigDecimal readDecimal(String field) {
+    String expected =
+        "a decimal with at most " + MAX_DECIMAL_DIGITS + " digits on each side of the point";
+    try {
+      String text = object.path(field).asText();
+      BigDecimal value =
+          new BigDecimal(text.length() > MAX_TEXT_LENGTH ? "" : text).stripTrailingZeros();
+      if (Math.max(value.scale(), (long) value.precision() - value.scale()) > MAX_DECIMAL_DIGITS) {
+        throw createError(field, expected);
+      }
+      return value;
+    } catch (NumberFormatException | ArithmeticException e) {
+      throw createError(field, expected);
+    }
+  }
 
-/** Reads an array of objects. A missing field is an empty array. */
+  /** Reads an array of objects. A missing field is an empty array. */
   List<JsonFields> readObjects(String field) {
     JsonNode array = object.path(field);
     if ((hasField(field) && !array.isArray()) || array.size() > MAX_ARRAY_LENGTH) {

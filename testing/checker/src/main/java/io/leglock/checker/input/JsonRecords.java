@@ -1,8 +1,5 @@
 package io.leglock.checker.input;
 
-import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
-import java.util.Locale;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,15 +11,16 @@ import io.leglock.checker.model.OrderLeg;
 import io.leglock.checker.model.RecordSink;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.VenueEvent;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON Lines forms of a ledger event and of a client request. */
 final class JsonRecords {
   /** The rules keep a set of legs in the bits of a {@code long}. */
   private static final int MAX_LEG_INDEX = Long.SIZE - 1;
-
-  
 
   private JsonRecords() {}
 
@@ -34,7 +32,8 @@ final class JsonRecords {
   }
 
   private static VenueEvent parseEvent(JsonFields line, List<String> venueNames) {
-    OrderLeg leg = parseLeg(line, (int) line.readInteger("legIndex", MAX_LEG_INDEX), null, venueNames);
+    OrderLeg leg =
+        parseLeg(line, (int) line.readInteger("legIndex", MAX_LEG_INDEX), null, venueNames);
     List<LegFill> fills = new ArrayList<>();
     parseFills(line, leg.index(), fills);
     return new VenueEvent(
@@ -107,7 +106,10 @@ final class JsonRecords {
       line.put("reason", request.reason());
     }
     ArrayNode legs = line.putArray("legs");
-    for (OrderLeg leg : request.legs()) { if (leg.maxNetCost() != null) { line.put("maxNetCost", leg.maxNetCost().toPlainString()); }
+    for (OrderLeg leg : request.legs()) {
+      if (leg.maxNetCost() != null) {
+        line.put("maxNetCost", leg.maxNetCost().toPlainString());
+      }
       legs.addObject()
           .put("venue", Names.formatVenue(leg.venue()))
           .put("symbol", leg.symbol())
@@ -129,10 +131,22 @@ final class JsonRecords {
   }
 
   /** {@code request} is null for a ledger line. */
-private static OrderLeg parseLeg(JsonFields leg, int index, @Nullable JsonFields request, List<String> venueNames) {
-return new OrderLeg(index, leg.readVenue(venueNames), leg.readText("symbol").toUpperCase(Locale.ROOT), leg.readEnum("side", OrderLeg.Side.values()), leg.readDecimal("quantity"),
-request == null ? BigDecimal.ZERO : leg.readDecimal("limitPrice"), request != null && request.hasField("maxNetCost") ? request.readDecimal("maxNetCost") : null,
-request == null && leg.hasField("multiplier") ? leg.readDecimal("multiplier") : BigDecimal.ONE); }
+  private static OrderLeg parseLeg(
+      JsonFields leg, int index, @Nullable JsonFields request, List<String> venueNames) {
+    return new OrderLeg(
+        index,
+        leg.readVenue(venueNames),
+        leg.readText("symbol").toUpperCase(Locale.ROOT),
+        leg.readEnum("side", OrderLeg.Side.values()),
+        leg.readDecimal("quantity"),
+        request == null ? BigDecimal.ZERO : leg.readDecimal("limitPrice"),
+        request != null && request.hasField("maxNetCost")
+            ? request.readDecimal("maxNetCost")
+            : null,
+        request == null && leg.hasField("multiplier")
+            ? leg.readDecimal("multiplier")
+            : BigDecimal.ONE);
+  }
 
   private static void parseFills(JsonFields leg, int legIndex, List<LegFill> fills) {
     for (JsonFields fill : leg.readObjects("fills")) {

@@ -1,18 +1,31 @@
 package io.leglock.checker.model;
 
 import java.util.Locale;
-/** Identifies a group: the index of its account, and the client's ID. The ID of a named account starts with the name and a tab, which no ID contains. */
+
+/**
+ * Identifies a group: the index of its account, and the client's ID. The ID of a named account
+ * starts with the name and a tab, which no ID contains.
+ */
 public record GroupKey(int account, String id) {
   private static final int NAMED_ACCOUNT = 1 << 20;
 
-public static GroupKey of(String accountName, String id) { String name = accountName.toUpperCase(Locale.ROOT); int account = Names.findIndex(name, Names::formatAccount);
-return account >= 0 ? new GroupKey(account, id) : new GroupKey(NAMED_ACCOUNT, name + '\t' + id); }
+  public static GroupKey of(String accountName, String id) {
+    String name = accountName.toUpperCase(Locale.ROOT);
+    int account = Names.findIndex(name, Names::formatAccount);
+    return account >= 0 ? new GroupKey(account, id) : new GroupKey(NAMED_ACCOUNT, name + '\t' + id);
+  }
 
-public String getAccountName() { return account == NAMED_ACCOUNT ? id.substring(0, Math.max(0, id.indexOf('\t'))) : Names.formatAccount(account); }
+  public String getAccountName() {
+    return account == NAMED_ACCOUNT
+        ? id.substring(0, Math.max(0, id.indexOf('\t')))
+        : Names.formatAccount(account);
+  }
 
-public String getClientId() { return id.substring(id.indexOf('\t') + 1); }
+  public String getClientId() {
+    return id.substring(id.indexOf('\t') + 1);
+  }
 
-@Override
+  @Override
   public String toString() {
     return getAccountName() + "/" + getClientId();
   }

@@ -1,6 +1,7 @@
 package io.leglock.checker.model;
 
 import java.math.BigDecimal;
+
 /** The quantity of one leg that traded at one price. */
 public record LegFill(int legIndex, BigDecimal quantity, BigDecimal price) {
   public LegFill {
@@ -9,8 +10,12 @@ public record LegFill(int legIndex, BigDecimal quantity, BigDecimal price) {
   }
 
   /** Creates a fill of a numbered symbol. */
-  public LegFill(int legIndex, long quantity, long priceTicks) { this(legIndex, BigDecimal.valueOf(quantity), BigDecimal.valueOf(priceTicks, Names.PRICE_SCALE)); }
+  public LegFill(int legIndex, long quantity, long priceTicks) {
+    this(legIndex, BigDecimal.valueOf(quantity), BigDecimal.valueOf(priceTicks, Names.PRICE_SCALE));
+  }
 
   @Override
-  public String toString() { return "leg " + legIndex + ": " + quantity.toPlainString() + " @ " + price.toPlainString(); }
+  public String toString() {
+    return "leg " + legIndex + ": " + quantity.toPlainString() + " @ " + price.toPlainString();
+  }
 }

@@ -27,9 +27,9 @@ public enum Rule {
   START_LOST(Promise.P4),
   STALE_PENDING(Promise.P3),
   RESUBMISSION_REFUSED(Promise.P2),
-NET_LIMIT_EXCEEDED(Promise.P1);
+  NET_LIMIT_EXCEEDED(Promise.P1);
 
-/** Atomicity, durability, termination, monotonic status and behavior without a quorum. */
+  /** Atomicity, durability, termination, monotonic status and behavior without a quorum. */
   public enum Promise {
     P1,
     P2,

@@ -1,12 +1,12 @@
 package io.leglock.checker.result;
 
-import java.math.RoundingMode;
 import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.model.GroupRecords;
 import io.leglock.checker.model.OrderLeg;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.VenueEvent;
 import io.leglock.checker.model.VenueLock;
+import java.math.RoundingMode;
 import java.util.List;
 
 /** Turns the records of one group into the figures of a report. It is thread-safe. */
@@ -45,7 +45,8 @@ public final class StatisticsRecorder {
     if (isMeasured(first)) {
       long maxQuantity = 0;
       for (OrderLeg leg : first.legs()) {
-        maxQuantity = Math.max(maxQuantity, leg.quantity().setScale(0, RoundingMode.CEILING).longValue());
+        maxQuantity =
+            Math.max(maxQuantity, leg.quantity().setScale(0, RoundingMode.CEILING).longValue());
       }
       recordTally(
           result

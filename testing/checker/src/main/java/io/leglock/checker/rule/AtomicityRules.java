@@ -1,7 +1,5 @@
 package io.leglock.checker.rule;
 
-import java.util.stream.IntStream;
-import java.math.BigDecimal;
 import io.leglock.checker.fault.LockDeadlines;
 import io.leglock.checker.model.Fault;
 import io.leglock.checker.model.GroupRecords;
@@ -12,8 +10,10 @@ import io.leglock.checker.model.Request;
 import io.leglock.checker.model.Rule;
 import io.leglock.checker.model.VenueEvent;
 import io.leglock.checker.model.VenueLock;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * P1: the ledgers show the submitted legs executed once, in full and within limits, or not at all.
@@ -70,7 +70,9 @@ final class AtomicityRules {
       List<OrderLeg> legs, List<VenueEvent> events, List<VenueLock> locks, Findings findings) {
     int[] executionCounts = new int[legs.size()];
     VenueEvent execution = null;
-    VenueEvent release = null; BigDecimal netCost = BigDecimal.ZERO; BigDecimal maxNetCost = legs.isEmpty() ? null : legs.get(0).maxNetCost();
+    VenueEvent release = null;
+    BigDecimal netCost = BigDecimal.ZERO;
+    BigDecimal maxNetCost = legs.isEmpty() ? null : legs.get(0).maxNetCost();
     for (VenueEvent event : events) {
       boolean isExecution = event.type() == VenueEvent.Type.EXECUTED;
       if (isExecution) {
@@ -93,7 +95,9 @@ final class AtomicityRules {
         }
         if (isExecution) {
           executionCounts[recorded.index()]++;
-          checkFills(submitted, event.fills(), findings); netCost = maxNetCost == null ? netCost : netCost.add(computeCost(recorded, event.fills()));
+          checkFills(submitted, event.fills(), findings);
+          netCost =
+              maxNetCost == null ? netCost : netCost.add(computeCost(recorded, event.fills()));
         }
       }
     }
@@ -110,16 +114,29 @@ final class AtomicityRules {
                   release.type()));
     }
     for (OrderLeg leg : legs) {
-      checkExecutionCount(leg, executionCounts[leg.index()], locks, findings); }
-if (maxNetCost != null && IntStream.of(executionCounts).allMatch(count -> count == 1) && netCost.compareTo(maxNetCost) > 0) {
-findings.add(Rule.NET_LIMIT_EXCEEDED, "the fills cost %s, but maxNetCost is %s".formatted(netCost.toPlainString(), maxNetCost.toPlainString())); } }
+      checkExecutionCount(leg, executionCounts[leg.index()], locks, findings);
+    }
+    if (maxNetCost != null
+        && IntStream.of(executionCounts).allMatch(count -> count == 1)
+        && netCost.compareTo(maxNetCost) > 0) {
+      findings.add(
+          Rule.NET_LIMIT_EXCEEDED,
+          "the fills cost %s, but maxNetCost is %s"
+              .formatted(netCost.toPlainString(), maxNetCost.toPlainString()));
+    }
+  }
 
-private static BigDecimal computeCost(OrderLeg recorded, List<LegFill> fills) {
-BigDecimal amount = BigDecimal.ZERO;
-for (LegFill fill : fills) { if (fill.legIndex() == recorded.index()) { amount = amount.add(fill.quantity().multiply(fill.price())); } }
-return (recorded.buy() ? amount : amount.negate()).multiply(recorded.multiplier()); }
+  private static BigDecimal computeCost(OrderLeg recorded, List<LegFill> fills) {
+    BigDecimal amount = BigDecimal.ZERO;
+    for (LegFill fill : fills) {
+      if (fill.legIndex() == recorded.index()) {
+        amount = amount.add(fill.quantity().multiply(fill.price()));
+      }
+    }
+    return (recorded.buy() ? amount : amount.negate()).multiply(recorded.multiplier());
+  }
 
-/** A venue that lost its disk regains committed fills by replay, without their RESERVED event. */
+  /** A venue that lost its disk regains committed fills by replay, without their RESERVED event. */
   private void checkLockExists(VenueEvent execution, List<VenueLock> locks, Findings findings) {
     if (VenueLock.findLock(locks, execution.venue()) == null
         && !deadlines.hasLostDisk(execution.venue(), execution.hostMicros())) {
@@ -153,9 +170,9 @@ return (recorded.buy() ? amount : amount.negate()).multiply(recorded.multiplier(
       if (fill.quantity().signum() <= 0 || fill.quantity().compareTo(leg.quantity()) > 0) {
         findings.add(Rule.WRONG_QUANTITY, leg + " has a fill of quantity " + fill.quantity());
       }
-      int comparison = fill.price().compareTo(leg.limitPrice()); if (leg.buy() ? comparison > 0 : comparison < 0) {
-        findings.add(
-            Rule.LIMIT_EXCEEDED, leg + " traded at " + fill.price().toPlainString());
+      int comparison = fill.price().compareTo(leg.limitPrice());
+      if (leg.buy() ? comparison > 0 : comparison < 0) {
+        findings.add(Rule.LIMIT_EXCEEDED, leg + " traded at " + fill.price().toPlainString());
       }
     }
     if (filledQuantity.compareTo(leg.quantity()) != 0) {

@@ -1,8 +1,5 @@
 package io.leglock.checker.rule;
 
-import java.util.Set;
-import java.math.BigDecimal;
-import java.util.stream.Collectors;
 import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.model.GroupRecords;
 import io.leglock.checker.model.LegFill;
@@ -11,10 +8,13 @@ import io.leglock.checker.model.OrderLeg;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.Rule;
 import io.leglock.checker.model.VenueEvent;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -183,8 +183,12 @@ final class OutcomeRules {
     Map<LegFill, BigDecimal> quantities = new HashMap<>();
     for (LegFill fill : fills) {
       quantities.merge(
-          new LegFill(fill.legIndex(), BigDecimal.ZERO, fill.price()), fill.quantity(), BigDecimal::add);
+          new LegFill(fill.legIndex(), BigDecimal.ZERO, fill.price()),
+          fill.quantity(),
+          BigDecimal::add);
     }
-    return quantities.entrySet().stream().map(sum -> new LegFill(sum.getKey().legIndex(), sum.getValue(), sum.getKey().price())).collect(Collectors.toSet());
+    return quantities.entrySet().stream()
+        .map(sum -> new LegFill(sum.getKey().legIndex(), sum.getValue(), sum.getKey().price()))
+        .collect(Collectors.toSet());
   }
 }

@@ -83,7 +83,9 @@ class InputFilesTest {
 
     List<Request> parsed = new ArrayList<>();
     for (String line : json.toString().lines().toList()) {
-      parsed.add(JsonRecords.parseRequest(new JsonFields(JsonDocument.MAPPER.readTree(line), ""), List.of()));
+      parsed.add(
+          JsonRecords.parseRequest(
+              new JsonFields(JsonDocument.MAPPER.readTree(line), ""), List.of()));
     }
     assertThat(parsed).isEqualTo(requests);
   }

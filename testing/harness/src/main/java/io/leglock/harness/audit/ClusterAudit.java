@@ -1,6 +1,5 @@
 package io.leglock.harness.audit;
 
-import io.leglock.protocol.market.Markets;
 import io.leglock.checker.Checker;
 import io.leglock.checker.input.InputFiles;
 import io.leglock.checker.model.AuditSettings;
@@ -9,6 +8,7 @@ import io.leglock.checker.partition.Resources;
 import io.leglock.checker.result.AuditResult;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +26,8 @@ public final class ClusterAudit {
       AuditSettings settings,
       Path temporaryDirectory)
       throws IOException {
-    List<AuditInput> inputs = new ArrayList<>(InputFiles.openHistories(historyDirectory, List.of()));
+    List<AuditInput> inputs =
+        new ArrayList<>(InputFiles.openHistories(historyDirectory, List.of()));
     inputs.addAll(openLedgers(ledgerDirectories, 0, Markets.NUMBERED));
     return Checker.audit(inputs, settings, Resources.createDefault(temporaryDirectory));
   }
@@ -35,13 +36,14 @@ public final class ClusterAudit {
    * Opens each ledger and those of the disks that it replaced. Throws if one lacks its start.
    * {@code clockOffsetMicros} is added to every time.
    */
-  public static List<AuditInput> openLedgers(List<Path> ledgerDirectories, long clockOffsetMicros, Markets markets)
-      throws IOException {
+  public static List<AuditInput> openLedgers(
+      List<Path> ledgerDirectories, long clockOffsetMicros, Markets markets) throws IOException {
     List<AuditInput> inputs = new ArrayList<>();
     for (Path current : ledgerDirectories) {
       inputs.addAll(openLedger(current, 0, clockOffsetMicros, markets));
       for (int disk = 1; Files.exists(getReplacedLedger(current, disk)); disk++) {
-        inputs.addAll(openLedger(getReplacedLedger(current, disk), disk, clockOffsetMicros, markets));
+        inputs.addAll(
+            openLedger(getReplacedLedger(current, disk), disk, clockOffsetMicros, markets));
       }
     }
     return inputs;
@@ -55,7 +57,8 @@ public final class ClusterAudit {
   }
 
   private static List<AuditInput> openLedger(
-      Path directory, int replacedDisk, long clockOffsetMicros, Markets markets) throws IOException {
+      Path directory, int replacedDisk, long clockOffsetMicros, Markets markets)
+      throws IOException {
     List<LedgerSegment> segments =
         Files.isDirectory(directory) ? LedgerSegment.listSegments(List.of(directory)) : List.of();
     if (segments.isEmpty() || segments.get(0).number() != 0) {
@@ -69,7 +72,8 @@ public final class ClusterAudit {
                     segment.readEvents(
                         event ->
                             partitioner.addEvent(
-                                Conversions.toVenueEvent(event, replacedDisk, clockOffsetMicros, markets))))
+                                Conversions.toVenueEvent(
+                                    event, replacedDisk, clockOffsetMicros, markets))))
         .toList();
   }
 

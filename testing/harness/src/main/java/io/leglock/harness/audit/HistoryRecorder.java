@@ -1,7 +1,5 @@
 package io.leglock.harness.audit;
 
-import io.leglock.protocol.market.Markets;
-import java.util.function.Supplier;
 import io.leglock.checker.format.HistoryWriter;
 import io.leglock.checker.model.LegFill;
 import io.leglock.checker.model.OrderLeg;
@@ -11,12 +9,14 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +26,18 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryRecorder implements Closeable {
   private final HistoryWriter writer;
   private final int client;
-  private final int shardCount; private final Supplier<Markets> markets;
+  private final int shardCount;
+  private final Supplier<Markets> markets;
 
   /** Creates {@code file}. The {@code client} number must be unique among all hosts of the run. */
-  public HistoryRecorder(Path file, int client, int shardCount) throws IOException { this(file, client, shardCount, () -> Markets.NUMBERED); }
+  public HistoryRecorder(Path file, int client, int shardCount) throws IOException {
+    this(file, client, shardCount, () -> Markets.NUMBERED);
+  }
 
-/** {@code markets} must define every group that is recorded. */
-public HistoryRecorder(Path file, int client, int shardCount, Supplier<Markets> markets) throws IOException { this.markets = markets;
+  /** {@code markets} must define every group that is recorded. */
+  public HistoryRecorder(Path file, int client, int shardCount, Supplier<Markets> markets)
+      throws IOException {
+    this.markets = markets;
     this.writer = new HistoryWriter(file);
     this.client = client;
     this.shardCount = shardCount;

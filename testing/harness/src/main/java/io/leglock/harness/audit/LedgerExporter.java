@@ -1,15 +1,13 @@
 package io.leglock.harness.audit;
 
-import io.leglock.protocol.group.Catalog;
-import io.leglock.gateway.json.GroupJson;
-import io.leglock.protocol.market.Markets;
-import io.leglock.protocol.market.Contract;
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.leglock.gateway.json.GroupJson;
 import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.IndexedLeg;
-import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.market.Contract;
+import io.leglock.protocol.market.Markets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -25,18 +23,22 @@ import java.util.TreeMap;
  * declares the size of every ledger, so that the checker detects a truncated copy.
  */
 public final class LedgerExporter {
-  private final JsonGenerator json; private final Markets markets;
+  private final JsonGenerator json;
+  private final Markets markets;
   private final Map<Integer, Long> lineCountsByVenue = new TreeMap<>();
   private final Set<Integer> startedVenues = new HashSet<>();
 
-  private LedgerExporter(JsonGenerator json, Markets markets) { this.markets = markets;
+  private LedgerExporter(JsonGenerator json, Markets markets) {
+    this.markets = markets;
     this.json = json;
   }
 
   /** A running venue can append between the two passes, so a declared size is a lower bound. */
-  public static void exportLedgers(List<Path> ledgerDirectories, Markets markets, Writer out) throws IOException {
+  public static void exportLedgers(List<Path> ledgerDirectories, Markets markets, Writer out)
+      throws IOException {
     LedgerExporter exporter =
-        new LedgerExporter(GroupJson.FACTORY.copy().setRootValueSeparator(null).createGenerator(out), markets);
+        new LedgerExporter(
+            GroupJson.FACTORY.copy().setRootValueSeparator(null).createGenerator(out), markets);
     List<LedgerSegment> segments = LedgerSegment.listSegments(ledgerDirectories);
     for (LedgerSegment segment : segments) {
       segment.readEvents(
@@ -62,7 +64,11 @@ public final class LedgerExporter {
 
   private void writeLedgerSizes() throws IOException {
     List<String> venueNames = markets.getCatalog().manifest().listVenueNames();
-if (!venueNames.isEmpty()) { json.writeFieldName("venueNames"); json.writeArray(venueNames.toArray(String[]::new), 0, venueNames.size()); } json.writeArrayFieldStart("ledgerSizes");
+    if (!venueNames.isEmpty()) {
+      json.writeFieldName("venueNames");
+      json.writeArray(venueNames.toArray(String[]::new), 0, venueNames.size());
+    }
+    json.writeArrayFieldStart("ledgerSizes");
     for (Map.Entry<Integer, Long> size : lineCountsByVenue.entrySet()) {
       json.writeStartObject();
       json.writeStringField("venue", markets.formatVenue(size.getKey()));
@@ -82,8 +88,11 @@ if (!venueNames.isEmpty()) { json.writeFieldName("venueNames"); json.writeArray(
     json.writeStringField("symbol", markets.formatSymbol(leg.leg()));
     json.writeStringField("side", leg.leg().side().name());
     json.writeNumberField("quantity", markets.getQuantity(leg.leg()));
-Contract contract = markets.getInstrument(leg.leg()).contract();
-if (Catalog.isNamed(leg.leg().symbol())) { json.writeStringField("multiplier", contract.multiplier().toPlainString()); json.writeStringField("currency", contract.currency()); }
+    Contract contract = markets.getInstrument(leg.leg()).contract();
+    if (Catalog.isNamed(leg.leg().symbol())) {
+      json.writeStringField("multiplier", contract.units().multiplier().toPlainString());
+      json.writeStringField("currency", contract.currency());
+    }
     json.writeArrayFieldStart("fills");
     for (Fill fill : event.fills()) {
       if (fill.legIndex() == leg.index()) {

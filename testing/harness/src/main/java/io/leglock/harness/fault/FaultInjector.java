@@ -42,12 +42,14 @@ final class FaultInjector {
   private final HostGroup hosts;
   private final LoadGenerator generator;
   private final TargetSelector selector;
-  private final RunClock clock; private final MarketChanger marketChanger;
+  private final RunClock clock;
+  private final MarketChanger marketChanger;
   private final PrintStream progress;
   private final Queue<Fault> records = new ConcurrentLinkedQueue<>();
   private final Consumer<String> beforeKill;
 
-  FaultInjector(FaultContext context, TargetSelector selector, MarketChanger marketChanger) { this.marketChanger = marketChanger;
+  FaultInjector(FaultContext context, TargetSelector selector, MarketChanger marketChanger) {
+    this.marketChanger = marketChanger;
     this.selector = selector;
     cluster = context.cluster();
     localNames = context.localNames();
@@ -89,7 +91,13 @@ final class FaultInjector {
         targets.forEach(beforeKill);
       }
       onStart.run();
-      boolean hasLocalPart = switch (spec.action()) { case RETRY_STORM -> generator.isStarted(); case CHANGE_MARKETS -> localNames.contains("C0"); default -> !targets.isEmpty(); }; if (hasLocalPart) {
+      boolean hasLocalPart =
+          switch (spec.action()) {
+            case RETRY_STORM -> generator.isStarted();
+            case CHANGE_MARKETS -> localNames.contains("C0");
+            default -> !targets.isEmpty();
+          };
+      if (hasLocalPart) {
         runResolved(
             new ResolvedFault(spec.action(), spec, targets, peers, durationNs), localRandom);
       }
@@ -145,7 +153,8 @@ final class FaultInjector {
     }
   }
 
-  private void applyFault(ResolvedFault fault, SplittableRandom random) throws IOException, InterruptedException {
+  private void applyFault(ResolvedFault fault, SplittableRandom random)
+      throws IOException, InterruptedException {
     FaultSpec spec = fault.spec();
     switch (fault.action()) {
       case KILL -> cluster.killAll(fault.targets());
@@ -161,7 +170,8 @@ final class FaultInjector {
       case VENUE_SETTINGS -> sendRequest(fault, FaultRequest.changeVenueSettings(spec.settings()));
       case CLOCK_STEP -> sendRequest(fault, FaultRequest.stepClock(spec.stepMs()));
       case RETRY_STORM -> generator.beginRetryStorm(spec.groupCount(), spec.repeatCount());
-      case CHANGE_MARKETS -> marketChanger.changeMarkets(random); case COPY_DISK -> {
+      case CHANGE_MARKETS -> marketChanger.changeMarkets(random);
+      case COPY_DISK -> {
         fault.targets().forEach(cluster::pause);
         sleepFor(STOP_DELAY_NS);
         for (String name : fault.targets()) {

@@ -55,7 +55,11 @@ public final class FaultSchedule {
     generator = context.generator();
     hosts = context.hosts();
     rootRandom = new SplittableRandom(scenario.seed());
-    injector = new FaultInjector(context, new TargetSelector(scenario, rootRandom), new MarketChanger(scenario.createMarkets(), context.cluster().getDirectory()));
+    injector =
+        new FaultInjector(
+            context,
+            new TargetSelector(scenario, rootRandom),
+            new MarketChanger(scenario.createMarkets(), context.cluster().getDirectory()));
     endOffsetNs = RunClock.toNanos(scenario.durationSeconds());
   }
 

@@ -1,23 +1,27 @@
 package io.leglock.harness.load;
 
-import io.leglock.protocol.group.GroupId;
-import io.leglock.runtime.config.ClusterDirectory;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
-import io.leglock.protocol.group.Group;
-import java.math.BigDecimal;
-import java.util.SplittableRandom;
-import io.leglock.protocol.group.Outcome;
-import io.leglock.harness.scenario.Baskets;
-import io.leglock.protocol.group.Leg;
 import io.leglock.client.LeglockClient;
+import io.leglock.harness.scenario.Baskets;
 import io.leglock.protocol.group.Fill;
-import io.leglock.runtime.config.MarketChange;
-import java.util.concurrent.Executors;
-import java.util.List;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.market.Markets;
-/** Replaces a share of the drawn groups by the scenario's baskets, under the cluster's current markets. It is thread-safe. */
+import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.MarketChange;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces a share of the drawn groups by the scenario's baskets, under the cluster's current
+ * markets. It is thread-safe.
+ */
 final class BasketMix implements AutoCloseable {
   private static final long REFRESH_INTERVAL_MS = 50;
 
@@ -31,7 +35,10 @@ final class BasketMix implements AutoCloseable {
   BasketMix(ClusterDirectory cluster, LoadPlan plan) {
     baskets = plan.trace() == null ? plan.scenario().baskets() : null;
     markets = plan.scenario().createMarkets();
-    client = plan.scenario().markets() == null ? null : cluster.connectClient(cluster.readConfig(), cluster.readAdminToken());
+    client =
+        plan.scenario().markets() == null
+            ? null
+            : cluster.connectClient(cluster.readConfig(), cluster.readAdminToken());
     Markets current = client == null ? markets : client.getMarkets().join();
     if (plan.trace() != null) {
       // The trace was resolved under the scenario's markets.
@@ -40,41 +47,84 @@ final class BasketMix implements AutoCloseable {
     applyMarkets(current);
     if (client != null) {
       LeglockClient source = client;
-      var unused = refresher.scheduleWithFixedDelay(() -> applyMarkets(source.getMarkets().exceptionally(failure -> markets).join()), 0, REFRESH_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      var unused =
+          refresher.scheduleWithFixedDelay(
+              () -> applyMarkets(source.getMarkets().exceptionally(failure -> markets).join()),
+              0,
+              REFRESH_INTERVAL_MS,
+              TimeUnit.MILLISECONDS);
     }
   }
 
   /** Returns markets that define every group that this object has returned. */
-  Markets getMarkets() { return markets; }
+  Markets getMarkets() {
+    return markets;
+  }
 
   /** The random ID decides, so the baskets change no other draw of the seed. */
   Arrival replaceGroup(Arrival drawn) {
-    if (baskets == null) { return drawn; }
+    if (baskets == null) {
+      return drawn;
+    }
     SplittableRandom random = new SplittableRandom(drawn.group().id().computeHash());
-    if (random.nextDouble() >= baskets.share()) { return drawn; }
+    if (random.nextDouble() >= baskets.share()) {
+      return drawn;
+    }
     Group template = templates.get(random.nextInt(baskets.groups().size()));
     Group group = template.withId(new GroupId(template.id().account(), drawn.group().id().text()));
     return new Arrival(drawn.offsetNs(), group, drawn.timeoutNs());
   }
 
   void recordResult(Group group, @Nullable Outcome outcome) {
-    if (group.maxNetCost() != null && firstTrade.isEmpty() && outcome != null && outcome.isCommitted()) { firstTrade = describeTrade(group, group.maxNetCost(), outcome.fills()); }
+    if (group.maxNetCost() != null
+        && firstTrade.isEmpty()
+        && outcome != null
+        && outcome.isCommitted()) {
+      firstTrade = describeTrade(group, group.maxNetCost(), outcome.fills());
+    }
   }
 
   /** Returns the lines that describe the first committed group with a net limit, or none. */
-  String getFirstTrade() { return firstTrade; }
+  String getFirstTrade() {
+    return firstTrade;
+  }
 
   @Override
-  public void close() { refresher.shutdownNow(); if (client != null) { client.close(); } }
+  public void close() {
+    refresher.shutdownNow();
+    if (client != null) {
+      client.close();
+    }
+  }
 
-  private void applyMarkets(Markets current) { markets = current; if (baskets != null) { templates = baskets.resolveGroups(current); } }
+  private void applyMarkets(Markets current) {
+    markets = current;
+    if (baskets != null) {
+      templates = baskets.resolveGroups(current);
+    }
+  }
 
   private String describeTrade(Group group, BigDecimal maxNetCost, List<Fill> fills) {
-    StringBuilder text = new StringBuilder("The first basket of %s:%n".formatted(markets.formatAccount(group.id().account())));
+    StringBuilder text =
+        new StringBuilder(
+            "The first basket of %s:%n".formatted(markets.formatAccount(group.id().account())));
     for (Fill fill : fills) {
       Leg leg = group.legs().get(fill.legIndex());
-      text.append("  %-10s %6s %-8s on %-8s at %9s %14s%n".formatted(leg.side(), fill.getQuantity().toPlainString(), markets.formatSymbol(leg), markets.formatVenue(leg.venue()), fill.getPrice().toPlainString(), markets.computeNetCost(group, List.of(fill)).toPlainString()));
+      text.append(
+          "  %-10s %6s %-8s on %-8s at %9s %14s%n"
+              .formatted(
+                  leg.side(),
+                  fill.getQuantity().toPlainString(),
+                  markets.formatSymbol(leg),
+                  markets.formatVenue(leg.venue()),
+                  fill.getPrice().toPlainString(),
+                  group.computeNetCost(List.of(fill)).toPlainString()));
     }
-    return text + "  Net cost %s %s, within its limit of %s%n".formatted(markets.computeNetCost(group, fills).toPlainString(), markets.getInstrument(group.legs().get(0)).contract().currency(), maxNetCost.toPlainString());
+    return text
+        + "  Net cost %s %s, within its limit of %s%n"
+            .formatted(
+                group.computeNetCost(fills).toPlainString(),
+                markets.getInstrument(group.legs().get(0)).contract().currency(),
+                maxNetCost.toPlainString());
   }
 }

@@ -24,7 +24,8 @@ final class LoadDriver extends ClientDriver {
   private static final long MAX_SEND_LAG_MICROS = TimeUnit.DAYS.toMicros(365);
 
   private final Queue<Iterator<Arrival>> phases;
-  private final OutcomeProber prober; private final BasketMix baskets;
+  private final OutcomeProber prober;
+  private final BasketMix baskets;
   private final double probeRatio;
   private final int latestGroupLimit;
   private final Queue<Group> latestGroups = new ArrayDeque<>();
@@ -40,7 +41,10 @@ final class LoadDriver extends ClientDriver {
       double probeRatio,
       double initialProbeCredit,
       int latestGroupLimit,
-      LoadCounters counters, BasketMix baskets) { super(client); this.baskets = baskets;
+      LoadCounters counters,
+      BasketMix baskets) {
+    super(client);
+    this.baskets = baskets;
     this.phases = new ArrayDeque<>(phases);
     this.prober = prober;
     this.probeRatio = probeRatio;
@@ -81,12 +85,14 @@ final class LoadDriver extends ClientDriver {
   private void sendDueArrivals(long nowNs) {
     long offsetNs = nowNs - client.clock().originNs();
     for (int count = 0; count < MAX_BATCH_SIZE; count++) {
-      if (nextArrival == null || nextArrival.offsetNs() > offsetNs) { return; } Arrival arrival = baskets.replaceGroup(nextArrival);
+      if (nextArrival == null || nextArrival.offsetNs() > offsetNs) {
+        return;
+      }
+      Arrival arrival = baskets.replaceGroup(nextArrival);
       if (arrival.offsetNs() >= 0) {
         sendLagMicros.recordValue((offsetNs - arrival.offsetNs()) / 1_000);
       }
-      client.submitArrival(
-          arrival, (result, resultNs) -> onResult(arrival, result), nowNs);
+      client.submitArrival(arrival, (result, resultNs) -> onResult(arrival, result), nowNs);
       latestGroups.add(arrival.group());
       if (latestGroups.size() > latestGroupLimit) {
         latestGroups.remove();
@@ -100,7 +106,9 @@ final class LoadDriver extends ClientDriver {
     }
   }
 
-  private void onResult(Arrival arrival, GroupResult result) { GroupStatus status = result.status(); baskets.recordResult(arrival.group(), result.outcome());
+  private void onResult(Arrival arrival, GroupResult result) {
+    GroupStatus status = result.status();
+    baskets.recordResult(arrival.group(), result.outcome());
     counters.countResult(arrival, status);
     if (status == GroupStatus.UNKNOWN) {
       prober.addUnknownGroup(arrival.group());

@@ -45,7 +45,8 @@ public final class LoadGenerator implements Closeable {
   private final Topology topology;
   private final HostSettings hostSettings;
   private final ClientSettings clientSettings;
-  private final LoadCounters counters; private final BasketMix baskets;
+  private final LoadCounters counters;
+  private final BasketMix baskets;
   private final Metrics metrics = new Metrics();
   private final List<Worker<?>> workers = new ArrayList<>();
   private final List<Worker<LoadDriver>> loadWorkers = new ArrayList<>();
@@ -62,7 +63,8 @@ public final class LoadGenerator implements Closeable {
             .withTls(config.usesTls() ? TlsSettings.forClient(cluster.getCaFile()) : null);
     clientSettings =
         ClientSettings.of(cluster.readAdminToken()).withMaxInFlight(MAX_IN_FLIGHT_PER_THREAD);
-    counters = new LoadCounters(topology); baskets = new BasketMix(cluster, plan);
+    counters = new LoadCounters(topology);
+    baskets = new BasketMix(cluster, plan);
   }
 
   public void startThreads(Path historyDirectory) throws IOException {
@@ -94,7 +96,8 @@ public final class LoadGenerator implements Closeable {
     // Several loads may share the directory, and none may replace another's history.
     String name = "client-" + number + "-" + clock.originMicros() + ".history";
     Path file = Files.createFile(historyDirectory.resolve(name));
-    HistoryRecorder history = new HistoryRecorder(file, number, topology.shards().size(), baskets::getMarkets);
+    HistoryRecorder history =
+        new HistoryRecorder(file, number, topology.shards().size(), baskets::getMarkets);
 
     ActorHost host =
         new ActorHost(hostSettings.withUnixSockets(), metrics, error -> failure = error);
@@ -121,13 +124,17 @@ public final class LoadGenerator implements Closeable {
         plan.scenario().workload().probeRatio(),
         // Staggered, so that the ratio holds even if each client sends only a few groups.
         (double) number / plan.getClientCount(),
-        plan.divideAmongClients(plan.scenario().getMaxStormGroupCount()), counters, baskets);
+        plan.divideAmongClients(plan.scenario().getMaxStormGroupCount()),
+        counters,
+        baskets);
   }
 
   /** Returns the lines that describe the first committed basket, or an empty string. */
-public String getFirstBasket() { return baskets.getFirstTrade(); }
+  public String getFirstBasket() {
+    return baskets.getFirstTrade();
+  }
 
-public Metrics getMetrics() {
+  public Metrics getMetrics() {
     return metrics;
   }
 
@@ -195,7 +202,8 @@ public Metrics getMetrics() {
 
   @Override
   public void close() throws IOException {
-    baskets.close(); workers.forEach(worker -> worker.host().close());
+    baskets.close();
+    workers.forEach(worker -> worker.host().close());
     for (Worker<?> worker : workers) {
       worker.driver().client.history().close();
     }

@@ -31,7 +31,8 @@ public final class Trace {
 
   /** Reads JSON Lines of groups, each with {@code atMicros}, in any order. */
   public static Trace readFile(Path file, Scenario scenario) throws IOException {
-    List<Arrival> arrivals = new ArrayList<>(); Markets markets = scenario.createMarkets();
+    List<Arrival> arrivals = new ArrayList<>();
+    Markets markets = scenario.createMarkets();
     // ISO 8859-1 preserves the bytes of each line, which the JSON parser then decodes.
     try (BufferedReader reader = Files.newBufferedReader(file, ISO_8859_1)) {
       long lineNumber = 1;

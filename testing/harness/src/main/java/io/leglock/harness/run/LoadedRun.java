@@ -97,7 +97,8 @@ final class LoadedRun {
                   counters::readProcess,
                   progress));
       machine = runLoadAndFaults(generator, faults);
-      progress.print(generator.getFirstBasket()); progress.println("Resolving open groups and reading old outcomes again");
+      progress.print(generator.getFirstBasket());
+      progress.println("Resolving open groups and reading old outcomes again");
       sendLag = generator.finishLoad(Set.of(), this::checkProcesses);
       counters.readLoadGenerator(generator.getMetrics());
     }

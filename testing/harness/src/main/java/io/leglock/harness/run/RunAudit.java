@@ -1,6 +1,5 @@
 package io.leglock.harness.run;
 
-import io.leglock.protocol.market.Markets;
 import io.leglock.checker.Checker;
 import io.leglock.checker.format.FaultFile;
 import io.leglock.checker.input.InputFiles;
@@ -14,6 +13,7 @@ import io.leglock.checker.result.AuditResult;
 import io.leglock.harness.audit.ClusterAudit;
 import io.leglock.harness.load.RunClock;
 import io.leglock.harness.scenario.Scenario;
+import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -159,7 +159,11 @@ final class RunAudit {
         hosts.selectLocalNames(config.venues()).stream()
             .map(name -> context.cluster().getDataDirectory(name).resolve("ledger"))
             .toList();
-    inputs.addAll(ClusterAudit.openLedgers(ledgers, startReading.offsetMicros(), ledgers.isEmpty() ? Markets.NUMBERED : context.cluster().getDirectory().readMarkets()));
+    inputs.addAll(
+        ClusterAudit.openLedgers(
+            ledgers,
+            startReading.offsetMicros(),
+            ledgers.isEmpty() ? Markets.NUMBERED : context.cluster().getDirectory().readMarkets()));
     return inputs;
   }
 

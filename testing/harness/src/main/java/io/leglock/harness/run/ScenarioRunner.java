@@ -160,7 +160,10 @@ public final class ScenarioRunner {
             .setAccountCount(scenario.workload().accountCount())
             .setFaultControl(!scenario.faults().isEmpty() || scenario.chaos() != null)
             .setVenueSettings(venues::get);
-    if (scenario.markets() != null) { spec.setMarkets(scenario.createMarkets()); } Optional.ofNullable(size.laneCount()).ifPresent(spec::setLaneCount);
+    if (scenario.markets() != null) {
+      spec.setMarkets(scenario.createMarkets());
+    }
+    Optional.ofNullable(size.laneCount()).ifPresent(spec::setLaneCount);
     Optional.ofNullable(size.shardCount()).ifPresent(spec::setShardCount);
     return spec;
   }

@@ -45,13 +45,17 @@ public record FaultSpec(
     VENUE_SETTINGS,
     CLOCK_STEP,
     COPY_DISK,
-    RETRY_STORM, CHANGE_MARKETS;
+    RETRY_STORM,
+    CHANGE_MARKETS;
 
     /** Returns whether the fault has a length, after which it is undone. */
     public boolean hasDuration() {
-      return this != CLOCK_STEP && this != COPY_DISK && hasTarget(); }
+      return this != CLOCK_STEP && this != COPY_DISK && hasTarget();
+    }
 
-boolean hasTarget() { return this != RETRY_STORM && this != CHANGE_MARKETS; }
+    boolean hasTarget() {
+      return this != RETRY_STORM && this != CHANGE_MARKETS;
+    }
 
     boolean isVenueOnly() {
       return this == CLOCK_STEP || this == VENUE_SETTINGS;

@@ -1,13 +1,13 @@
 package io.leglock.harness.scenario;
 
-import java.util.Map;
-import io.leglock.operations.MarketsFileReader;
-import io.leglock.protocol.market.Markets;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static io.leglock.protocol.validation.FieldChecks.requireRange;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.leglock.operations.MarketsFileReader;
 import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.market.Markets;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * A cluster, its load and its faults. docs/scenarios.md describes each field.
  *
  * @param durationSeconds the measured period, from whose start all fault times count
- * @param markets the content of a markets file, which names the first venues and adds to the numbered market
-* @param warmUpSeconds the load before the measured period, which is audited but not scored
+ * @param markets the content of a markets file, which names the first venues and adds to the
+ *     numbered market
+ * @param warmUpSeconds the load before the measured period, which is audited but not scored
  */
 public record Scenario(
     String description,
@@ -27,7 +28,9 @@ public record Scenario(
     VenueProfile venues,
     Workload workload,
     List<FaultSpec> faults,
-    @Nullable ChaosSpec chaos, @Nullable ObjectNode markets, @Nullable Baskets baskets) {
+    @Nullable ChaosSpec chaos,
+    @Nullable ObjectNode markets,
+    @Nullable Baskets baskets) {
   static final double MAX_SECONDS = 7 * 86_400;
 
   public Scenario {
@@ -35,7 +38,11 @@ public record Scenario(
     requireRange("warmUpSeconds", warmUpSeconds, 0, MAX_SECONDS);
     workload.validateVenueCount(cluster.venueCount());
     venues.createSettings(cluster, workload, seed);
-    ScenarioChecks.validateFaults(cluster, durationSeconds, faults, chaos); Markets initialMarkets = createMarkets(cluster, workload, markets); if (baskets != null) { baskets.resolveGroups(initialMarkets); }
+    ScenarioChecks.validateFaults(cluster, durationSeconds, faults, chaos);
+    Markets initialMarkets = createMarkets(cluster, workload, markets);
+    if (baskets != null) {
+      baskets.resolveGroups(initialMarkets);
+    }
   }
 
   /** Scales the start and end time of each fault. Lengths and periods stay as they are. */
@@ -44,14 +51,31 @@ public record Scenario(
     List<FaultSpec> scaled =
         faults.stream().map(fault -> fault.scaleTimes(seconds / durationSeconds)).toList();
     return new Scenario(
-        description, seed, seconds, warmUpSeconds, cluster, venues, workload, scaled, chaos, markets, baskets);
+        description,
+        seed,
+        seconds,
+        warmUpSeconds,
+        cluster,
+        venues,
+        workload,
+        scaled,
+        chaos,
+        markets,
+        baskets);
   }
 
-  public Markets createMarkets() { return createMarkets(cluster, workload, markets); }
+  public Markets createMarkets() {
+    return createMarkets(cluster, workload, markets);
+  }
 
-private static Markets createMarkets(ClusterSize cluster, Workload workload, @Nullable ObjectNode markets) {
-Catalog catalog = new Catalog(cluster.venueCount(), workload.symbolCount(), workload.accountCount());
-return markets == null ? Markets.of(catalog, Map.of()) : MarketsFileReader.readText("markets", markets.toString(), catalog).createMarkets(catalog); }
+  private static Markets createMarkets(
+      ClusterSize cluster, Workload workload, @Nullable ObjectNode markets) {
+    Catalog catalog =
+        new Catalog(cluster.venueCount(), workload.symbolCount(), workload.accountCount());
+    return markets == null
+        ? Markets.of(catalog, Map.of())
+        : MarketsFileReader.readText("markets", markets.toString(), catalog).createMarkets(catalog);
+  }
 
   /** Returns how many of the latest groups the load generator must keep for retry storms. */
   public int getMaxStormGroupCount() {

@@ -120,7 +120,11 @@ final class AuditOptions {
       }
       splits.add(split);
     }
-    for (String venue : venues) { int index = config == null ? NameFormat.VENUE.parse(venue) : config.getProcess(venue).requireRole("venue").getIndex();
+    for (String venue : venues) {
+      int index =
+          config == null
+              ? NameFormat.VENUE.parse(venue)
+              : config.getProcess(venue).requireRole("venue").getIndex();
       splits.add(Split.ofVenue("uses " + venue, index, true));
       splits.add(Split.ofVenue("avoids " + venue, index, false));
     }

@@ -44,7 +44,8 @@ public final class CheckCommand implements Callable<Integer> {
     return report.publishReport(
         settings,
         Checker.audit(
-            inputs.openInputs(cluster == null ? List.of() : ClusterAudit.listLedgers(cluster), cluster),
+            inputs.openInputs(
+                cluster == null ? List.of() : ClusterAudit.listLedgers(cluster), cluster),
             settings,
             audit.getResources()),
         null);

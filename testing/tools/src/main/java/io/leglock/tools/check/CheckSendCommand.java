@@ -31,7 +31,8 @@ final class CheckSendCommand implements Callable<Integer> {
     ClusterDirectory directory = cluster.getDirectory();
     new RecordSender(network.listCheckers(), name, network.readSenderCredentials(directory))
         .sendInputs(
-            inputs.openInputs(ClusterAudit.listLocalLedgers(directory), directory), network.getTimeout());
+            inputs.openInputs(ClusterAudit.listLocalLedgers(directory), directory),
+            network.getTimeout());
     return 0;
   }
 }

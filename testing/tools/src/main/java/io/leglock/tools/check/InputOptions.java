@@ -35,9 +35,13 @@ final class InputOptions {
   }
 
   /** Reads {@code ledgerDirectories} unless {@code --ledger} was given. */
-  List<AuditInput> openInputs(List<Path> ledgerDirectories, @Nullable ClusterDirectory cluster) throws IOException {
-List<String> venueNames = cluster == null ? List.of() : cluster.readConfig().toCatalog().manifest().listVenueNames();
-for (Path ledger : ledgers) { venueNames = venueNames.isEmpty() ? InputFiles.readVenueNames(ledger) : venueNames; }
+  List<AuditInput> openInputs(List<Path> ledgerDirectories, @Nullable ClusterDirectory cluster)
+      throws IOException {
+    List<String> venueNames =
+        cluster == null ? List.of() : cluster.readConfig().toCatalog().manifest().listVenueNames();
+    for (Path ledger : ledgers) {
+      venueNames = venueNames.isEmpty() ? InputFiles.readVenueNames(ledger) : venueNames;
+    }
     List<AuditInput> inputs = new ArrayList<>();
     for (Path history : histories) {
       inputs.addAll(InputFiles.openHistories(history, venueNames));
