@@ -4,6 +4,8 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.cluster.TradeDateChange;
+import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Submitter;
@@ -12,10 +14,12 @@ import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.Rejection;
+import io.leglock.protocol.message.client.TradeDateReply;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +76,14 @@ public final class ClientActor implements Actor {
    */
   public void queryStatus(GroupId id, int node, ResultCallback callback, long nowNs) {
     startIfWithinLimit(createStatusRequest(id, node, callback, nowNs), nowNs);
+  }
+
+  /** Applies {@code change} at {@code shard}, and returns that shard's trade dates. */
+  public CompletableFuture<List<TradeDateStatus>> changeTradeDate(
+      int shard, TradeDateChange change, long nowNs) {
+    ClusterRequest request = ClusterRequest.forTradeDates(shard, change, nowNs + resultTimeoutNs);
+    startIfWithinLimit(request, nowNs);
+    return request.reply.thenApply(reply -> ((TradeDateReply) reply).statuses());
   }
 
   /** Returns whether the client has the topology and an authenticated connection to a replica. */

@@ -1,12 +1,15 @@
 package io.leglock.client;
 
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.Welcome;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A request that concerns no single group: the topology, or one shard's feed or kill switch. */
 class ClusterRequest extends Request {
@@ -31,6 +34,14 @@ class ClusterRequest extends Request {
         (attemptId, link) -> {
           throw new IllegalStateException("a topology request has no shard to send to");
         },
+        resultDeadlineNs);
+  }
+
+  static ClusterRequest forTradeDates(
+      int shard, @Nullable TradeDateChange change, long resultDeadlineNs) {
+    return new ClusterRequest(
+        shard,
+        (attemptId, link) -> new TradeDateRequest(attemptId, shard, change),
         resultDeadlineNs);
   }
 

@@ -13,7 +13,6 @@ import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
-import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
@@ -282,11 +281,8 @@ public final class LeglockClient implements AutoCloseable {
                 askAllShards(
                     topology,
                     (shard, deadlineNs) ->
-                        new ClusterRequest(
-                            shard,
-                            (attemptId, link) ->
-                                new TradeDateRequest(attemptId, shard, changeByShard.apply(shard)),
-                            deadlineNs)))
+                        ClusterRequest.forTradeDates(
+                            shard, changeByShard.apply(shard), deadlineNs)))
         .thenApply(TradeDateList::new);
   }
 

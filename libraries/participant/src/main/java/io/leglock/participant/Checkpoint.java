@@ -117,7 +117,12 @@ final class Checkpoint implements LedgerVisitor {
     switch (type) {
       case IN_DOUBT, OPEN_LOCK_IN_DOUBT -> getLock(shard, sequence).state = LockEvent.IN_DOUBT;
       case EXECUTED, RESTORED_EXECUTION -> finishGroup(shard, sequence, Verdict.COMMIT);
-      case REJECTED, RELEASED, EXPIRED, TOMBSTONE -> finishGroup(shard, sequence, Verdict.ABORT);
+      case REJECTED, RELEASED, EXPIRED -> finishGroup(shard, sequence, Verdict.ABORT);
+      case TOMBSTONE -> {
+        if (getShard(shard).openLocks().remove(sequence) == null) {
+          finishGroup(shard, sequence, Verdict.ABORT);
+        }
+      }
       case ABORT_INTENT -> getShard(shard).finishedGroups().addAbortIntent(sequence);
       default -> throw new IllegalStateException("unexpected ledger entry type " + type);
     }

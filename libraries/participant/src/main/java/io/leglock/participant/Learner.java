@@ -81,7 +81,11 @@ final class Learner {
    */
   void onForgotten(Shard shard, long sequence, long nowNs) {
     Lock lock = shard.openLocks.get(sequence);
-    if (lock == null || lock.isTradeDateDropped) {
+    if (lock == null) {
+      return;
+    }
+    if (lock.isTradeDateDropped) {
+      lockTable.discardLock(lock, nowNs);
       return;
     }
     if (shard.replay.isComplete()) {

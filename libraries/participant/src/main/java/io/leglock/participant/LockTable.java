@@ -149,12 +149,12 @@ final class LockTable {
   }
 
   /**
-   * Frees a lock whose outcome no node stores any more. The ledger gets no event that claims one.
+   * Frees a lock whose outcome no node stores any more. The group is then like one whose lock this
+   * venue's disk has lost.
    */
-  private void discardLock(Lock lock, long nowNs) {
+  void discardLock(Lock lock, long nowNs) {
     unregisterLock(lock);
-    lock.state = LockEvent.EXPIRED;
-    ledger.appendKey(EntryType.TOMBSTONE, lock.shard.index, lock.sequence);
+    changeState(lock, LockEvent.DISCARDED, EntryType.TOMBSTONE, nowNs);
     liquidity.release(lock.hold, nowNs);
     metrics.countEvent("lock_of_dropped_date_discarded");
   }

@@ -24,6 +24,7 @@ import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.MemoryLog;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -51,7 +52,9 @@ final class ScriptedVenue {
   final int index;
   final Metrics metrics = new Metrics();
   ParticipantSettings settings = ParticipantSettings.DEFAULT;
+  LocalDate tradeDate;
   MemoryLog log;
+  List<Integer> droppedEpochDays = List.of();
   CountingLiquidity liquidity;
   Participant participant;
   ReplayRequest lastReplayRequest;
@@ -67,7 +70,7 @@ final class ScriptedVenue {
   }
 
   VenueOrder createOrder(long sequence) {
-    GroupId id = new GroupId(2999, new UUID(sequence, -1).toString());
+    GroupId id = new GroupId(2999, new UUID(sequence, -1).toString()).withTradeDate(tradeDate);
     return new VenueOrder(
         id, List.of(new IndexedLeg(1, new Leg(index, 999, Side.BUY, 10, 10_025))));
   }
@@ -128,7 +131,7 @@ final class ScriptedVenue {
         boundarySequence,
         0,
         List.of(executions),
-        List.of());
+        droppedEpochDays);
   }
 
   /** Delivers {@code message}, and returns what the venue then sends to {@code sender}. */

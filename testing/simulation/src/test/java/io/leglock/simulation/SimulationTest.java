@@ -30,7 +30,8 @@ class SimulationTest {
       script_stale_majority session_stale_term shard_accept shard_prepare
       termination_healed termination_peers_only termination_shard_only tombstone_written
       venue_empty_disk venue_message_relayed venue_old_disk
-      intent_absent intent_recovered lock_released_by_witness""";
+      intent_absent intent_recovered lock_released_by_witness
+      trade_date_dropped archive_drop_received""";
 
   @Test
   void fixedSeedsKeepEveryInvariantAndReachEveryRareBranch() {

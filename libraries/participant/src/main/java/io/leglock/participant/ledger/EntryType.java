@@ -19,7 +19,7 @@ public enum EntryType {
   EXPIRED,
   /** An execution whose lock the ledger had lost, with its {@link LockTerms}. */
   RESTORED_EXECUTION,
-  /** ABORT for a group that was never reserved. */
+  /** ABORT for a group that was never reserved. For an open lock, its DISCARDED event. */
   TOMBSTONE,
   /** The Paxos state of an open lock. */
   ACCEPTOR,

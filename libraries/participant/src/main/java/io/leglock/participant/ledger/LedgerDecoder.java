@@ -46,6 +46,14 @@ public final class LedgerDecoder {
         deltas.getHostMicros());
   }
 
+  long getHostMicros() {
+    return deltas.getHostMicros();
+  }
+
+  long getVenueMicros() {
+    return deltas.getVenueMicros();
+  }
+
   private EntryType parseType(int code) {
     if (venue < 0 && TYPES[code] != EntryType.CHECKPOINT) {
       throw new MalformedDataException(

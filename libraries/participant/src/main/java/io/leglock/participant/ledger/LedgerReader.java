@@ -4,6 +4,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.storage.log.LogReader;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -23,9 +24,25 @@ public final class LedgerReader {
     this.eventConsumer = eventConsumer;
   }
 
-  /** Emits every event in {@code ledgerDirectory}, whether or not its venue is running. */
+  /**
+   * Emits the events in {@code ledgerDirectory}, except those of dropped trade dates, whether or
+   * not its venue is running.
+   */
   public static void read(Path ledgerDirectory, Consumer<LedgerEvent> eventConsumer) {
-    LogReader.readRecords(ledgerDirectory, new LedgerReader(eventConsumer)::readRecord);
+    LogReader.readRecords(
+        ledgerDirectory, forDirectory(ledgerDirectory, eventConsumer)::readRecord);
+  }
+
+  /** Returns a reader that skips the trade dates that {@code ledgerDirectory} has dropped. */
+  public static LedgerReader forDirectory(
+      Path ledgerDirectory, Consumer<LedgerEvent> eventConsumer) {
+    Set<Integer> droppedEpochDays = LedgerRetention.readDroppedEpochDays(ledgerDirectory);
+    return new LedgerReader(
+        event -> {
+          if (!droppedEpochDays.contains(event.order().id().epochDay())) {
+            eventConsumer.accept(event);
+          }
+        });
   }
 
   /**
@@ -62,6 +79,11 @@ public final class LedgerReader {
         case EXECUTED -> emitEvent(LockEvent.EXECUTED, shard, sequence, locks.remove(sequence));
         case RELEASED -> emitEvent(LockEvent.RELEASED, shard, sequence, locks.remove(sequence));
         case EXPIRED -> emitEvent(LockEvent.EXPIRED, shard, sequence, locks.remove(sequence));
+        case TOMBSTONE -> {
+          if (locks.containsKey(sequence)) {
+            emitEvent(LockEvent.DISCARDED, shard, sequence, locks.remove(sequence));
+          }
+        }
         default -> {}
       }
     }

@@ -47,8 +47,16 @@ public final class LedgerWriter {
     }
     if (nowNs >= nextClockNs) {
       nextClockNs = nowNs + CLOCK_RESOLUTION_NS;
+      appendClockIfChanged();
+    }
+  }
+
+  void appendClockIfChanged() {
+    long newHostMicros = hostMicros.getAsLong();
+    long newVenueMicros = venueMicros.getAsLong();
+    if (newHostMicros != deltas.getHostMicros() || newVenueMicros != deltas.getVenueMicros()) {
       writeTag(EntryType.CLOCK, 0);
-      deltas.writeClock(batch, hostMicros.getAsLong(), venueMicros.getAsLong());
+      deltas.writeClock(batch, newHostMicros, newVenueMicros);
     }
   }
 

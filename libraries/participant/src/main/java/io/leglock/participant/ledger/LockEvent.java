@@ -7,5 +7,7 @@ public enum LockEvent {
   IN_DOUBT,
   EXECUTED,
   RELEASED,
-  EXPIRED
+  EXPIRED,
+  /** The lock was freed with an unknown outcome, because its trade date had been dropped. */
+  DISCARDED
 }

@@ -82,12 +82,17 @@ final class TradeDateAdmission {
     if (context.archive().isDropped(epochDay)) {
       return new Refusal(ErrorCode.TRADE_DATE_DROPPED, describeDrop(id));
     }
-    if (context.state().getTradeDateState(epochDay) == TradeDateStatus.State.CLOSED
-        || closingEpochDays.containsInt(epochDay)) {
+    if (context.state().getTradeDateState(epochDay) == TradeDateStatus.State.CLOSED) {
       return new Refusal(
           ErrorCode.TRADE_DATE_CLOSED,
-          "tradeDate %s is closed, and has no group with id \"%s\""
-              .formatted(id.tradeDate(), id.text()));
+          "tradeDate %s is closed, so id \"%s\" cannot start".formatted(id.tradeDate(), id.text()));
+    }
+    if (closingEpochDays.containsInt(epochDay)) {
+      // A deposed leader never applies its close, so this refusal is one that clients repeat.
+      return new Refusal(
+          ErrorCode.OVERLOADED,
+          "tradeDate " + id.tradeDate() + " is being closed",
+          "TRADE_DATE_CLOSING");
     }
     if (storedEpochDays.size() >= MAX_STORED_DATES && !storedEpochDays.contains(epochDay)) {
       return new Refusal(

@@ -6,6 +6,7 @@ import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.partition.AuditInput;
 import io.leglock.checker.partition.Resources;
 import io.leglock.checker.result.AuditResult;
+import io.leglock.participant.ledger.LedgerRetention;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
@@ -61,7 +62,9 @@ public final class ClusterAudit {
       throws IOException {
     List<LedgerSegment> segments =
         Files.isDirectory(directory) ? LedgerSegment.listSegments(List.of(directory)) : List.of();
-    if (segments.isEmpty() || segments.get(0).number() != 0) {
+    if (segments.isEmpty()
+        || (segments.get(0).number() != 0
+            && LedgerRetention.readDroppedEpochDays(directory).isEmpty())) {
       throw new IOException(
           "the audit is incomplete: the ledger " + directory + " or its first segment is missing");
     }

@@ -83,7 +83,7 @@ public final class Conversions {
           case IN_DOUBT -> VenueEvent.Type.IN_DOUBT;
           case EXECUTED -> VenueEvent.Type.EXECUTED;
           case RELEASED -> VenueEvent.Type.RELEASED;
-          case EXPIRED -> VenueEvent.Type.EXPIRED;
+          case EXPIRED, DISCARDED -> VenueEvent.Type.EXPIRED;
         };
     return new VenueEvent(
         toGroupKey(event.order().id(), markets),

@@ -32,7 +32,8 @@ public record LedgerSegment(Path directory, long number) {
 
   public void readEvents(Consumer<LedgerEvent> consumer) throws IOException {
     try {
-      new LogReader(directory).readSegment(number, new LedgerReader(consumer)::readRecord);
+      new LogReader(directory)
+          .readSegment(number, LedgerReader.forDirectory(directory, consumer)::readRecord);
     } catch (CorruptLogException | MalformedDataException e) {
       throw new IOException("segment " + number + " of " + directory + ": " + e.getMessage(), e);
     }

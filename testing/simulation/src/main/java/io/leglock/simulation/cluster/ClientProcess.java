@@ -5,6 +5,8 @@ import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
 import io.leglock.client.ResultCallback;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.TradeDateChange;
+import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.simulation.invariant.ClientInvariants;
@@ -57,6 +59,23 @@ final class ClientProcess extends SimulatedProcess {
     ResultCallback callback =
         toCallback(invariants.startStatusRead(address.index(), id).andThen(resultConsumer));
     submitTask(0, nowNs -> actor.queryStatus(id, node, callback, nowNs));
+  }
+
+  /** Passes {@code statusConsumer} the shard's trade dates, or none if the request fails. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The stage only schedules an event.
+  void changeTradeDate(
+      int shard, TradeDateChange change, Consumer<List<TradeDateStatus>> statusConsumer) {
+    submitTask(
+        0,
+        nowNs ->
+            actor
+                .changeTradeDate(shard, change, nowNs)
+                .exceptionally(failure -> List.of())
+                .thenAccept(
+                    statuses ->
+                        context
+                            .scheduler()
+                            .scheduleAfter(0, () -> statusConsumer.accept(statuses))));
   }
 
   @Override

@@ -201,7 +201,7 @@ public final class Cluster {
     return clients;
   }
 
-  ClientInvariants getClientInvariants() {
+  public ClientInvariants getClientInvariants() {
     return clientInvariants;
   }
 }

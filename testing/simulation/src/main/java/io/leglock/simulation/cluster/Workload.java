@@ -25,11 +25,17 @@ public final class Workload {
   private final Cluster cluster;
   private final SeededRandom random;
   private final List<Group> groups = new ArrayList<>();
+  private final TradeDateOperator tradeDates;
   private int nextGroupNumber;
 
   public Workload(Cluster cluster) {
     this.cluster = cluster;
     random = cluster.getContext().random();
+    tradeDates = new TradeDateOperator(cluster);
+  }
+
+  public TradeDateOperator getTradeDates() {
+    return tradeDates;
   }
 
   public void sendRandomRequest() {
@@ -44,6 +50,8 @@ public final class Workload {
       readStatusOnRandomNode(known.id());
     } else if (random.nextBoolean(0.2) && cluster.getClientInvariants().hasBegun(known.id())) {
       submitGroup(new Group(known.id(), drawLegs()));
+    } else if (random.nextBoolean(0.2)) {
+      submitUnderAnyDate(known);
     } else {
       submitGroup(known);
     }
@@ -113,6 +121,14 @@ public final class Workload {
             });
   }
 
+  private void submitUnderAnyDate(Group known) {
+    Group group = new Group(known.id().withTradeDate(tradeDates.drawAnyDate()), known.legs());
+    if (!groups.contains(group)) {
+      groups.add(group);
+    }
+    submitGroup(group);
+  }
+
   private void readStatusOnRandomNode(GroupId id) {
     pickClient().readStatus(id, random.nextInt(cluster.getShape().nodeCount()), result -> {});
   }
@@ -122,7 +138,8 @@ public final class Workload {
   }
 
   private GroupId createId() {
-    return new GroupId(random.nextInt(ClusterShape.ACCOUNT_COUNT), "group-" + nextGroupNumber++);
+    return new GroupId(random.nextInt(ClusterShape.ACCOUNT_COUNT), "group-" + nextGroupNumber++)
+        .withTradeDate(tradeDates.drawOpenDate());
   }
 
   private List<Leg> drawLegs() {

@@ -155,7 +155,7 @@ public final class LivenessChecks {
             .filter(id -> shards.contains(id.computeShard(shardCount)))
             .toList(),
         workload::readStatus,
-        result -> result.outcome() != null);
+        cluster.getClientInvariants()::isOutcomeOrPermittedDrop);
   }
 
   private Optional<String> findUnrepairedReplica(int shard) {

@@ -71,6 +71,10 @@ public final class RandomFaults implements MessageObserver {
           submitBurst();
           scheduleFaults(pickNode(), 20 * MILLISECOND_NS);
         });
+    scheduler.repeatWhile(
+        this::isActive,
+        () -> random.nextLong(3 * SECOND_NS),
+        () -> workload.getTradeDates().advanceDate(this::isActive));
     scheduler.runFor(durationNs);
     submitBurst();
     scheduler.runFor(random.nextLong(4 * MILLISECOND_NS, 20 * MILLISECOND_NS));

@@ -7,7 +7,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.zip.CRC32C;
 
 /** Every group that any replica of one shard has archived, and the bytes that store them. */
@@ -22,6 +24,7 @@ public final class ArchiveHistory {
 
   private final Map<Integer, Partition> partitionsByEpochDay =
       new TreeMap<>(Map.of(TradeDates.NONE, new Partition()));
+  private final Set<Integer> droppableEpochDays = new TreeSet<>();
   private int size;
 
   public int getSize() {
@@ -44,6 +47,15 @@ public final class ArchiveHistory {
         && recordBytes <= records.getLength()
         && Arrays.equals(
             groupFile, HEADER_BYTES, groupFile.length, records.getBuffer(), 0, recordBytes);
+  }
+
+  /** Records that an operator has asked to drop {@code epochDay}. */
+  public void permitDrop(int epochDay) {
+    droppableEpochDays.add(epochDay);
+  }
+
+  boolean mayBeDropped(int epochDay) {
+    return droppableEpochDays.contains(epochDay);
   }
 
   byte[] getPayload(int epochDay, long recordIndex) {

@@ -5,6 +5,7 @@ import io.leglock.client.GroupStatus;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.simulation.runtime.Violation.Invariant;
 import java.util.function.Consumer;
@@ -37,6 +38,13 @@ public final class ClientInvariants {
         group.unrefusedSubmitCount--;
         history.checkRefusal(group);
       }
+      if (result.outcome() != null && !result.replayed()) {
+        history.checkGroup(
+            ++group.originalResultCount == 1,
+            Invariant.SINGLE_ATTEMPT,
+            group,
+            "two submissions were each told that they began the group");
+      }
       recordOutcome(client, group, result.outcome());
     };
   }
@@ -64,6 +72,13 @@ public final class ClientInvariants {
       }
       recordOutcome(client, group, result.outcome());
     };
+  }
+
+  /** Returns whether {@code result} is an outcome, or a drop that an operator asked for. */
+  public boolean isOutcomeOrPermittedDrop(GroupResult result) {
+    return result.outcome() != null
+        || (result.errorCode() == ErrorCode.TRADE_DATE_DROPPED
+            && history.mayBeDropped(history.getGroup(result.id())));
   }
 
   public boolean hasBegun(GroupId id) {

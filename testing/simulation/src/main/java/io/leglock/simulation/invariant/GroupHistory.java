@@ -37,6 +37,7 @@ final class GroupHistory {
   long firstOutcomeReportNs = NEVER;
   long firstPendingReportNs = NEVER;
   int unrefusedSubmitCount;
+  int originalResultCount;
   boolean isConfirmSent;
 
   GroupHistory(Group group) {
@@ -61,6 +62,6 @@ final class GroupHistory {
   @Override
   public String toString() {
     return "%s %s on venues %s, ledgers %s, %s"
-        .formatted(group.id().text(), key, venues, ledgerStates, outcome);
+        .formatted(group.id(), key, venues, ledgerStates, outcome);
   }
 }

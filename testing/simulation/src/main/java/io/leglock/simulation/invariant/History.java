@@ -10,6 +10,7 @@ import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.simulation.runtime.Violation;
 import io.leglock.simulation.runtime.Violation.Invariant;
+import io.leglock.storage.archive.ArchivedGroup;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -40,13 +41,19 @@ public final class History {
 
   /** Checks that all replicas archive the same outcome at {@code recordIndex} of its partition. */
   public void onArchived(int shard, long recordIndex, byte[] payload) {
-    FinalGroup archived = FinalGroup.decode(new Decoder(payload));
+    ArchivedGroup entry = ArchivedGroup.decode(new Decoder(payload), recordIndex);
+    FinalGroup archived = entry.finalGroup();
     int epochDay = archived.group().id().epochDay();
     ArchiveHistory archive = getArchive(shard);
     GroupHistory group = getGroup(archived.group().id());
     if (recordIndex == archive.getPartitionSize(epochDay)) {
       checkGroup(
           group.outcome == null, Invariant.SINGLE_ATTEMPT, group, "archived at two positions");
+      checkGroup(
+          entry.position() == archive.getSize(),
+          Invariant.DURABILITY,
+          group,
+          "the feed positions have a gap or a duplicate");
       archive.addPayload(epochDay, payload);
     }
     checkGroup(
@@ -82,9 +89,15 @@ public final class History {
             group.key != null
                 && (group.outcome == null
                     || (group.outcome.isCommitted()
+                        && !mayBeDropped(group)
                         && !group.venues.stream()
                             .allMatch(
                                 venue -> group.ledgerStates.get(venue) == LockEvent.EXECUTED))));
+  }
+
+  boolean mayBeDropped(GroupHistory group) {
+    return group.key != null
+        && getArchive(group.key.shard()).mayBeDropped(group.group.id().epochDay());
   }
 
   Optional<String> findGroup(Predicate<GroupHistory> condition) {

@@ -64,6 +64,12 @@ public final class LedgerInvariants {
       }
       case REJECTED, RELEASED, EXPIRED -> group.abortingVenues.add(venue);
       case IN_DOUBT -> {}
+      case DISCARDED ->
+          history.checkGroup(
+              history.mayBeDropped(group),
+              Invariant.ATOMICITY,
+              group,
+              "a lock was discarded although its trade date is not dropped");
     }
     history.checkAtomicity(group);
   }

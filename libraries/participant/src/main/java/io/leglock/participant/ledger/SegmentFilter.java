@@ -1,0 +1,96 @@
+package io.leglock.participant.ledger;
+
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.paxos.Acceptor;
+import io.leglock.storage.log.MemoryLog;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a ledger segment without the groups of dropped dates and without outdated watermarks. */
+final class SegmentFilter implements LedgerVisitor {
+  private record GroupKey(int shard, long sequence) {}
+
+  private record Watermark(long sequence, List<Long> unsettledSequences) {}
+
+  boolean hasKeptGroup;
+  boolean hasDroppedGroup;
+  private final Set<Integer> droppedEpochDays;
+  private final Set<GroupKey> droppedGroups = new HashSet<>();
+  private final Map<Integer, Watermark> lastWatermarks = new TreeMap<>();
+  private final LedgerDecoder decoder = new LedgerDecoder(this);
+  private final MemoryLog output = new MemoryLog();
+  private @Nullable LedgerWriter writer;
+
+  SegmentFilter(Set<Integer> droppedEpochDays) {
+    this.droppedEpochDays = droppedEpochDays;
+  }
+
+  void readRecord(Decoder in) {
+    decoder.readRecord(in);
+  }
+
+  /** Ends the copy, and passes on its records. */
+  void forEachRecord(Consumer<byte[]> recordConsumer) {
+    lastWatermarks.forEach(
+        (shard, last) ->
+            getWriter().appendWatermark(shard, last.sequence(), last.unsettledSequences()));
+    getWriter().flush();
+    output.completeSync();
+    output.crash().readSegment(0, record -> recordConsumer.accept(record.readRemainingBytes()));
+  }
+
+  @Override
+  public void onCheckpoint(int venue) {
+    if (writer == null) {
+      writer = new LedgerWriter(venue, output, decoder::getHostMicros, decoder::getVenueMicros);
+    }
+    writer.appendCheckpoint(() -> {});
+  }
+
+  @Override
+  public void onTerms(EntryType type, int shard, long sequence, LockTerms terms) {
+    if (droppedEpochDays.contains(terms.order().id().epochDay())) {
+      hasDroppedGroup = true;
+      droppedGroups.add(new GroupKey(shard, sequence));
+    } else {
+      hasKeptGroup = true;
+      getWriter().appendClockIfChanged();
+      getWriter().appendTerms(type, shard, sequence, terms);
+    }
+  }
+
+  @Override
+  public void onKey(EntryType type, int shard, long sequence) {
+    if (!droppedGroups.contains(new GroupKey(shard, sequence))) {
+      getWriter().appendClockIfChanged();
+      getWriter().appendKey(type, shard, sequence);
+    }
+  }
+
+  @Override
+  public void onAcceptor(int shard, long sequence, Acceptor acceptor) {
+    if (!droppedGroups.contains(new GroupKey(shard, sequence))) {
+      getWriter().appendAcceptor(shard, sequence, acceptor);
+    }
+  }
+
+  @Override
+  public void onWatermark(int shard, long watermark, List<Long> unsettledSequences) {
+    lastWatermarks.put(shard, new Watermark(watermark, unsettledSequences));
+  }
+
+  @Override
+  public void onVerdictWord(int shard, long firstSequence, long word) {
+    getWriter().appendVerdictWord(shard, firstSequence, word);
+  }
+
+  private LedgerWriter getWriter() {
+    return Objects.requireNonNull(writer, "no checkpoint was read");
+  }
+}

@@ -1,0 +1,132 @@
+package io.leglock.participant;
+
+import static io.leglock.participant.ScriptedVenue.LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.LedgerReader;
+import io.leglock.participant.ledger.LedgerRetention;
+import io.leglock.participant.ledger.LockEvent;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoded;
+import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.message.commit.Confirm;
+import io.leglock.protocol.message.commit.Forgotten;
+import io.leglock.protocol.message.commit.Prepare;
+import io.leglock.storage.log.DurableLog;
+import io.leglock.storage.log.LogReader;
+import io.leglock.storage.log.MemoryLog;
+import io.leglock.storage.log.SegmentRewriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LedgerRetentionTest extends GroupScript {
+  private static final LocalDate FIRST_DATE = LocalDate.of(2027, 1, 4);
+  private static final int GROUPS_PER_DAY = 200;
+
+  @TempDir Path directory;
+  private long nextSequence;
+
+  @Test
+  void keepsEveryOtherEventAndTheStateOfARewrittenSegment() throws IOException {
+    tradeDays(3, /* undatedInterval= */ 10);
+    List<LedgerEvent> expected =
+        readEvents().stream()
+            .filter(event -> !FIRST_DATE.equals(event.order().id().tradeDate()))
+            .toList();
+    long recordBytes = countRecordBytes();
+
+    LedgerRetention.dropTradeDate(directory, FIRST_DATE);
+
+    assertThat(readEvents()).isEqualTo(expected).hasSize(2 * (2 * GROUPS_PER_DAY + 20));
+    assertThat(countRecordBytes()).isLessThan(recordBytes * 3 / 4);
+    MemoryLog firstSegment = new MemoryLog();
+    new LogReader(directory).readSegment(0, record -> copyRecord(record, firstSegment));
+    firstSegment.flush();
+    firstSegment.completeSync();
+    venue.restart(firstSegment.crash());
+    assertThat(venue.deliver(PEER, new Prepare(0, 0, PEER_BALLOT)))
+        .containsExactly(new Forgotten(0, 0));
+  }
+
+  @Test
+  void deletesEverySegmentButTheLastOnceAllDatesAreDropped() throws IOException {
+    tradeDays(2, /* undatedInterval= */ 0);
+    List<Long> segments = new LogReader(directory).listSegments();
+
+    LedgerRetention.dropTradeDate(directory, FIRST_DATE.plusDays(1));
+    assertThat(readEvents()).hasSize(2 * GROUPS_PER_DAY);
+    LedgerRetention.dropTradeDate(directory, FIRST_DATE);
+
+    assertThat(readEvents()).isEmpty();
+    assertThat(segments).hasSizeGreaterThan(5);
+    assertThat(new LogReader(directory).listSegments()).containsExactly(Collections.max(segments));
+  }
+
+  @Test
+  void oldDiskRecordsNoAbortForAnExecutionOfADroppedDate() {
+    venue.tradeDate = FIRST_DATE;
+    venue.requestVote(GROUP, 0, 1);
+    MemoryLog oldDisk = venue.log.copy();
+    venue.deliver(LEADER, CONFIRM);
+    venue.droppedEpochDays = List.of(TradeDates.toEpochDay(FIRST_DATE));
+
+    venue.restart(oldDisk);
+    venue.completeReplay(GROUP + 1);
+    venue.deliver(LEADER, new Forgotten(0, GROUP));
+    venue.sendLogon(0, GROUP + 1);
+
+    assertThat(venue.liquidity.heldCount).isZero();
+    venue.restart(venue.log.crash());
+    assertThat(venue.liquidity.heldCount).isZero();
+    assertThat(venue.readEvents(GROUP))
+        .containsExactly(LockEvent.RESERVED, LockEvent.IN_DOUBT, LockEvent.DISCARDED);
+  }
+
+  /**
+   * Executes groups, of which one in {@code undatedInterval} has no date, and stores the ledger.
+   */
+  private void tradeDays(int dayCount, int undatedInterval) throws IOException {
+    venue.settings = new ParticipantSettings(10, 2_000);
+    venue.restart(new MemoryLog());
+    venue.completeReplay(0);
+    for (; nextSequence < (long) dayCount * GROUPS_PER_DAY; nextSequence++) {
+      boolean isUndated = undatedInterval > 0 && nextSequence % undatedInterval == 0;
+      venue.tradeDate = isUndated ? null : FIRST_DATE.plusDays(nextSequence / GROUPS_PER_DAY);
+      venue.requestVote(nextSequence, 0, 1);
+      venue.advanceMs(20);
+      venue.deliver(LEADER, new Confirm(0, nextSequence));
+      venue.sendLogon(0, nextSequence);
+    }
+    MemoryLog disk = venue.log.copy();
+    for (long segment : disk.listSegments()) {
+      SegmentRewriter file = new SegmentRewriter(directory, segment);
+      disk.readSegment(segment, record -> file.addRecord(record.readRemainingBytes()));
+      file.replaceSegment();
+    }
+  }
+
+  private static void copyRecord(Decoder record, DurableLog log) {
+    log.append(Encoded.copyRemaining(record)::copyTo);
+  }
+
+  private long countRecordBytes() {
+    AtomicLong byteCount = new AtomicLong();
+    LogReader.readRecords(
+        directory, record -> byteCount.addAndGet(record.readRemainingBytes().length));
+    return byteCount.get();
+  }
+
+  private List<LedgerEvent> readEvents() {
+    List<LedgerEvent> events = new ArrayList<>();
+    LedgerReader.read(directory, events::add);
+    return events;
+  }
+}

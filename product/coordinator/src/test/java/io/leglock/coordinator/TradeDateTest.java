@@ -1,0 +1,194 @@
+package io.leglock.coordinator;
+
+import static io.leglock.coordinator.ScriptedShard.CLIENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.cluster.TradeDateChange;
+import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.cluster.TradeDateStatus.State;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.FeedPage;
+import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitReply;
+import io.leglock.protocol.message.client.TradeDateReply;
+import io.leglock.protocol.message.commit.Vote;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class TradeDateTest {
+  private static final LocalDate DATE = LocalDate.of(2027, 1, 8);
+  private static final int EPOCH_DAY = TradeDates.toEpochDay(DATE);
+  private static final Grant GRANT = new Grant("desk", List.of(AccountRange.ALL), false);
+
+  private final ScriptedShard script = new ScriptedShard().electLeader();
+  private long nextSequence;
+
+  @Test
+  void beginsAnIdOnceForEachDate() {
+    for (LocalDate date : Arrays.asList(DATE, null, DATE.plusDays(1))) {
+      abortGroup("a", date);
+      script.submitGroup(createGroup("a", date));
+      script.commitLog();
+      assertThat(script.takeVenueMessages(0)).isEmpty();
+      assertThat(script.takeMessages(CLIENT)).hasExactlyElementsOfTypes(SubmitReply.class);
+    }
+    assertThat(script.shard.getOutcomeCount()).isEqualTo(3);
+  }
+
+  @Test
+  void beginsNothingOnceTheCloseIsProposed() {
+    abortGroup("known", DATE);
+    script.shard.changeTradeDate(
+        script.createRequester(), new TradeDateChange(EPOCH_DAY, State.CLOSED, 0));
+    submitNeedingOutcome("new");
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
+    script.commitLog();
+    script.electLeader().discardMessages();
+
+    submitNeedingOutcome("new");
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.TRADE_DATE_CLOSED);
+    submitNeedingOutcome("known");
+    assertThat(script.takeMessages(CLIENT)).hasExactlyElementsOfTypes(SubmitReply.class);
+    assertThat(changeDate(State.OPEN, 0))
+        .isEqualTo(new TradeDateStatus(EPOCH_DAY, State.OPEN, 1, 0));
+    abortGroup("new", DATE);
+  }
+
+  @Test
+  void dropsOnlyAClosedAndSettledDateWithTheExpectedCount() {
+    script.submitGroup(createGroup("a", DATE));
+    script.commitLog();
+    changeDate(State.CLOSED, 0);
+    assertThat(changeDate(State.DROPPED, 0))
+        .isEqualTo(new TradeDateStatus(EPOCH_DAY, State.CLOSED, 0, 1));
+    voteNo();
+    assertThat(changeDate(State.DROPPED, 0).state()).isEqualTo(State.CLOSED);
+    changeDate(State.OPEN, 0);
+    assertThat(changeDate(State.DROPPED, 1).state()).isEqualTo(State.OPEN);
+    changeDate(State.CLOSED, 0);
+
+    assertThat(changeDate(State.DROPPED, 1).state()).isEqualTo(State.DROPPED);
+
+    assertThat(changeDate(State.OPEN, 0).state()).isEqualTo(State.DROPPED);
+    submitNeedingOutcome("a");
+    script.shard.readStatus(script.createRequester(), createGroup("a", DATE).id());
+    script.commitLog();
+    assertThat(script.takeErrorCodes())
+        .containsExactly(ErrorCode.TRADE_DATE_DROPPED, ErrorCode.TRADE_DATE_DROPPED);
+    assertThat(script.takeVenueMessages(0)).isEmpty();
+  }
+
+  @Test
+  void refusesADateBeyondTheLimitUntilOneIsDropped() {
+    for (int day = 0; day < 1_000; day++) {
+      abortGroup("a", DATE.plusDays(day));
+    }
+    script.submitGroup(createGroup("a", DATE.minusDays(1)));
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.DISK_FULL);
+
+    changeDate(State.CLOSED, 0);
+    changeDate(State.DROPPED, 1);
+    abortGroup("a", DATE.minusDays(1));
+  }
+
+  @Test
+  void feedKeepsItsOrderAndPositionsAcrossDatesAndDrops() {
+    List<LocalDate> dates = Arrays.asList(DATE, null, DATE.minusDays(1));
+    for (int index = 0; index < 4_000; index++) {
+      abortGroup("id-" + index, dates.get(index % 3));
+    }
+
+    assertThat(readSequences(700, 0, TradeDates.NONE))
+        .isEqualTo(LongStream.range(700, 4_000).boxed().toList());
+    assertThat(readSequences(0, 0, EPOCH_DAY))
+        .isEqualTo(LongStream.range(0, 4_000).filter(index -> index % 3 == 0).boxed().toList());
+    changeDate(State.DROPPED, changeDate(State.CLOSED, 0).outcomeCount());
+    assertThat(readSequences(1_500, 0, TradeDates.NONE))
+        .isEqualTo(LongStream.range(1_500, 4_000).filter(index -> index % 3 != 0).boxed().toList());
+  }
+
+  @Test
+  void feedFromATimeMissesNothingAfterTheClockStepsBack() {
+    for (int index = 0; index < 3_000; index++) {
+      script.unixTimeMs = 1_000L + index % 1_000;
+      abortGroup("id-" + index, index % 2 == 0 ? DATE : null);
+    }
+
+    assertThat(readSequences(0, 1_900, TradeDates.NONE))
+        .isEqualTo(
+            LongStream.range(0, 3_000).filter(index -> index % 1_000 >= 900).boxed().toList());
+    assertThat(readSequences(0, 2_000, TradeDates.NONE)).isEmpty();
+  }
+
+  private static Group createGroup(String id, LocalDate date) {
+    Group group = ScriptedShard.createGroup(7, id);
+    return new Group(group.id().withTradeDate(date), group.legs());
+  }
+
+  private void submitNeedingOutcome(String id) {
+    script.shard.submitGroup(
+        script.createRequester(),
+        new Submit(1, createGroup(id, DATE), Long.MAX_VALUE, true, ScriptedShard.SUBMITTER));
+  }
+
+  private void abortGroup(String id, LocalDate date) {
+    script.advanceTime(1);
+    script.answerLogons();
+    script.submitGroup(createGroup(id, date));
+    script.commitLog();
+    assertThat(script.takeMessages(CLIENT)).isEmpty();
+    voteNo();
+  }
+
+  private void voteNo() {
+    for (int venue = 0; venue < 2; venue++) {
+      script.receiveFrom(
+          venue,
+          new Vote(
+              0, nextSequence, new AbortReason(AbortCode.LOCK_EXPIRED, venue, venue), List.of()));
+    }
+    nextSequence++;
+    script.commitLog();
+    assertThat(script.takeMessages(CLIENT)).allMatch(SubmitReply.class::isInstance);
+    assertThat(script.shard.getOutcomeCount()).isEqualTo(nextSequence);
+    script.discardMessages();
+  }
+
+  private TradeDateStatus changeDate(State state, long expectedOutcomeCount) {
+    script.discardMessages();
+    script.shard.changeTradeDate(
+        script.createRequester(), new TradeDateChange(EPOCH_DAY, state, expectedOutcomeCount));
+    script.commitLog();
+    TradeDateReply reply = (TradeDateReply) script.takeMessages(CLIENT).get(0);
+    return reply.statuses().stream()
+        .filter(status -> status.epochDay() == EPOCH_DAY)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<Long> readSequences(long position, long sinceMs, int epochDay) {
+    List<Long> sequences = new ArrayList<>();
+    FeedPage page = new FeedPage(1, position, false, List.of());
+    while (!page.atEnd()) {
+      script.shard.readFeed(
+          script.createRequester(),
+          GRANT,
+          new FeedQuery(1, 0, page.nextPosition(), sinceMs, epochDay));
+      script.commitLog();
+      page = (FeedPage) script.takeMessages(CLIENT).get(0);
+      page.groups().forEach(group -> sequences.add(group.sequence()));
+    }
+    return sequences;
+  }
+}
