@@ -3,6 +3,7 @@ package io.leglock.cli;
 import io.leglock.cli.trade.FeedCommand;
 import io.leglock.cli.trade.StatusCommand;
 import io.leglock.cli.trade.SubmitCommand;
+import io.leglock.cli.trade.TradeDateCommand;
 import io.leglock.operations.ClusterException;
 import io.leglock.runtime.ErrorMessages;
 import picocli.CommandLine;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Command;
       LimitCommand.class,
       MarketsCommand.class,
       KillSwitchCommand.class,
+      TradeDateCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class LeglockCommand {

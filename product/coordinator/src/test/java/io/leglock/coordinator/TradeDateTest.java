@@ -132,8 +132,7 @@ class TradeDateTest {
   }
 
   private static Group createGroup(String id, LocalDate date) {
-    Group group = ScriptedShard.createGroup(7, id);
-    return new Group(group.id().withTradeDate(date), group.legs());
+    return ScriptedShard.createGroup(7, id).withTradeDate(date);
   }
 
   private void submitNeedingOutcome(String id) {

@@ -1,6 +1,7 @@
 package io.leglock.checker;
 
 import io.leglock.checker.model.AuditSettings;
+import io.leglock.checker.model.GroupKey;
 import io.leglock.checker.partition.AuditInput;
 import io.leglock.checker.partition.GroupScanner;
 import io.leglock.checker.partition.PartitionStore;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 
 /** Audits ledgers and client histories against P1 to P5, in bounded memory and disk. */
 public final class Checker {
@@ -22,11 +24,21 @@ public final class Checker {
   /** Audits every group in {@code inputs}. List the largest input first. */
   public static AuditResult audit(
       List<AuditInput> inputs, AuditSettings settings, Resources resources) throws IOException {
+    return audit(inputs, key -> true, settings, resources);
+  }
+
+  /** Audits only the groups that {@code isAudited} accepts. */
+  public static AuditResult audit(
+      List<AuditInput> inputs,
+      Predicate<GroupKey> isAudited,
+      AuditSettings settings,
+      Resources resources)
+      throws IOException {
     AuditResult result = AuditResult.createEmpty(settings);
     for (int nextPartition = 0; nextPartition < PartitionStore.PARTITION_COUNT; ) {
       try (PartitionStore store = new PartitionStore(resources, nextPartition)) {
         Partitioner.partitionAll(inputs, () -> Partitioner.forStore(store));
-        result.merge(auditStore(store, settings, resources));
+        result.merge(auditStore(store, isAudited, settings, resources));
         nextPartition = store.getEndPartition();
       }
     }
@@ -36,6 +48,15 @@ public final class Checker {
   /** Audits the complete partitions of {@code store}, as many at once as fit in memory. */
   public static AuditResult auditStore(
       PartitionStore store, AuditSettings settings, Resources resources) throws IOException {
+    return auditStore(store, key -> true, settings, resources);
+  }
+
+  private static AuditResult auditStore(
+      PartitionStore store,
+      Predicate<GroupKey> isAudited,
+      AuditSettings settings,
+      Resources resources)
+      throws IOException {
     GroupAuditor auditor = new GroupAuditor(settings);
     AuditResult result = AuditResult.createEmpty(settings);
     Map<Integer, AuditResult> forks = new ConcurrentHashMap<>();
@@ -54,7 +75,11 @@ public final class Checker {
           try {
             GroupScanner.scanGroups(
                 store.readPartition(partition),
-                group -> auditor.auditGroup(group, fork),
+                group -> {
+                  if (isAudited.test(group.key())) {
+                    auditor.auditGroup(group, fork);
+                  }
+                },
                 fork.coverage()::addDeclaredSize);
           } finally {
             memory.release(permitCount);

@@ -34,7 +34,7 @@ final class CliCluster implements AutoCloseable {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  record Response(int statusCode, String contentType, JsonNode body) {}
+  record Response(int statusCode, String contentType, boolean isReplayed, JsonNode body) {}
 
   CliCluster(Path root) {
     directory = new ClusterDirectory(root);
@@ -91,6 +91,7 @@ final class CliCluster implements AutoCloseable {
       return new Response(
           response.statusCode(),
           response.headers().firstValue("Content-Type").orElse(""),
+          response.headers().allValues("Idempotent-Replayed").contains("true"),
           JSON.readTree(response.body()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -36,7 +36,8 @@ class HttpEndToEndTest {
     assertCommitted(first);
     assertThat(first.body().at("/legs/1/fills/0/quantity").asInt()).isPositive();
 
-    assertThat(cluster.sendUntilAnswered("C1", adminToken, "/v1/groups", group)).isEqualTo(first);
+    assertThat(cluster.sendUntilAnswered("C1", adminToken, "/v1/groups", group))
+        .isEqualTo(new Response(200, first.contentType(), /* isReplayed= */ true, first.body()));
     assertThat(
             cluster.sendUntilAnswered("C2", adminToken, "/v1/groups/basket-1?account=A0007", null))
         .isEqualTo(first);

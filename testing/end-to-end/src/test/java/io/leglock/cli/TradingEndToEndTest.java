@@ -39,7 +39,7 @@ class TradingEndToEndTest extends TradingFixture {
     String outcome = runUntilAdmitted(() -> cluster.tryCommand(command)).stdout();
 
     assertThat(outcome).contains("\"status\":\"COMMITTED\"");
-    assertThat(cluster.runCommand(command)).isEqualTo(outcome);
+    assertThat(cluster.runCommand(command)).isEqualTo("{\"replayed\":true," + outcome.substring(1));
     assertThat(cluster.runCommand("status --account A0007 @arguments")).isEqualTo(outcome);
     assertThat(cluster.tryCommand(command.replace(":10:", ":11:")).exitCode()).isEqualTo(2);
     assertExecutedOnce(createGroup(OWN_ACCOUNT, "@arguments"));

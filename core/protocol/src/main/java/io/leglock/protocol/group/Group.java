@@ -4,6 +4,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,11 @@ public record Group(GroupId id, List<Leg> legs, @Nullable BigDecimal maxNetCost)
 
   public Group withId(GroupId newId) {
     return new Group(newId, legs, maxNetCost);
+  }
+
+  /** Returns this group with an ID that is unique only within {@code tradeDate}. */
+  public Group withTradeDate(@Nullable LocalDate tradeDate) {
+    return withId(id.withTradeDate(tradeDate));
   }
 
   public Group withMaxNetCost(@Nullable BigDecimal newMaxNetCost) {

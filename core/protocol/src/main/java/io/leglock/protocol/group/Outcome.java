@@ -31,6 +31,11 @@ public record Outcome(
     return abortReason == null;
   }
 
+  /** Returns the filled quantity and the average price of one leg. */
+  public FillTotal sumLegFills(int legIndex) {
+    return FillTotal.sumLegFills(fills, legIndex);
+  }
+
   /** Returns when the outcome was decided, or null if release 0.1.0 decided it. */
   public @Nullable Instant getDecidedAt() {
     return provenance == null ? null : Instant.ofEpochMilli(provenance.decidedAtMs());

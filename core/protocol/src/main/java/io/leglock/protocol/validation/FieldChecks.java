@@ -1,6 +1,10 @@
 package io.leglock.protocol.validation;
 
+import io.leglock.protocol.group.InvalidGroupException;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,5 +48,16 @@ public final class FieldChecks {
     return Double.isFinite(value)
         ? BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()
         : Double.toString(value);
+  }
+
+  /** Parses an ISO 8601 time. It needs an offset, since the reader's time zone may be another. */
+  public static Instant parseTime(String field, String text) {
+    try {
+      return OffsetDateTime.parse(text).toInstant();
+    } catch (DateTimeParseException e) {
+      throw new InvalidGroupException(
+          "%s \"%.80s\" is invalid: expected a time such as 2027-01-08T15:04:05.123Z"
+              .formatted(field, text));
+    }
   }
 }

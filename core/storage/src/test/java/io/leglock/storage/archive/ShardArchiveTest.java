@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.TradeDates;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,10 +74,7 @@ class ShardArchiveTest {
 
   private static FinalGroup createGroup(int sequence, LocalDate date) {
     FinalGroup sample = SampleGroups.createGroup(sequence);
-    return new FinalGroup(
-        sequence,
-        new Group(sample.group().id().withTradeDate(date), sample.group().legs()),
-        sample.outcome());
+    return new FinalGroup(sequence, sample.group().withTradeDate(date), sample.outcome());
   }
 
   private static void appendGroups(ShardArchive archive, LocalDate date) {

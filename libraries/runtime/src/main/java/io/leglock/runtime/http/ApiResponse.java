@@ -58,8 +58,10 @@ public final class ApiResponse {
   }
 
   /** The connection's event loop runs {@code writer}, which spares the client's single thread. */
-  public static ApiResponse ofDeferredJson(JsonWriter writer) {
-    return new ApiResponse(HttpResponseStatus.OK, JSON_TYPE, () -> encodeJson(writer), Map.of());
+  public static ApiResponse ofDeferredJson(
+      JsonWriter writer, Map<CharSequence, String> extraHeaders) {
+    return new ApiResponse(
+        HttpResponseStatus.OK, JSON_TYPE, () -> encodeJson(writer), extraHeaders);
   }
 
   static byte[] encodeJson(JsonWriter writer) {

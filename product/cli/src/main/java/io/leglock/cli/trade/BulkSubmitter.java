@@ -78,6 +78,11 @@ final class BulkSubmitter {
     }
     printer.flushOutput();
     printProgress(sentCount, groupCount);
+    if (printer.getReplayedCount() > 0) {
+      System.err.printf(
+          "%d of %d groups were submitted before, and placed NO NEW ORDER: their stored outcomes are marked \"replayed\".%n",
+          printer.getReplayedCount(), sentCount);
+    }
     if (stopped) {
       System.err.println(
           "An UNKNOWN group may have traded. Repeat the command: no ID trades twice.");

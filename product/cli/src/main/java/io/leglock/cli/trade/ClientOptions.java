@@ -18,7 +18,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options with which a command reaches a cluster as a trader. */
-final class ClientOptions {
+public final class ClientOptions {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
   @Option(
@@ -33,8 +33,12 @@ final class ClientOptions {
     return config.markets() == null ? Markets.of(config.toCatalog(), Map.of()) : null;
   }
 
+  public ClusterDirectory getDirectory() {
+    return cluster.getDirectory();
+  }
+
   /** Waits for the cluster, so that connecting uses none of a group's start timeout. */
-  LeglockClient connectClient() throws IOException {
+  public LeglockClient connectClient() throws IOException {
     ClusterDirectory directory = cluster.getDirectory();
     String token = tokenFile == null ? System.getenv("LEGLOCK_TOKEN") : Files.readString(tokenFile);
     LeglockClient client =
@@ -50,7 +54,7 @@ final class ClientOptions {
     }
   }
 
-  static <T> T awaitReply(CompletableFuture<T> reply) {
+  public static <T> T awaitReply(CompletableFuture<T> reply) {
     try {
       return reply.join();
     } catch (CompletionException e) {

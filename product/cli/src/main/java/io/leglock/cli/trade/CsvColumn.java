@@ -16,6 +16,7 @@ enum CsvColumn {
   SIDE("side", Kind.REQUIRED, "side"),
   QUANTITY("quantity", Kind.REQUIRED, "quantity|qty"),
   LIMIT_PRICE("limitPrice", Kind.REQUIRED, "limitprice"),
+  TRADE_DATE("tradeDate", Kind.OPTIONAL, "tradedate"),
   TIMEOUT_MS("timeoutMs", Kind.OPTIONAL, "timeoutms"),
   LEG_COUNT("legCount", Kind.OPTIONAL, "legcount"),
   ORDER_TYPE("orderType", Kind.OPTIONAL, "ordertype|ordtype", "LIMIT|LMT"),

@@ -6,6 +6,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
 import java.io.IOException;
 import java.io.Reader;
@@ -80,8 +81,13 @@ final class CsvGroupReader {
       if (!groupRows.isEmpty() && !groupRows.get(0).id().equals(row.id())) {
         if (groupRows.get(0).id().text().equals(row.id().text()) && row.legCount() == 0) {
           throw new InvalidGroupException(
-              "line %d: group \"%.80s\" changes its account: for two groups, use two IDs or a legCount column"
-                  .formatted(row.lineNumber(), row.id().text()));
+              "line %d: group \"%.80s\" changes its %s: for two groups, use two IDs or a legCount column"
+                  .formatted(
+                      row.lineNumber(),
+                      row.id().text(),
+                      groupRows.get(0).id().account() == row.id().account()
+                          ? "tradeDate"
+                          : "account"));
         }
         finishGroup();
       }
@@ -143,9 +149,11 @@ final class CsvGroupReader {
       Leg leg = TextFields.parseLeg(legCells, header.separator() == ',', markets);
       header.validateValues(cells, leg, markets);
       String maxNetCost = header.getCell(cells, CsvColumn.MAX_NET_COST);
+      String tradeDate = header.getCell(cells, CsvColumn.TRADE_DATE);
       return new LegRow(
           lineNumber,
-          new GroupId(markets.parseAccount(header.getCell(cells, CsvColumn.ACCOUNT)), id),
+          new GroupId(markets.parseAccount(header.getCell(cells, CsvColumn.ACCOUNT)), id)
+              .withTradeDate(tradeDate.isEmpty() ? null : TradeDates.parseDate(tradeDate)),
           leg,
           parseOptionalCell(cells, CsvColumn.TIMEOUT_MS, GroupRequest.MAX_TIMEOUT_MS),
           parseOptionalCell(cells, CsvColumn.LEG_COUNT, Group.MAX_LEG_COUNT),
@@ -168,7 +176,8 @@ final class CsvGroupReader {
     try {
       // IDs that differ only in letter case are more likely one mistyped group than two groups.
       GroupId foldedId =
-          new GroupId(first.id().account(), first.id().text().toLowerCase(Locale.ROOT));
+          new GroupId(first.id().account(), first.id().text().toLowerCase(Locale.ROOT))
+              .withTradeDate(first.id().tradeDate());
       if (!finishedIdHashes.add(foldedId.computeHash())) {
         throw new InvalidGroupException(
             "group \""

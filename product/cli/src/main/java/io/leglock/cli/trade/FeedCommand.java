@@ -3,10 +3,12 @@ package io.leglock.cli.trade;
 import io.leglock.client.FeedBatch;
 import io.leglock.client.LeglockClient;
 import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,6 +21,7 @@ public final class FeedCommand implements Callable<Integer> {
   private static final int POLL_INTERVAL_MS = 100;
 
   @Mixin private ClientOptions options = new ClientOptions();
+  @Mixin private TradeDateOption tradeDate = new TradeDateOption();
 
   @Option(
       names = "--cursor-file",
@@ -29,16 +32,24 @@ public final class FeedCommand implements Callable<Integer> {
   @Option(names = "--follow", description = "Keeps waiting for new outcomes.")
   private boolean follow;
 
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description = "Omits the outcomes decided before this time, such as 2027-01-08T14:30:00Z.")
+  private @Nullable String since;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     String cursor =
         cursorFile == null || Files.notExists(cursorFile)
             ? LeglockClient.FIRST_CURSOR
             : Files.readString(cursorFile).strip();
+    Instant sinceTime = since == null ? null : FieldChecks.parseTime("--since", since);
     try (LeglockClient client = options.connectClient()) {
       ResultPrinter printer = new ResultPrinter(client);
       while (true) {
-        FeedBatch batch = ClientOptions.awaitReply(client.readFeed(cursor));
+        FeedBatch batch =
+            ClientOptions.awaitReply(client.readFeed(cursor, sinceTime, tradeDate.parseDate()));
         for (FinalGroup entry : batch.groups()) {
           printer.printGroup(entry.group(), entry.outcome());
         }

@@ -17,6 +17,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class GroupSpool implements AutoCloseable {
   private static final int PROGRESS_GROUP_COUNT = 250_000;
 
   private final Markets markets;
+  private final @Nullable LocalDate tradeDate;
   private final Duration defaultTimeout;
   private final FileChannel file;
   private final DataOutputStream out;
@@ -33,8 +35,10 @@ final class GroupSpool implements AutoCloseable {
   private @Nullable DataInputStream in;
   private int groupCount;
 
-  GroupSpool(Markets markets, Duration defaultTimeout) throws IOException {
+  GroupSpool(Markets markets, @Nullable LocalDate tradeDate, Duration defaultTimeout)
+      throws IOException {
     this.markets = markets;
+    this.tradeDate = tradeDate;
     this.defaultTimeout = defaultTimeout;
     file =
         FileChannel.open(
@@ -56,7 +60,7 @@ final class GroupSpool implements AutoCloseable {
     }
     encoder
         .clear()
-        .write(request.group())
+        .write(applyTradeDate(request.group()))
         .writeLong(Objects.requireNonNullElse(request.timeout(), defaultTimeout).toMillis());
     try {
       out.writeShort(encoder.getLength());
@@ -86,5 +90,14 @@ final class GroupSpool implements AutoCloseable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private Group applyTradeDate(Group group) {
+    LocalDate ownDate = group.id().tradeDate();
+    if (tradeDate != null && ownDate != null && !ownDate.equals(tradeDate)) {
+      throw new InvalidGroupException(
+          "tradeDate " + ownDate + " differs from --trade-date " + tradeDate);
+    }
+    return tradeDate == null ? group : group.withTradeDate(tradeDate);
   }
 }

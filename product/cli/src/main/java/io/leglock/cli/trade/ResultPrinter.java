@@ -11,6 +11,7 @@ import io.leglock.protocol.market.Markets;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -24,25 +25,29 @@ final class ResultPrinter {
 
   private final LeglockClient client;
   private Markets markets;
+  private long replayedCount;
 
   ResultPrinter(LeglockClient client) throws IOException {
+    // Unlike System.out, this stream reports a closed pipe or a full disk.
+    this(client, new FileOutputStream(FileDescriptor.out));
+  }
+
+  ResultPrinter(LeglockClient client, OutputStream stream) throws IOException {
     this.client = client;
     markets = ClientOptions.awaitReply(client.getMarkets());
 
-    // Unlike System.out, this stream reports a closed pipe or a full disk.
-    out = GroupJson.FACTORY.createGenerator(new FileOutputStream(FileDescriptor.out));
+    out = GroupJson.FACTORY.createGenerator(stream);
     out.setRootValueSeparator(null);
   }
 
   void printResult(GroupResult result) throws IOException {
     countsByStatus.merge(result.status(), 1L, Long::sum);
     if (result.errorCode() == null) {
-      printGroup(Objects.requireNonNull(result.group()), result.outcome());
+      printGroup(Objects.requireNonNull(result.group()), result.outcome(), result.replayed());
       return;
     }
     out.writeStartObject();
-    out.writeStringField("id", result.id().text());
-    out.writeStringField("account", markets.formatAccount(result.id().account()));
+    GroupJson.writeId(out, result.id(), markets);
     out.writeStringField("status", result.status().name());
     out.writeStringField("reason", result.detail());
     out.writeStringField("reasonCode", result.errorCode().name());
@@ -51,11 +56,22 @@ final class ResultPrinter {
   }
 
   void printGroup(Group group, @Nullable Outcome outcome) throws IOException {
+    printGroup(group, outcome, /* replayed= */ false);
+  }
+
+  private void printGroup(Group group, @Nullable Outcome outcome, boolean replayed)
+      throws IOException {
     if (!markets.hasDefinitions(group)) {
       markets = ClientOptions.awaitReply(client.getMarkets());
       markets.validateGroup(group);
     }
-    GroupJson.writeStatus(out, group, outcome, markets);
+    out.writeStartObject();
+    if (replayed) {
+      replayedCount++;
+      out.writeBooleanField("replayed", true);
+    }
+    GroupJson.writeStatusFields(out, group, outcome, markets);
+    out.writeEndObject();
     out.writeRaw('\n');
   }
 
@@ -67,6 +83,10 @@ final class ResultPrinter {
     return countsByStatus.entrySet().stream()
         .map(entry -> entry.getValue() + " " + entry.getKey())
         .collect(Collectors.joining(", "));
+  }
+
+  long getReplayedCount() {
+    return replayedCount;
   }
 
   int getExitCode() {

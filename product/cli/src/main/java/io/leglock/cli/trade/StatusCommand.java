@@ -14,6 +14,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "status", description = "Prints the status and the fills of a group as JSON.")
 public final class StatusCommand implements Callable<Integer> {
   @Mixin private ClientOptions options = new ClientOptions();
+  @Mixin private TradeDateOption tradeDate = new TradeDateOption();
 
   @Option(
       names = "--account",
@@ -29,7 +30,7 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (LeglockClient client = options.connectClient()) {
       Markets markets = ClientOptions.awaitReply(client.getMarkets());
-      GroupId groupId = markets.createId(account, id);
+      GroupId groupId = markets.createId(account, id).withTradeDate(tradeDate.parseDate());
       markets.getCatalog().validateId(groupId);
       ResultPrinter printer = new ResultPrinter(client);
       printer.printResult(client.getStatus(groupId).join());

@@ -34,6 +34,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class SubmitCommand implements Callable<Integer> {
   @Mixin private ClientOptions options = new ClientOptions();
+  @Mixin private TradeDateOption tradeDate = new TradeDateOption();
 
   @Parameters(
       arity = "0..1",
@@ -97,7 +98,8 @@ public final class SubmitCommand implements Callable<Integer> {
 
   /** Without {@code client}, prints the groups. */
   private int processInput(Markets markets, @Nullable LeglockClient client) throws IOException {
-    try (GroupSpool spool = new GroupSpool(markets, Duration.ofMillis(timeoutMs))) {
+    try (GroupSpool spool =
+        new GroupSpool(markets, tradeDate.parseDate(), Duration.ofMillis(timeoutMs))) {
       readInput(spool, markets);
       if (client == null) {
         printGroups(spool, markets);

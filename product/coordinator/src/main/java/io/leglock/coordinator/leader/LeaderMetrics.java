@@ -24,7 +24,12 @@ public final class LeaderMetrics {
   private static final Map<ErrorCode, List<String>> CAUSES_BY_CODE =
       Map.of(
           ErrorCode.OVERLOADED,
-              List.of("LOG_DELAYED", "SHARD_CONGESTED", "VENUE_NO_BUDGET", "VENUE_CONGESTED"),
+              List.of(
+                  "LOG_DELAYED",
+                  "SHARD_CONGESTED",
+                  "VENUE_NO_BUDGET",
+                  "VENUE_CONGESTED",
+                  "TRADE_DATE_CLOSING"),
           ErrorCode.VENUE_UNAVAILABLE, List.of("VENUE_SLOW"),
           ErrorCode.RATE_LIMITED, List.of("FAIR_SHARE"),
           ErrorCode.DISK_FULL, List.of("TRADE_DATE_LIMIT"));

@@ -1,6 +1,7 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FillTotal;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
@@ -8,10 +9,14 @@ import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 import quickfix.field.Account;
 import quickfix.field.AvgPx;
 import quickfix.field.CumQty;
@@ -29,6 +34,8 @@ import quickfix.field.OrderQty;
 import quickfix.field.Price;
 import quickfix.field.Symbol;
 import quickfix.field.Text;
+import quickfix.field.TradeDate;
+import quickfix.field.TransactTime;
 
 /** Builds the ExecutionReports that lists, multileg orders and drop copies share. */
 final class ExecutionReports {
@@ -50,7 +57,7 @@ final class ExecutionReports {
     for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {
       Leg leg = group.legs().get(legIndex);
       if (outcome.abortReason() != null) {
-        OutgoingMessage report = createLegReport(group, legIndex, 0, markets);
+        OutgoingMessage report = createLegReport(group, outcome, legIndex, 0, markets);
         report.addString(Text.FIELD, markets.formatReason(outcome.abortReason()));
         addState(report, ExecType.CANCELED, OrdStatus.CANCELED, BigDecimal.ZERO, FillTotal.ZERO);
         addReferences.accept(report, legIndex);
@@ -61,7 +68,8 @@ final class ExecutionReports {
         if (fill.legIndex() == legIndex) {
           total = total.addFill(fill);
           BigDecimal leavesQuantity = markets.getQuantity(leg).subtract(total.quantity());
-          OutgoingMessage report = createLegReport(group, legIndex, total.fillCount(), markets);
+          OutgoingMessage report =
+              createLegReport(group, outcome, legIndex, total.fillCount(), markets);
           report.addDecimal(LastQty.FIELD, fill.getQuantity());
           report.addDecimal(LastPx.FIELD, fill.getPrice());
           report.addString(LastMkt.FIELD, markets.formatVenue(leg.venue()));
@@ -82,10 +90,17 @@ final class ExecutionReports {
    * @param legNumber from 1, or 0 for the whole group
    */
   static OutgoingMessage createOutcomeReport(
-      GroupId id, int legNumber, int fillNumber, Markets markets) {
+      GroupId id, Outcome outcome, int legNumber, int fillNumber, Markets markets) {
     String account = markets.formatAccount(id.account());
     String orderId = account + ":" + id.text() + ":" + legNumber;
     OutgoingMessage report = new OutgoingMessage(MsgType.EXECUTION_REPORT);
+    LocalDate tradeDate = id.tradeDate();
+    if (tradeDate != null) {
+      String date = tradeDate.format(DateTimeFormatter.BASIC_ISO_DATE);
+      orderId += "@" + date;
+      report.addString(TradeDate.FIELD, date);
+    }
+    addTransactTime(report, outcome.getDecidedAt());
     report.addString(OrderID.FIELD, orderId);
     report.addString(ExecID.FIELD, orderId + ":" + fillNumber);
     report.addString(Account.FIELD, account);
@@ -96,6 +111,7 @@ final class ExecutionReports {
   static OutgoingMessage createEcho(OrderEcho order, String text) {
     OutgoingMessage report = new OutgoingMessage(MsgType.EXECUTION_REPORT);
     order.addFields(report);
+    addTransactTime(report, Instant.now());
     report.addString(OrderID.FIELD, "NONE");
     report.addString(ExecID.FIELD, "R" + Long.toHexString(ThreadLocalRandom.current().nextLong()));
     report.addString(Text.FIELD, text);
@@ -118,6 +134,13 @@ final class ExecutionReports {
     return report;
   }
 
+  /** An outcome of release 0.1.0 has no {@code time}. */
+  static void addTransactTime(OutgoingMessage report, @Nullable Instant time) {
+    if (time != null) {
+      report.addString(TransactTime.FIELD, OutgoingMessage.formatTime(time));
+    }
+  }
+
   static void addState(
       OutgoingMessage report,
       char executionType,
@@ -128,13 +151,14 @@ final class ExecutionReports {
     report.addChar(OrdStatus.FIELD, orderStatus);
     report.addDecimal(LeavesQty.FIELD, leavesQuantity);
     report.addDecimal(CumQty.FIELD, total.quantity());
-    report.addString(AvgPx.FIELD, total.formatAveragePrice());
+    report.addDecimal(AvgPx.FIELD, total.computeAveragePrice());
   }
 
   private static OutgoingMessage createLegReport(
-      Group group, int legIndex, int fillNumber, Markets markets) {
+      Group group, Outcome outcome, int legIndex, int fillNumber, Markets markets) {
     Leg leg = group.legs().get(legIndex);
-    OutgoingMessage report = createOutcomeReport(group.id(), legIndex + 1, fillNumber, markets);
+    OutgoingMessage report =
+        createOutcomeReport(group.id(), outcome, legIndex + 1, fillNumber, markets);
     report.addString(Symbol.FIELD, markets.formatSymbol(leg));
     report.addString(
         SIDE_TAG,

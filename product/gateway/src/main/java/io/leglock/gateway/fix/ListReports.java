@@ -1,6 +1,7 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FillTotal;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.market.Markets;
@@ -149,6 +150,9 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
           markets.getQuantity(group.legs().get(legIndex)),
           FillTotal.sumLegFills(fills, legIndex));
     }
+    if (outcome != null) {
+      ExecutionReports.addTransactTime(status, outcome.getDecidedAt());
+    }
     return status;
   }
 
@@ -162,7 +166,7 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
         switch (code) {
           case NOT_FOUND -> BusinessRejectReason.UNKNOWN_ID;
           case FORBIDDEN -> BusinessRejectReason.NOT_AUTHORIZED;
-          case INVALID, CONFLICT -> BusinessRejectReason.OTHER;
+          case INVALID, CONFLICT, TRADE_DATE_DROPPED -> BusinessRejectReason.OTHER;
           default -> BusinessRejectReason.APPLICATION_NOT_AVAILABLE;
         });
     reject.addString(Text.FIELD, ReplyTexts.sanitizeText(code + ": " + detail));
@@ -202,6 +206,6 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
     status.addDecimal(
         LeavesQty.FIELD, orderStatus == OrdStatus.PENDING_NEW ? quantity : BigDecimal.ZERO);
     status.addDecimal(CxlQty.FIELD, orderStatus == OrdStatus.CANCELED ? quantity : BigDecimal.ZERO);
-    status.addString(AvgPx.FIELD, total.formatAveragePrice());
+    status.addDecimal(AvgPx.FIELD, total.computeAveragePrice());
   }
 }

@@ -13,10 +13,12 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +33,7 @@ import quickfix.field.ListID;
 import quickfix.field.ListStatusType;
 import quickfix.field.MsgType;
 import quickfix.field.OnBehalfOfSubID;
+import quickfix.field.TradeDate;
 import quickfix.fix44.NewOrderMultileg;
 
 /**
@@ -42,6 +45,9 @@ final class ListService {
 
   /** An invalid message retains fields of unchecked length, so it counts as more requests. */
   private static final int INVALID_MESSAGE_PERMITS = 64;
+
+  /** ListTradeDate, a user-defined field, because a ListStatusRequest has no TradeDate(75). */
+  private static final int LIST_TRADE_DATE_FIELD = 20_075;
 
   private static final Duration START_TIMEOUT = ClientSettings.DEFAULT_START_TIMEOUT;
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(1);
@@ -74,7 +80,7 @@ final class ListService {
     OrderSummary list = parsed.createSummary();
     GroupId id;
     try {
-      id = parsed.readId();
+      id = parsed.readId().withTradeDate(parsed.readTradeDate());
       getMarkets().getCatalog().validateId(id);
     } catch (InvalidGroupException e) {
       return completedFuture(
@@ -93,11 +99,21 @@ final class ListService {
     }
     boolean isRepeated = !recentLists.addCopy(group, list.clientOrderIds()) || list.isResent();
     return runRequest(
-            id, 1, () -> isFresh ? client.trySubmit(group, START_TIMEOUT) : findOutcome(id, group))
+            id,
+            1,
+            () ->
+                isFresh
+                    ? client.trySubmitOnBehalfOf(grant.name(), group, START_TIMEOUT)
+                    : findOutcome(id, group))
         .thenComposeAsync(
             result -> {
               if (result.outcome() != null && getMarkets().haveSameTerms(group, result.group())) {
-                return completedFuture(createOutcome(list, group, result.outcome(), isRepeated));
+                return completedFuture(
+                    createOutcome(
+                        list,
+                        group,
+                        result.outcome(),
+                        isRepeated || result.replayed() || !isFresh));
               }
               if (result.errorCode() == ErrorCode.UNKNOWN) {
                 return completedFuture(list.reports().createUnknown(result.detail()));
@@ -119,7 +135,13 @@ final class ListService {
     String listId = request.getString(ListID.FIELD);
     GroupId id;
     try {
-      id = getMarkets().createId(getDefaultAccount(request), listId);
+      LocalDate tradeDate =
+          request
+              .getOptionalString(TradeDate.FIELD)
+              .or(() -> request.getOptionalString(LIST_TRADE_DATE_FIELD))
+              .map(TradeDates::parseDate)
+              .orElse(null);
+      id = getMarkets().createId(getDefaultAccount(request), listId).withTradeDate(tradeDate);
       getMarkets().getCatalog().validateId(id);
     } catch (InvalidGroupException e) {
       return completedFuture(
@@ -179,6 +201,15 @@ final class ListService {
     GroupId id = failure.id();
     ErrorCode code = Objects.requireNonNullElse(failure.errorCode(), ErrorCode.CONFLICT);
     String detail = code == ErrorCode.CONFLICT ? CONFLICT_DETAIL : failure.detail();
+    if (code == ErrorCode.TRADE_DATE_DROPPED) {
+      // The orders may have traded, so no ExecutionReport rejects them.
+      String type =
+          list.reports() instanceof MultilegReports
+              ? MsgType.NEW_ORDER_MULTILEG
+              : MsgType.ORDER_LIST;
+      return completedFuture(
+          List.of(ListReports.createBusinessReject(type, id.text(), code, detail)));
+    }
     boolean mayHaveEarlierCopy =
         list.isResent() || code == ErrorCode.CONFLICT || recentLists.hasCopy(id);
     if (code == ErrorCode.FORBIDDEN || (!mayHaveEarlierCopy && code != ErrorCode.INVALID)) {

@@ -1,6 +1,7 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FillTotal;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
@@ -30,7 +31,8 @@ import quickfix.field.Text;
 record MultilegReports(OrderEcho order, List<String> legRefIds) implements GroupReports {
   @Override
   public List<OutgoingMessage> createOutcome(Group group, Outcome outcome, Markets markets) {
-    OutgoingMessage summary = ExecutionReports.createOutcomeReport(group.id(), 0, 0, markets);
+    OutgoingMessage summary =
+        ExecutionReports.createOutcomeReport(group.id(), outcome, 0, 0, markets);
     order.addFields(summary);
     summary.addString(Text.FIELD, ReplyTexts.describeOutcome(outcome, markets));
     if (!outcome.isCommitted()) {
@@ -40,7 +42,7 @@ record MultilegReports(OrderEcho order, List<String> legRefIds) implements Group
     }
     FillTotal net = computeNetTotal(group, outcome, markets);
     summary.addDecimal(LastQty.FIELD, net.quantity());
-    summary.addString(LastPx.FIELD, net.formatAveragePrice());
+    summary.addDecimal(LastPx.FIELD, net.computeAveragePrice());
     ExecutionReports.addState(summary, ExecType.TRADE, OrdStatus.FILLED, BigDecimal.ZERO, net);
     List<OutgoingMessage> reports =
         new ArrayList<>(

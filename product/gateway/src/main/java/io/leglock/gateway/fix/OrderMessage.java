@@ -6,10 +6,12 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.InstrumentField;
 import io.leglock.protocol.market.Markets;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -20,6 +22,7 @@ import quickfix.field.OrigSendingTime;
 import quickfix.field.PossDupFlag;
 import quickfix.field.PossResend;
 import quickfix.field.SendingTime;
+import quickfix.field.TradeDate;
 import quickfix.field.TransactTime;
 
 /**
@@ -65,6 +68,16 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
   /** Returns the ID, which an otherwise invalid message has too. */
   abstract GroupId readId();
 
+  /** Returns the first TradeDate(75), which is part of the ID. */
+  final @Nullable LocalDate readTradeDate() {
+    for (FixFields order : listOrders()) {
+      if (order.hasTag(TradeDate.FIELD)) {
+        return TradeDates.parseDate(order.readText(TradeDate.FIELD));
+      }
+    }
+    return null;
+  }
+
   abstract void validateBody();
 
   abstract Leg readLeg(GroupId id, int legIndex);
@@ -76,6 +89,12 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
 
   final Group readGroup(GroupId id, OrderTags tags) {
     validateBody();
+    for (FixFields order : listOrders()) {
+      if (order.hasTag(TradeDate.FIELD)
+          && !TradeDates.parseDate(order.readText(TradeDate.FIELD)).equals(id.tradeDate())) {
+        throw order.createError(TradeDate.FIELD, "the same date on every order");
+      }
+    }
     tags.validateTags(message.getHeader());
     tags.validateTags(message);
     List<Leg> result = new ArrayList<>(legs.size());

@@ -83,6 +83,7 @@ import quickfix.field.TargetSubID;
 import quickfix.field.Text;
 import quickfix.field.TimeInForce;
 import quickfix.field.TotNoOrders;
+import quickfix.field.TradeDate;
 import quickfix.field.TransactTime;
 
 /**
@@ -114,6 +115,7 @@ final class OrderTags {
     // Tags that are read.
     allowTags(ListID.FIELD, TotNoOrders.FIELD, NoOrders.FIELD, ClOrdID.FIELD, Account.FIELD);
     allowTags(ExDestination.FIELD, Symbol.FIELD, Side.FIELD, OrderQty.FIELD, Price.FIELD);
+    allowTags(TradeDate.FIELD);
     allowTags(TransactTime.FIELD, NoLegs.FIELD, LegSymbol.FIELD, LegSecurityExchange.FIELD);
     allowTags(LegSide.FIELD, LegQty.FIELD, LegRatioQty.FIELD, LegPrice.FIELD, LegRefID.FIELD);
     allowTags(MAX_NET_COST_FIELD);

@@ -2,6 +2,7 @@ package io.leglock.gateway.fix;
 
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import quickfix.StringField;
@@ -19,6 +20,11 @@ public final class OutgoingMessage {
   private static final int CHECKSUM_DIGIT_COUNT = 3;
   private static final String TRAILER = "10=000\001";
 
+  private record FormattedTime(long unixTimeMs, String text) {}
+
+  /** Threads may race to set it, because the record is immutable. */
+  private static FormattedTime lastTime = new FormattedTime(Long.MIN_VALUE, "");
+
   private final StringBuilder body = new StringBuilder(TYPICAL_BODY_LENGTH);
   private final String type;
   private boolean isPossibleResend;
@@ -29,8 +35,21 @@ public final class OutgoingMessage {
   }
 
   public static String formatCurrentTime() {
-    return UtcTimestampConverter.convert(
-        LocalDateTime.now(ZoneOffset.UTC), UtcTimestampPrecision.MILLIS);
+    return formatTime(Instant.now());
+  }
+
+  /** All reports of one log entry have the same {@code time}, so the last result is reused. */
+  static String formatTime(Instant time) {
+    FormattedTime formatted = lastTime;
+    if (formatted.unixTimeMs() != time.toEpochMilli()) {
+      formatted =
+          new FormattedTime(
+              time.toEpochMilli(),
+              UtcTimestampConverter.convert(
+                  LocalDateTime.ofInstant(time, ZoneOffset.UTC), UtcTimestampPrecision.MILLIS));
+      lastTime = formatted;
+    }
+    return formatted.text();
   }
 
   public void addString(int tag, String value) {

@@ -11,7 +11,9 @@ import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.http.ApiRequest;
 import io.leglock.runtime.http.ApiResponse;
 import io.leglock.runtime.http.ProblemException;
@@ -21,13 +23,16 @@ import io.leglock.runtime.tcp.InputDelay;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Submission, status, the outcome feed and the kill switch. The client's own token covers every
@@ -86,24 +91,29 @@ final class TradingRoutes {
     Duration timeout =
         Objects.requireNonNullElse(submission.timeout(), ClientSettings.DEFAULT_START_TIMEOUT);
     return groupQuota
-        .runRequest(request.grant, () -> client.trySubmit(group, inputDelay.subtractFrom(timeout)))
+        .runRequest(
+            request.grant,
+            () ->
+                client.trySubmitOnBehalfOf(
+                    request.grant.name(), group, inputDelay.subtractFrom(timeout)))
         .thenApply(this::toResponse);
   }
 
   private CompletableFuture<ApiResponse> readStatusByPath(ApiRequest request) {
-    request.validateParameters("account");
+    request.validateParameters("account", "tradeDate");
     return readStatus(request, request.uri.path().substring(GROUPS_PATH.length() + 1));
   }
 
   /** For the IDs "." and "..", which HTTP clients remove from a path. */
   private CompletableFuture<ApiResponse> readStatusByQuery(ApiRequest request) {
-    request.validateParameters("account", "id");
+    request.validateParameters("account", "id", "tradeDate");
     return readStatus(request, request.requireParameter("id"));
   }
 
   private CompletableFuture<ApiResponse> readStatus(ApiRequest request, String idText) {
     GroupId id =
-        new GroupId(parseAccount(request.grant, request.requireParameter("account")), idText);
+        new GroupId(parseAccount(request.grant, request.requireParameter("account")), idText)
+            .withTradeDate(parseOptionalTradeDate(request));
     policy.getMarkets().getCatalog().validateId(id);
     return groupQuota
         .runRequest(request.grant, () -> client.getStatus(id))
@@ -111,18 +121,26 @@ final class TradingRoutes {
   }
 
   private CompletableFuture<ApiResponse> readFeed(ApiRequest request) {
-    request.validateParameters("account", "cursor");
+    request.validateParameters("account", "cursor", "since", "tradeDate");
     int selectedAccount = parseOptionalAccount(request);
     IntPredicate isVisible =
         selectedAccount == LeglockClient.ALL_ACCOUNTS
             ? request.grant::allowsAccount
             : account -> account == selectedAccount;
     String cursor = request.findParameter("cursor").orElse(LeglockClient.FIRST_CURSOR);
+    Instant since =
+        request
+            .findParameter("since")
+            .map(text -> FieldChecks.parseTime("since", text))
+            .orElse(null);
+    LocalDate tradeDate = parseOptionalTradeDate(request);
     // A page can have thousands of groups, so neither the client nor an event loop encodes it.
     return feedQuota.runRequest(
         request.grant,
         () ->
-            client.readFeed(cursor).thenApplyAsync(batch -> encodeFeed(batch, isVisible), workers));
+            client
+                .readFeed(cursor, since, tradeDate)
+                .thenApplyAsync(batch -> encodeFeed(batch, isVisible), workers));
   }
 
   private CompletableFuture<ApiResponse> setHalted(ApiRequest request, boolean halted) {
@@ -165,6 +183,10 @@ final class TradingRoutes {
     }
   }
 
+  private static @Nullable LocalDate parseOptionalTradeDate(ApiRequest request) {
+    return request.findParameter("tradeDate").map(TradeDates::parseDate).orElse(null);
+  }
+
   private int parseOptionalAccount(ApiRequest request) {
     return request
         .findParameter("account")
@@ -196,7 +218,8 @@ final class TradingRoutes {
     }
     Group group = Objects.requireNonNull(result.group());
     return ApiResponse.ofDeferredJson(
-        out -> GroupJson.writeStatus(out, group, result.outcome(), policy.getMarkets()));
+        out -> GroupJson.writeStatus(out, group, result.outcome(), policy.getMarkets()),
+        result.replayed() ? Map.of("idempotent-replayed", "true") : Map.of());
   }
 
   private ApiResponse encodeFeed(FeedBatch batch, IntPredicate isVisible) {

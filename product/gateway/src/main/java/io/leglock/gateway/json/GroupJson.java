@@ -17,15 +17,22 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FillTotal;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -46,6 +53,10 @@ public final class GroupJson {
           .build();
 
   private static final long MAX_AT_MICROS = Duration.ofDays(365).toNanos() / 1_000;
+
+  /** Always has three decimal places, so that times sort as text. */
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
   private GroupJson() {}
 
@@ -77,6 +88,7 @@ public final class GroupJson {
     requireToken(parser, JsonToken.START_OBJECT, "the group", "an object");
     String id = null;
     String account = null;
+    LocalDate tradeDate = null;
     List<Leg> legs = null;
     Duration timeout = null;
     Long atMicros = null;
@@ -85,13 +97,15 @@ public final class GroupJson {
       switch (field) {
         case "id" -> id = readString(parser, field);
         case "account" -> account = readString(parser, field);
+        case "tradeDate" -> tradeDate = TradeDates.parseDate(readString(parser, field));
         case "legs" -> legs = readLegs(parser, markets);
         case "timeoutMs" ->
             timeout = Duration.ofMillis(readInteger(parser, field, 1, GroupRequest.MAX_TIMEOUT_MS));
         case "maxNetCost" -> maxNetCost = readDecimal(parser, field);
         case "atMicros" -> atMicros = readInteger(parser, field, 0, MAX_AT_MICROS);
         default ->
-            throw createUnknownFieldError(field, "id, account, timeoutMs, maxNetCost or legs");
+            throw createUnknownFieldError(
+                field, "id, account, tradeDate, timeoutMs, maxNetCost or legs");
       }
     }
     Group group =
@@ -99,7 +113,8 @@ public final class GroupJson {
             requirePresent(account, "account"),
             requirePresent(id, "id"),
             requirePresent(legs, "legs"));
-    return new GroupRequest(group.withMaxNetCost(maxNetCost), timeout, atMicros);
+    return new GroupRequest(
+        group.withTradeDate(tradeDate).withMaxNetCost(maxNetCost), timeout, atMicros);
   }
 
   public static void writeRequest(JsonGenerator out, GroupRequest request, Markets markets)
@@ -108,7 +123,7 @@ public final class GroupJson {
     if (request.atMicros() != null) {
       out.writeNumberField("atMicros", request.atMicros());
     }
-    writeId(out, request.group(), markets);
+    writeId(out, request.group().id(), markets);
     if (request.timeout() != null) {
       out.writeNumberField("timeoutMs", request.timeout().toMillis());
     }
@@ -120,9 +135,17 @@ public final class GroupJson {
   public static void writeStatus(
       JsonGenerator out, Group group, @Nullable Outcome outcome, Markets markets)
       throws IOException {
-    AbortReason reason = outcome == null ? null : outcome.abortReason();
     out.writeStartObject();
-    writeId(out, group, markets);
+    writeStatusFields(out, group, outcome, markets);
+    out.writeEndObject();
+  }
+
+  /** Like {@link #writeStatus}, within an object that the caller has started. */
+  public static void writeStatusFields(
+      JsonGenerator out, Group group, @Nullable Outcome outcome, Markets markets)
+      throws IOException {
+    AbortReason reason = outcome == null ? null : outcome.abortReason();
+    writeId(out, group.id(), markets);
     if (reason == null) {
       out.writeStringField("status", outcome == null ? "PENDING" : "COMMITTED");
       out.writeNullField("reason");
@@ -134,11 +157,13 @@ public final class GroupJson {
         out.writeNumberField("reasonLegIndex", reason.legIndex());
       }
     }
+    if (outcome != null) {
+      writeProvenance(out, outcome);
+    }
     if (group.maxNetCost() != null && outcome != null && outcome.isCommitted()) {
       out.writeStringField("netCost", group.computeNetCost(outcome.fills()).toPlainString());
     }
     writeLegs(out, group, outcome == null ? List.of() : outcome.fills(), markets);
-    out.writeEndObject();
   }
 
   /** Advances to the value of the next field. A field whose value is null counts as absent. */
@@ -207,9 +232,23 @@ public final class GroupJson {
     return new InvalidGroupException(field + " is an unknown field: expected " + expected);
   }
 
-  private static void writeId(JsonGenerator out, Group group, Markets markets) throws IOException {
-    out.writeStringField("id", group.id().text());
-    out.writeStringField("account", markets.formatAccount(group.id().account()));
+  /** Writes the fields that identify a group. */
+  public static void writeId(JsonGenerator out, GroupId id, Markets markets) throws IOException {
+    out.writeStringField("id", id.text());
+    out.writeStringField("account", markets.formatAccount(id.account()));
+    if (id.epochDay() != TradeDates.NONE) {
+      out.writeStringField("tradeDate", TradeDates.formatEpochDay(id.epochDay()));
+    }
+  }
+
+  private static void writeProvenance(JsonGenerator out, Outcome outcome) throws IOException {
+    Instant decidedAt = outcome.getDecidedAt();
+    if (decidedAt != null) {
+      out.writeStringField("decidedAt", TIME_FORMAT.format(decidedAt));
+    }
+    if (outcome.getSubmittedBy() != null) {
+      out.writeStringField("submittedBy", outcome.getSubmittedBy());
+    }
   }
 
   private static void writeLegs(
@@ -237,6 +276,11 @@ public final class GroupJson {
 
   private static void writeFills(JsonGenerator out, int legIndex, List<Fill> fills)
       throws IOException {
+    FillTotal total = FillTotal.sumLegFills(fills, legIndex);
+    out.writeNumberField("filledQuantity", total.quantity());
+    if (total.fillCount() > 0) {
+      out.writeStringField("averagePrice", total.computeAveragePrice().toPlainString());
+    }
     out.writeArrayFieldStart("fills");
     for (Fill fill : fills) {
       if (fill.legIndex() == legIndex) {

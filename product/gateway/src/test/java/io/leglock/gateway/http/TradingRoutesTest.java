@@ -23,9 +23,11 @@ class TradingRoutesTest extends GatewayFixture {
                 """
             {"id": "a/b +?%", "account": "A0007", "status": "COMMITTED", "reason": null, "legs": [
               {"venue": "V00", "symbol": "S0001", "side": "BUY", "quantity": 10,
-               "limitPrice": "100.20", "fills": [{"quantity": 10, "price": "100.20"}]},
+               "limitPrice": "100.20", "filledQuantity": 10, "averagePrice": "100.20",
+                   "fills": [{"quantity": 10, "price": "100.20"}]},
               {"venue": "V03", "symbol": "S0002", "side": "SELL", "quantity": 5,
-               "limitPrice": "99.75", "fills": [{"quantity": 5, "price": "99.75"}]}]}
+               "limitPrice": "99.75", "filledQuantity": 5, "averagePrice": "99.75",
+                   "fills": [{"quantity": 5, "price": "99.75"}]}]}
             """));
     assertThat(sendGet("/v1/groups/a%2Fb%20+%3F%25?account=A0007", TRADER).body())
         .isEqualTo(response.body());

@@ -2,6 +2,7 @@ package io.leglock.checker.format;
 
 import io.leglock.checker.model.GroupKey;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,16 @@ public final class KeyCodec {
   private static final int[] HEX_VALUES =
       IntStream.range(0, 128).map("0123456789abcdef"::indexOf).toArray();
 
+  /** Precedes the trade date in the text of a dated key. No valid ID contains it. */
+  private static final char DATE_SEPARATOR = '\u001f';
+
   private KeyCodec() {}
 
   static void writeKey(GroupKey key, ByteWriter out) {
-    byte[] packed = packUuid(key.id());
+    String text = key.tradeDate() == null ? key.id() : key.id() + DATE_SEPARATOR + key.tradeDate();
+    byte[] packed = packUuid(text);
     if (packed == null) {
-      out.putVarint(2L * key.account()).putText(key.id());
+      out.putVarint(2L * key.account()).putText(text);
     } else {
       out.putVarint(2L * key.account() + 1).putSlice(packed, 0, packed.length);
     }
@@ -29,7 +34,14 @@ public final class KeyCodec {
   static GroupKey readKey(ByteReader in) {
     int header = in.readInt();
     if (header % 2 == 0) {
-      return new GroupKey(header / 2, in.readText());
+      String text = in.readText();
+      int separatorIndex = text.lastIndexOf(DATE_SEPARATOR);
+      return separatorIndex < 0
+          ? new GroupKey(header / 2, text)
+          : new GroupKey(
+              header / 2,
+              text.substring(0, separatorIndex),
+              LocalDate.parse(text.substring(separatorIndex + 1)));
     }
     ByteReader packed = in.readSlice();
     if (packed.getRemaining() != UUID_BYTE_OFFSETS.length) {

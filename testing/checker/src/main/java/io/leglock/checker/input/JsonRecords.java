@@ -12,6 +12,8 @@ import io.leglock.checker.model.RecordSink;
 import io.leglock.checker.model.Request;
 import io.leglock.checker.model.VenueEvent;
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -37,8 +39,11 @@ final class JsonRecords {
     List<LegFill> fills = new ArrayList<>();
     parseFills(line, leg.index(), fills);
     return new VenueEvent(
-        GroupKey.of(line.readText("account"), line.readText("groupId")),
-        line.readEnum("event", VenueEvent.Type.values()),
+        GroupKey.of(line.readText("account"), line.readText("groupId"))
+            .withTradeDate(parseTradeDate(line)),
+        line.readText("event").equals("DISCARDED")
+            ? VenueEvent.Type.EXPIRED
+            : line.readEnum("event", VenueEvent.Type.values()),
         leg.venue(),
         line.readOptionalInt("shard", -1),
         line.hasField("sequence") ? line.readLong("sequence") : -1,
@@ -70,7 +75,8 @@ final class JsonRecords {
       throw line.createError("answeredMicros", "at least sentMicros " + sentMicros);
     }
     return new Request(
-        GroupKey.of(line.readText("account"), line.readText("id")),
+        GroupKey.of(line.readText("account"), line.readText("id"))
+            .withTradeDate(parseTradeDate(line)),
         kind,
         line.readOptionalInt("client", 0),
         line.hasField("node") ? line.readName("node", 'C') : -1,
@@ -92,6 +98,9 @@ final class JsonRecords {
             .put("account", request.key().getAccountName())
             .put("id", request.key().getClientId())
             .put("client", request.client());
+    if (request.key().tradeDate() != null) {
+      line.put("tradeDate", request.key().tradeDate().toString());
+    }
     if (request.node() >= 0) {
       line.put("node", "C" + request.node());
     }
@@ -128,6 +137,14 @@ final class JsonRecords {
           .put("price", fill.price().toPlainString());
     }
     return line;
+  }
+
+  private static @Nullable LocalDate parseTradeDate(JsonFields line) {
+    try {
+      return line.hasField("tradeDate") ? LocalDate.parse(line.readText("tradeDate")) : null;
+    } catch (DateTimeParseException e) {
+      throw line.createError("tradeDate", "YYYY-MM-DD");
+    }
   }
 
   /** {@code request} is null for a ledger line. */

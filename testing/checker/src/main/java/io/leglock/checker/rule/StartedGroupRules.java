@@ -17,8 +17,8 @@ import java.util.Set;
  */
 final class StartedGroupRules {
   /** These refusals precede the lookup of the ID. */
-  private static final Set<String> ACCESS_ERRORS =
-      Set.of("INVALID", "UNAUTHENTICATED", "FORBIDDEN");
+  private static final Set<String> ERRORS_WITHOUT_LOOKUP =
+      Set.of("INVALID", "UNAUTHENTICATED", "FORBIDDEN", "TRADE_DATE_DROPPED");
 
   private final LockDeadlines deadlines;
   private final FaultPeriods faults;
@@ -78,7 +78,7 @@ final class StartedGroupRules {
     if (request.isSubmission()
         && isSentAfterStart(group, request)
         && request.legs().equals(legs)
-        && !ACCESS_ERRORS.contains(request.reason())
+        && !ERRORS_WITHOUT_LOOKUP.contains(request.reason())
         && !faults.affectsShard(shard, request.sentMicros(), request.answeredMicros())) {
       findings.add(
           Rule.RESUBMISSION_REFUSED,

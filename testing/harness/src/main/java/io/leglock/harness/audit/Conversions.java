@@ -25,9 +25,11 @@ public final class Conversions {
   private Conversions() {}
 
   public static GroupKey toGroupKey(GroupId id, Markets markets) {
-    return Catalog.isNamed(id.account())
-        ? GroupKey.of(markets.formatAccount(id.account()), id.text())
-        : new GroupKey(id.account(), id.text());
+    GroupKey key =
+        Catalog.isNamed(id.account())
+            ? GroupKey.of(markets.formatAccount(id.account()), id.text())
+            : new GroupKey(id.account(), id.text());
+    return key.withTradeDate(id.tradeDate());
   }
 
   /** {@code submitted} is the group of a client's leg, or null for a ledger's. */

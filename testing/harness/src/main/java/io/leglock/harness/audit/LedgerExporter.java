@@ -6,17 +6,20 @@ import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.IndexedLeg;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Contract;
 import io.leglock.protocol.market.Markets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes ledgers as JSON Lines, with one line for each leg and event. The first line of each venue
@@ -34,7 +37,8 @@ public final class LedgerExporter {
   }
 
   /** A running venue can append between the two passes, so a declared size is a lower bound. */
-  public static void exportLedgers(List<Path> ledgerDirectories, Markets markets, Writer out)
+  public static void exportLedgers(
+      List<Path> ledgerDirectories, @Nullable LocalDate tradeDate, Markets markets, Writer out)
       throws IOException {
     LedgerExporter exporter =
         new LedgerExporter(
@@ -42,12 +46,13 @@ public final class LedgerExporter {
     List<LedgerSegment> segments = LedgerSegment.listSegments(ledgerDirectories);
     for (LedgerSegment segment : segments) {
       segment.readEvents(
+          tradeDate,
           event ->
               exporter.lineCountsByVenue.merge(
                   event.venue(), (long) event.order().legs().size(), Long::sum));
     }
     for (LedgerSegment segment : segments) {
-      segment.readEvents(exporter::writeEvent);
+      segment.readEvents(tradeDate, exporter::writeEvent);
     }
     exporter.json.flush();
   }
@@ -83,6 +88,9 @@ public final class LedgerExporter {
     json.writeStringField("venue", markets.formatVenue(event.venue()));
     json.writeStringField("account", markets.formatAccount(event.order().id().account()));
     json.writeStringField("groupId", event.order().id().text());
+    if (event.order().id().epochDay() != TradeDates.NONE) {
+      json.writeStringField("tradeDate", TradeDates.formatEpochDay(event.order().id().epochDay()));
+    }
     json.writeNumberField("legIndex", leg.index());
     json.writeStringField("event", event.event().name());
     json.writeStringField("symbol", markets.formatSymbol(leg.leg()));

@@ -7,9 +7,11 @@ import io.leglock.storage.log.CorruptLogException;
 import io.leglock.storage.log.LogReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One segment of a venue's ledger. It starts with a checkpoint, so segments are read in parallel.
@@ -28,6 +30,17 @@ public record LedgerSegment(Path directory, long number) {
       }
     }
     return segments;
+  }
+
+  /** Reads the events of {@code tradeDate}, or all if that is null. */
+  void readEvents(@Nullable LocalDate tradeDate, Consumer<LedgerEvent> consumer)
+      throws IOException {
+    readEvents(
+        event -> {
+          if (tradeDate == null || tradeDate.equals(event.order().id().tradeDate())) {
+            consumer.accept(event);
+          }
+        });
   }
 
   public void readEvents(Consumer<LedgerEvent> consumer) throws IOException {

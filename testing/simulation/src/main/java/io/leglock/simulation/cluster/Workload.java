@@ -122,7 +122,7 @@ public final class Workload {
   }
 
   private void submitUnderAnyDate(Group known) {
-    Group group = new Group(known.id().withTradeDate(tradeDates.drawAnyDate()), known.legs());
+    Group group = known.withTradeDate(tradeDates.drawAnyDate());
     if (!groups.contains(group)) {
       groups.add(group);
     }

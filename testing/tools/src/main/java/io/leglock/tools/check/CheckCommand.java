@@ -41,11 +41,12 @@ public final class CheckCommand implements Callable<Integer> {
     ClusterDirectory cluster = root == null ? null : new ClusterDirectory(root);
     inputs.requireBothKinds(cluster);
     AuditSettings settings = audit.readSettings(cluster);
+    List<Path> ledgers = cluster == null ? List.of() : ClusterAudit.listLedgers(cluster);
     return report.publishReport(
         settings,
         Checker.audit(
-            inputs.openInputs(
-                cluster == null ? List.of() : ClusterAudit.listLedgers(cluster), cluster),
+            inputs.openInputs(ledgers, cluster),
+            inputs.createDateFilter(ledgers),
             settings,
             audit.getResources()),
         null);

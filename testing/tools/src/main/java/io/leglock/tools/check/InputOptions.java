@@ -1,13 +1,19 @@
 package io.leglock.tools.check;
 
 import io.leglock.checker.input.InputFiles;
+import io.leglock.checker.model.GroupKey;
 import io.leglock.checker.partition.AuditInput;
 import io.leglock.harness.audit.ClusterAudit;
+import io.leglock.participant.ledger.LedgerRetention;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -32,6 +38,22 @@ final class InputOptions {
     if (histories.isEmpty() || (ledgers.isEmpty() && cluster == null)) {
       throw new IllegalArgumentException("check needs --history, and either --ledger or --dir");
     }
+  }
+
+  /** Returns a filter without the dates that the ledgers of {@link #openInputs} have dropped. */
+  Predicate<GroupKey> createDateFilter(List<Path> ledgerDirectories) {
+    Set<LocalDate> droppedDates = new HashSet<>();
+    for (Path directory : ledgers.isEmpty() ? ledgerDirectories : List.<Path>of()) {
+      LedgerRetention.readDroppedEpochDays(directory)
+          .forEach(epochDay -> droppedDates.add(LocalDate.ofEpochDay(epochDay)));
+    }
+    if (!droppedDates.isEmpty()) {
+      System.err.println(
+          "leglock: skipping "
+              + droppedDates.size()
+              + " dropped trade dates; to audit them, pass their exports with --ledger");
+    }
+    return key -> !droppedDates.contains(key.tradeDate());
   }
 
   /** Reads {@code ledgerDirectories} unless {@code --ledger} was given. */

@@ -1,22 +1,38 @@
 package io.leglock.tools.check;
 
 import io.leglock.cli.ClusterOption;
+import io.leglock.cli.trade.ClientOptions;
+import io.leglock.cli.trade.TradeDateOption;
+import io.leglock.client.LeglockClient;
 import io.leglock.harness.audit.ClusterAudit;
 import io.leglock.harness.audit.LedgerExporter;
+import io.leglock.operations.ClusterException;
+import io.leglock.operations.ExportFile;
+import io.leglock.participant.ledger.LedgerRetention;
+import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Reads the venues' ledgers from disk. */
-@Command(name = "ledger", description = "Reads the ledgers of the venues.")
+@Command(
+    name = "ledger",
+    description = "Exports the ledgers of the venues, and drops trade dates from them.")
 public final class LedgerCommand {
   @Spec private @Nullable CommandSpec spec;
 
@@ -24,9 +40,57 @@ public final class LedgerCommand {
       name = "export",
       description =
           "Prints every ledger on this host as JSON Lines, whether the venues run or not.")
-  void exportLedgers(@Mixin ClusterOption cluster) throws IOException {
+  void exportLedgers(@Mixin ClusterOption cluster, @Mixin TradeDateOption tradeDate)
+      throws IOException {
+    List<Path> ledgers = listLocalLedgers(cluster.getDirectory());
+    try (Writer out = CheckedOutput.open(Objects.requireNonNull(spec))) {
+      LedgerExporter.exportLedgers(
+          ledgers, tradeDate.parseDate(), cluster.getDirectory().readMarkets(), out);
+    }
+  }
+
+  @Command(
+      name = "drop",
+      description =
+          "Moves a trade date that the cluster has dropped from every ledger on this host to an export.")
+  void dropTradeDate(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "DATE", description = "Such as 2027-01-08.") String dateText,
+      @Option(
+              names = "--output",
+              required = true,
+              paramLabel = "DIRECTORY",
+              description = "Receives DATE.VENUE.jsonl and its checksum file.")
+          Path outputDirectory)
+      throws IOException {
+    LocalDate date = TradeDates.parseDate(dateText);
+    try (LeglockClient client = options.connectClient()) {
+      TradeDateStatus.State state =
+          ClientOptions.awaitReply(client.listTradeDates()).getStatus(date).state();
+      if (state != TradeDateStatus.State.DROPPED) {
+        throw new ClusterException(
+            "tradeDate " + date + " is " + state + ": run `trade-date drop` first");
+      }
+    }
+    Markets markets = options.getDirectory().readMarkets();
+    for (Path ledger : listLocalLedgers(options.getDirectory())) {
+      if (!LedgerRetention.readDroppedEpochDays(ledger).contains(TradeDates.toEpochDay(date))) {
+        String fileName = date + "." + ledger.resolveSibling("").getFileName() + ".jsonl";
+        new ExportFile(outputDirectory.resolve(fileName))
+            .writeFiles(
+                out ->
+                    LedgerExporter.exportLedgers(
+                        List.of(ledger),
+                        date,
+                        markets,
+                        new OutputStreamWriter(out, StandardCharsets.UTF_8)));
+      }
+      LedgerRetention.dropTradeDate(ledger, date);
+    }
+  }
+
+  private List<Path> listLocalLedgers(ClusterDirectory directory) throws IOException {
     CommandSpec command = Objects.requireNonNull(spec);
-    ClusterDirectory directory = cluster.getDirectory();
     List<Path> ledgers = ClusterAudit.listLocalLedgers(directory);
     if (ledgers.isEmpty()) {
       throw new IOException(directory.root() + " has no ledger: no venue has run on this host");
@@ -40,8 +104,6 @@ public final class LedgerCommand {
               "leglock: only %d of %d venues have a ledger on this host%n",
               ledgers.size(), venueCount);
     }
-    try (Writer out = CheckedOutput.open(command)) {
-      LedgerExporter.exportLedgers(ledgers, directory.readMarkets(), out);
-    }
+    return ledgers;
   }
 }

@@ -1,0 +1,84 @@
+package io.leglock.operations;
+
+import io.leglock.runtime.config.AtomicFiles;
+import io.leglock.storage.disk.DurableFiles;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/** An exported file, beside a file with its SHA-256 in the format of {@code sha256sum}. */
+public record ExportFile(Path path) {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Produces the content of an export. */
+  public interface ContentWriter {
+    void writeContent(OutputStream out) throws IOException;
+  }
+
+  private record Summary(String checksumLine, long lineCount) {}
+
+  /** Durably writes both files. It never replaces other content, which may be the only copy. */
+  public void writeFiles(ContentWriter writer) throws IOException {
+    DurableFiles.createPrivateDirectories(path.toAbsolutePath().resolveSibling(""));
+    Path temporary = Files.createTempFile(path.toAbsolutePath().resolveSibling(""), ".", ".tmp");
+    try {
+      try (OutputStream out =
+          new BufferedOutputStream(Files.newOutputStream(temporary), BUFFER_BYTES)) {
+        writer.writeContent(out);
+      }
+      if (Files.exists(path) && Files.mismatch(path, temporary) >= 0) {
+        throw new ClusterException(
+            path + " exists with other content: move it, or use another directory");
+      }
+      DurableFiles.syncPath(temporary);
+      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+    AtomicFiles.writeText(getChecksumPath(), readSummary().checksumLine());
+  }
+
+  /** Returns the file's line count, or throws if it does not match its checksum. */
+  public long countVerifiedLines() throws IOException {
+    Summary summary = readSummary();
+    if (!Files.readString(getChecksumPath()).equals(summary.checksumLine())) {
+      throw new ClusterException(path + " does not match the checksum in " + getChecksumPath());
+    }
+    return summary.lineCount();
+  }
+
+  private Path getChecksumPath() {
+    return path.resolveSibling(path.getFileName() + ".sha256");
+  }
+
+  private Summary readSummary() throws IOException {
+    MessageDigest digest = createDigest();
+    long lineCount = 0;
+    byte[] buffer = new byte[BUFFER_BYTES];
+    try (InputStream in = Files.newInputStream(path)) {
+      for (int byteCount = in.read(buffer); byteCount >= 0; byteCount = in.read(buffer)) {
+        digest.update(buffer, 0, byteCount);
+        for (int index = 0; index < byteCount; index++) {
+          lineCount += buffer[index] == '\n' ? 1 : 0;
+        }
+      }
+    }
+    return new Summary(
+        HexFormat.of().formatHex(digest.digest()) + "  " + path.getFileName() + "\n", lineCount);
+  }
+
+  private static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK has no SHA-256 provider", e);
+    }
+  }
+}
