@@ -1,5 +1,7 @@
 # The Raft library
 
+Replaced by [an own core](raft-core.md).
+
 ## Problem
 
 A shard must fail over in about 200 ms, hold no election over a 150 ms disk stall, share one fsync with the other

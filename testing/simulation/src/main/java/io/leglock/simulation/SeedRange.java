@@ -37,18 +37,12 @@ record SeedRange(long firstSeed, long seedCount) {
             }
           }
         };
-    Stream.generate(() -> CompletableFuture.runAsync(worker, SeedRange::startWorker))
+    Stream.generate(() -> CompletableFuture.runAsync(worker, task -> new Thread(task).start()))
         .limit(threadCount)
         .toList()
         .forEach(CompletableFuture::join);
     return new Summary(traceHash.get(), new TreeMap<>(counts), new TreeMap<>(violations));
   }
 
-  /**
-   * MicroRaft adds a thread group to the current one for each replica that it builds, under that
-   * group's lock. So each worker has its own; see journal/simulation.md.
-   */
-  private static void startWorker(Runnable worker) {
-    new Thread(new ThreadGroup("simulation"), worker).start();
-  }
+  
 }
