@@ -134,7 +134,8 @@ final class SimulatedNode {
       Member member = members.get(shard);
       if (member != null) {
         member.replica().setDesiredNodes(placement.nodes());
-      } else if (placement.nodes().contains(node) || (placement.initialNodes().contains(node) && !host.isRemovedFrom(shard))) {
+      } else if (placement.nodes().contains(node)
+          || (placement.initialNodes().contains(node) && !host.isRemovedFrom(shard))) {
         openReplica(shard);
       }
     }

@@ -43,6 +43,4 @@ record SeedRange(long firstSeed, long seedCount) {
         .forEach(CompletableFuture::join);
     return new Summary(traceHash.get(), new TreeMap<>(counts), new TreeMap<>(violations));
   }
-
-  
 }
