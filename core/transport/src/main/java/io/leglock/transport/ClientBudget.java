@@ -20,13 +20,26 @@ final class ClientBudget {
    */
   static final long INPUT_NS_PER_ITERATION = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /**
+   * Admission cannot refuse what it has not read. So a lasting backlog gets most of each iteration,
+   * and the longer iterations make a leader start fewer groups.
+   */
+  private static final long BACKLOG_INPUT_NS_PER_ITERATION = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private static final int MAX_BURST_ITERATIONS = 4;
+
   private final Map<String, ArrayDeque<Connection>> deferredByTokenName = new LinkedHashMap<>();
+  private long backloggedIterationCount;
   private int remainingInputBytes = INPUT_BYTES_PER_ITERATION;
   private long remainingInputNs = INPUT_NS_PER_ITERATION;
 
   /** Renews the input budget, and spends it first on the tokens that waited longest. */
   void startIteration() {
-    remainingInputNs = INPUT_NS_PER_ITERATION;
+    backloggedIterationCount = hasDeferredInput() ? backloggedIterationCount + 1 : 0;
+    remainingInputNs =
+        backloggedIterationCount > MAX_BURST_ITERATIONS
+            ? BACKLOG_INPUT_NS_PER_ITERATION
+            : INPUT_NS_PER_ITERATION;
     remainingInputBytes = INPUT_BYTES_PER_ITERATION;
     while (hasInputBudget() && hasDeferredInput()) {
       String tokenName = deferredByTokenName.keySet().iterator().next();

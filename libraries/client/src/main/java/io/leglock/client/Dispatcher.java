@@ -104,6 +104,14 @@ final class Dispatcher {
     if (request == null) {
       return;
     }
+    NodeLink sentLink = request.getSentLink();
+    if (sentLink != null && sentLink.address.equals(sender)) {
+      sentLink.trustedUntilNs = nowNs + ATTEMPT_TIMEOUT_NS / 2;
+      if (request.getAttemptCount() == 1) {
+        sentLink.highestAnsweredSequence =
+            Math.max(sentLink.highestAnsweredSequence, request.sequence);
+      }
+    }
     if (reply instanceof Redirect redirect) {
       onRedirect(links.getLink(sender), request, redirect, nowNs);
     } else if (reply instanceof Rejection rejection) {
@@ -111,10 +119,6 @@ final class Dispatcher {
     } else if (reply instanceof LeaderTiming timing && request instanceof SubmitRequest submit) {
       clientStage.recordDuration(submit.getAgeNs(nowNs) - timing.durationNs());
     } else {
-      NodeLink sentLink = request.getSentLink();
-      if (sentLink != null && sentLink.address.equals(sender)) {
-        sentLink.trustedUntilNs = nowNs + ATTEMPT_TIMEOUT_NS / 2;
-      }
       removeRequest(request);
       request.reportReply(reply, nowNs);
     }
@@ -251,15 +255,18 @@ final class Dispatcher {
     NodeLink sentLink = request.getSentLink();
     if (nowNs >= request.getDeadlineNs()) {
       failRequest(request, ErrorCode.NO_QUORUM, describeTimeout(request), nowNs);
-    } else if (sentLink != null) {
-      // A group can wait in the start queue of a healthy leader for longer than one attempt.
-      if (nowNs >= sentLink.trustedUntilNs) {
-        routes.get(request.shard).suspectLeader(sentLink);
-        links.probeLink(sentLink);
-      }
-      scheduleRetry(request, nowNs);
-    } else {
+    } else if (sentLink == null) {
       sendRequest(request, nowNs);
+    } else if (nowNs >= sentLink.trustedUntilNs) {
+      routes.get(request.shard).suspectLeader(sentLink);
+      links.probeLink(sentLink);
+      scheduleRetry(request, nowNs);
+    } else if (sentLink.highestAnsweredSequence < request.sequence) {
+      // The node is still answering earlier requests, and a retry would lengthen its backlog.
+      requests.setTimer(request, nowNs + ATTEMPT_TIMEOUT_NS);
+    } else {
+      // The attempt was lost, or its group waits in the start queue of a healthy leader.
+      scheduleRetry(request, nowNs);
     }
   }
 

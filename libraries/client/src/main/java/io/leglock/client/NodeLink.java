@@ -27,8 +27,11 @@ final class NodeLink {
   long lastHelloNs;
   long nextHelloNs;
 
-  /** Until this time, a recent result shows that the node works. */
+  /** Until this time, a recent answer shows that the node works. */
   long trustedUntilNs = Long.MIN_VALUE;
+
+  /** Of the requests whose first attempt this node has answered. */
+  long highestAnsweredSequence;
 
   /** The answer to a Hello sent before this time describes an earlier connection or sample. */
   long minHelloNs;

@@ -58,6 +58,30 @@ class ClientActorTest {
   }
 
   @Test
+  void resendsNothingWhileTheNodeAnswersEarlierRequests() {
+    Attempt earlier = submitAndWait();
+    submitAndWait();
+    fixture.advanceTime(400);
+    fixture.commitAttempt(earlier);
+    fixture.advanceTime(500);
+    assertThat(fixture.attempts).isEmpty();
+
+    fixture.advanceTime(200);
+    assertThat(fixture.attempts).hasSize(1);
+  }
+
+  @Test
+  void keepsALeaderThatAnswersLaterRequests() {
+    submitAndWait();
+    fixture.advanceTime(400);
+    fixture.commitAttempt(submitAndWait());
+    fixture.advanceTime(200);
+    fixture.submitGroup(GROUP);
+    fixture.submitGroup(GROUP);
+    assertThat(fixture.attempts).extracting(Attempt::node).containsExactly(0, 0, 0);
+  }
+
+  @Test
   void returnsALoadRefusalWithoutRetrying() {
     fixture.rejectAttempt(submitAndWait(), ErrorCode.OVERLOADED);
     assertOnlyResult(GroupStatus.REFUSED, ErrorCode.OVERLOADED);

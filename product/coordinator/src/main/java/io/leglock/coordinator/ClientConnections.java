@@ -1,5 +1,6 @@
 package io.leglock.coordinator;
 
+import io.leglock.coordinator.leader.LeaderMetrics;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
@@ -130,6 +131,8 @@ final class ClientConnections {
       if (!isPolicyExpired()) {
         catalog.validateGroup(submit.group());
         lane.policy.markets().validateDefinitions(submit.group());
+      } else {
+        LeaderMetrics.countNoQuorum(lane.getMetrics());
       }
       ShardReplica shard = findShardOrReply(requester, grant, submit.group().id());
       if (shard != null) {

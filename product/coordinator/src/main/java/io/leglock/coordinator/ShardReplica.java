@@ -3,6 +3,7 @@ package io.leglock.coordinator;
 import io.leglock.consensus.Replica;
 import io.leglock.consensus.ReplicaHost;
 import io.leglock.consensus.ReplicatedStateMachine;
+import io.leglock.coordinator.leader.LeaderMetrics;
 import io.leglock.coordinator.leader.ShardLeader;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
@@ -129,6 +130,9 @@ final class ShardReplica implements ReplicatedStateMachine {
       ShardLeader localLeader = getLeaderOrRedirect(requester);
       if (localLeader != null) {
         localLeader.submitGroup(requester, submit);
+      } else if (getRemoteLeaderNode() < 0) {
+        // The client retries, and reports NO_QUORUM at its timeout.
+        LeaderMetrics.countNoQuorum(lane.getMetrics());
       }
     } else if (lane.policy.markets().haveSameTerms(archived.group(), submit.group())) {
       requester.sendOutcome(archived.outcome());

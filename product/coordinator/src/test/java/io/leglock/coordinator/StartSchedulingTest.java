@@ -7,6 +7,7 @@ import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Vote;
 import java.util.List;
@@ -60,12 +61,18 @@ class StartSchedulingTest {
 
     advanceIdleShard(30);
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
-    assertThat(
-            script
-                .lane
-                .getMetrics()
-                .getCounter("groups_refused", "reason", "OVERLOADED", "cause", "VENUE_NO_BUDGET"))
-        .hasValue(1);
+    assertThat(getRefusalCount("OVERLOADED", "VENUE_NO_BUDGET")).isOne();
+  }
+
+  @Test
+  void deposedLeaderRedirectsItsBacklogAndCountsNewGroupsAsNoQuorum() {
+    setWindowLimit(1);
+    submitGroups(1, 1);
+    script.shard.onLeadershipLost();
+    assertThat(script.takeMessages(ScriptedShard.CLIENT)).containsExactly(new Redirect(1, 0, -1));
+
+    submitGroups(1, 1);
+    assertThat(getRefusalCount("NO_QUORUM", "NO_QUORUM")).isOne();
   }
 
   @Test
@@ -146,6 +153,14 @@ class StartSchedulingTest {
 
     submitGroups(1, 10);
     assertThat(takeStartedAccounts()).hasSize(10);
+  }
+
+  private long getRefusalCount(String reason, String cause) {
+    return script
+        .lane
+        .getMetrics()
+        .getCounter("groups_refused", "reason", reason, "cause", cause)
+        .get();
   }
 
   private void submitGroups(int account, int count) {

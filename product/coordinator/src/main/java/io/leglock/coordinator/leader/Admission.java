@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
   private static final int MAX_REQUESTERS_PER_GROUP = 64;
   private static final Refusal HALTED = new Refusal(ErrorCode.HALTED, "the kill switch is on");
-  static final Refusal START_TIMEOUT =
+  private static final Refusal START_TIMEOUT =
       new Refusal(ErrorCode.START_TIMEOUT, "timeoutMs passed before the group could start");
   private static final Refusal DISK_FULL =
       new Refusal(ErrorCode.DISK_FULL, "the shard leader is low on disk space");
@@ -105,6 +105,9 @@ final class Admission {
   /** While admission is suspended, clients keep their new groups for the next leader. */
   void setSuspended(boolean suspended) {
     this.suspended = suspended;
+    if (suspended) {
+      scheduler.endAllWaits();
+    }
   }
 
   void onOutcome(Group group, Outcome outcome) {
@@ -116,9 +119,6 @@ final class Admission {
 
   /** {@code tickDelayNs} is how late the leader's timer ran. */
   void poll(long tickDelayNs) {
-    if (suspended) {
-      scheduler.endAllWaits();
-    }
     floodDetector.poll(lane.getNowNs());
     scheduler.poll(tickDelayNs);
   }
@@ -193,7 +193,7 @@ final class Admission {
    */
   private void refuseAttempt(Attempt attempt, Refusal refusal) {
     boolean canLog =
-        scheduler.countOpenGroups() <= ShardState.MAX_OPEN_GROUPS
+        attempts.size() <= ShardState.MAX_OPEN_GROUPS
             && rollbackDetector.hasVerifiedVenue(attempt)
             && tradeDates.findRefusal(attempt.group.id()) == null
             && lane.hasDiskSpace()

@@ -41,6 +41,10 @@ final class Attempt {
   boolean isInherited;
 
   long receivedNs;
+
+  /** Orders the attempts that wait to start. */
+  long arrivalIndex;
+
   long admittedNs;
 
   long startDeadlineNs;

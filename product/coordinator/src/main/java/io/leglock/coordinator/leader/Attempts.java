@@ -16,8 +16,26 @@ final class Attempts {
   private final Map<GroupId, Attempt> attemptsById = new HashMap<>();
   private final SequenceMap<Attempt> attemptsBySequence = new SequenceMap<>();
 
+  /** Apart from the others, so that no scan of the open groups pays for a long start queue. */
+  private final Map<GroupId, Attempt> waitingAttemptsById = new HashMap<>();
+
   void add(Attempt attempt) {
     attemptsById.put(attempt.group.id(), attempt);
+  }
+
+  /** Until {@link #endWait}, only {@link #findById} returns {@code attempt}. */
+  void startWait(Attempt attempt) {
+    remove(attempt);
+    waitingAttemptsById.put(attempt.group.id(), attempt);
+  }
+
+  void endWait(Attempt attempt) {
+    waitingAttemptsById.remove(attempt.group.id());
+    add(attempt);
+  }
+
+  int getWaitingCount() {
+    return waitingAttemptsById.size();
   }
 
   /** Links the attempt with the ID of {@code open} to that replicated state, and returns it. */
@@ -36,7 +54,8 @@ final class Attempts {
   }
 
   @Nullable Attempt findById(GroupId id) {
-    return attemptsById.get(id);
+    Attempt attempt = attemptsById.get(id);
+    return attempt != null ? attempt : waitingAttemptsById.get(id);
   }
 
   @Nullable Attempt findBySequence(long sequence) {

@@ -49,6 +49,16 @@ final class BookContention {
     book.conflictCount++;
   }
 
+  /** A deferral spends a part of the lease, so each expiry that it may cause cancels a conflict. */
+  void recordExpiredDeferral(Group group) {
+    for (Leg leg : group.legs()) {
+      Book book = books.get(toBookKey(leg));
+      if (book != null) {
+        book.conflictCount = Math.max(0, book.conflictCount - 1);
+      }
+    }
+  }
+
   /** Counts the legs of {@code attempt}, and returns its most contended participant, or -1. */
   int recordAttempt(Attempt attempt) {
     int participant = -1;

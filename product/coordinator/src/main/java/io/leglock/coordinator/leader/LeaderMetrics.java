@@ -67,12 +67,17 @@ public final class LeaderMetrics {
     }
     for (ErrorCode code : ErrorCode.values()) {
       if (code.isRefusal()) {
-        series.getRefusalCounter(code, code.name());
+        getRefusalCounter(metrics, code, code.name());
       }
     }
     CAUSES_BY_CODE.forEach(
-        (code, causes) -> causes.forEach(cause -> series.getRefusalCounter(code, cause)));
+        (code, causes) -> causes.forEach(cause -> getRefusalCounter(metrics, code, cause)));
     IntStream.range(0, venueCount).forEach(series::getVenueFailureCounter);
+  }
+
+  /** Counts a submission that reached no leader. */
+  public static void countNoQuorum(Metrics metrics) {
+    getRefusalCounter(metrics, ErrorCode.NO_QUORUM, ErrorCode.NO_QUORUM.name()).incrementAndGet();
   }
 
   void countOutcome(Outcome outcome, long latencyNs) {
@@ -110,7 +115,8 @@ public final class LeaderMetrics {
 
   void countRefusal(Refusal refusal) {
     refusalsByCause
-        .computeIfAbsent(refusal.cause(), cause -> getRefusalCounter(refusal.code(), cause))
+        .computeIfAbsent(
+            refusal.cause(), cause -> getRefusalCounter(metrics, refusal.code(), cause))
         .incrementAndGet();
     countVenueFailure(refusal.venue());
   }
@@ -133,7 +139,7 @@ public final class LeaderMetrics {
     return metrics.getCounter("groups_aborted", "reason", code.name());
   }
 
-  private AtomicLong getRefusalCounter(ErrorCode code, String cause) {
+  private static AtomicLong getRefusalCounter(Metrics metrics, ErrorCode code, String cause) {
     return metrics.getCounter("groups_refused", "reason", code.name(), "cause", cause);
   }
 

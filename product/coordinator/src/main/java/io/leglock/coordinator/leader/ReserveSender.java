@@ -90,8 +90,13 @@ final class ReserveSender {
     return true;
   }
 
-  void recordRefusal(Attempt attempt, AbortReason refusal) {
-    contention.recordRefusal(attempt.group, refusal);
+  void recordAbort(Attempt attempt, AbortReason reason) {
+    contention.recordRefusal(attempt.group, reason);
+    if (reason.code() == AbortCode.LEASE_EXPIRED
+        && attempt.deferredParticipant >= 0
+        && (attempt.yesVoteMask | (1 << attempt.deferredParticipant)) == attempt.getFullMask()) {
+      contention.recordExpiredDeferral(attempt.group);
+    }
   }
 
   void poll() {

@@ -270,7 +270,10 @@ public final class ShardLeader implements GroupListener {
       handover.poll();
     }
     log.poll();
-    boolean isIdle = attempts.size() == 0 && log.isEmpty() && !handover.isInProgress();
+    boolean isIdle =
+        attempts.size() + attempts.getWaitingCount() == 0
+            && log.isEmpty()
+            && !handover.isInProgress();
     pollDeadlineNs = isIdle ? Math.max(nextTickNs, nextHeartbeatNs) : nextTickNs;
     return pollDeadlineNs;
   }
@@ -291,6 +294,7 @@ public final class ShardLeader implements GroupListener {
   public void close() {
     context.state().setListener(GroupListener.NONE);
     metrics.setGauges(0, 0, 0);
+    admission.setSuspended(true);
     for (Attempt attempt : attempts.getAll()) {
       if (attempt.proposal == Proposal.NONE) {
         admission.redirectRequesters(attempt);

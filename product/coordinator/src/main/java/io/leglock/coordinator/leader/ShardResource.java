@@ -6,7 +6,6 @@ import io.leglock.coordinator.session.StartRateLimit;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The capacity of the leader's own thread, log and memory. */
@@ -17,6 +16,9 @@ final class ShardResource implements Resource {
   private static final long MAX_USUAL_LOG_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long LOG_AVERAGING_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Refusals and reads alone can saturate the thread, which must not stop all trading. */
+  private static final int MIN_STARTS_PER_MS = 8;
+
   /** A longer tick is a pause, which says little about the load. */
   private static final long MAX_TICK_NS = TimeUnit.MILLISECONDS.toNanos(8);
 
@@ -24,7 +26,7 @@ final class ShardResource implements Resource {
 
   private static final Refusal LOG_DELAYED =
       new Refusal(ErrorCode.OVERLOADED, "the shard's log is delayed", "LOG_DELAYED");
-  private static final Refusal SHARD_CONGESTED =
+  static final Refusal SHARD_CONGESTED =
       new Refusal(ErrorCode.OVERLOADED, "the shard is at its capacity", "SHARD_CONGESTED");
   private static final Refusal SHARD_FULL =
       new Refusal(
@@ -32,18 +34,20 @@ final class ShardResource implements Resource {
 
   private final ShardContext context;
   private final CommandLog log;
-  private final IntSupplier openGroupCount;
+  private final Attempts attempts;
   private final StartRateLimit rateLimit;
   private double usualLogDelayNs;
   private double meanTickDelayNs;
   private long lastPollNs;
 
-  ShardResource(ShardContext context, CommandLog log, IntSupplier openGroupCount) {
+  ShardResource(ShardContext context, CommandLog log, Attempts attempts) {
     this.context = context;
     this.log = log;
-    this.openGroupCount = openGroupCount;
+    this.attempts = attempts;
     this.lastPollNs = context.lane().getNowNs();
-    this.rateLimit = new StartRateLimit(context.lane().getSettings().getLeaseNs(), lastPollNs);
+    this.rateLimit =
+        new StartRateLimit(
+            MIN_STARTS_PER_MS, context.lane().getSettings().getLeaseNs(), lastPollNs);
   }
 
   @Override
@@ -52,7 +56,7 @@ final class ShardResource implements Resource {
         || context.archive().isBacklogged()) {
       return LOG_DELAYED;
     }
-    if (openGroupCount.getAsInt() >= ShardState.MAX_OPEN_GROUPS) {
+    if (attempts.size() >= ShardState.MAX_OPEN_GROUPS) {
       return SHARD_FULL;
     }
     return rateLimit.allowsStart(priority) ? null : SHARD_CONGESTED;

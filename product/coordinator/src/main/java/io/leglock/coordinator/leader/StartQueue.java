@@ -2,10 +2,10 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.session.Priority;
 import io.leglock.protocol.message.client.ErrorCode;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Comparator;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of one priority that wait for one resource. The newest starts first, because it can
@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class StartQueue {
   private static final int CAPACITY = 32_768;
+  private static final int FLOOD_CAPACITY = 2_048;
   private static final long MAX_BACKLOG_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long RECOVERY_NS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final Refusal FAIR_SHARE =
@@ -25,10 +26,17 @@ final class StartQueue {
           "the account exceeds its share of a full shard or venue",
           "FAIR_SHARE");
 
-  private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
+  private static final Comparator<Attempt> BY_ARRIVAL =
+      Comparator.comparingLong(attempt -> attempt.arrivalIndex);
+  private static final Comparator<Attempt> BY_DEADLINE =
+      Comparator.comparingLong(attempt -> attempt.startDeadlineNs);
+
+  private final TreeSet<Attempt> attempts = new TreeSet<>(BY_ARRIVAL);
+  private final TreeSet<Attempt> attemptsByDeadline =
+      new TreeSet<>(BY_DEADLINE.thenComparing(BY_ARRIVAL));
   private final Resource resource;
   private final Priority priority;
-  private Refusal lastShortage = Admission.START_TIMEOUT;
+  private Refusal lastShortage = ShardResource.SHARD_CONGESTED;
   private long lastEmptyNs;
   private long closedUntilNs = Long.MIN_VALUE;
 
@@ -39,10 +47,10 @@ final class StartQueue {
 
   /** Returns whether a new group may wait here. */
   boolean requestEntry(long nowNs) {
-    updateShortage();
     boolean isOverloaded =
         nowNs < closedUntilNs
-            || attempts.size() >= CAPACITY
+            || attempts.size()
+                >= (priority == Priority.FLOODING_ACCOUNT ? FLOOD_CAPACITY : CAPACITY)
             || (!attempts.isEmpty() && nowNs - lastEmptyNs > MAX_BACKLOG_NS);
     if (isOverloaded) {
       closedUntilNs = nowNs + RECOVERY_NS;
@@ -53,17 +61,22 @@ final class StartQueue {
   void addAttempt(Attempt attempt, long nowNs) {
     if (attempts.isEmpty()) {
       lastEmptyNs = nowNs;
+      updateShortage();
     }
     attempts.add(attempt);
+    attemptsByDeadline.add(attempt);
   }
 
   Priority getPriority() {
     return priority;
   }
 
-  /** Returns whether an attempt waits and the resource has room for it. */
-  boolean hasReadyAttempt() {
-    return !attempts.isEmpty() && !updateShortage();
+  Resource getResource() {
+    return resource;
+  }
+
+  boolean isEmpty() {
+    return attempts.isEmpty();
   }
 
   boolean hasOutage() {
@@ -71,28 +84,33 @@ final class StartQueue {
   }
 
   Attempt takeNewestAttempt() {
-    return attempts.removeLast();
+    return removeAttempt(attempts.last());
   }
 
-  List<Attempt> takeExpiredAttempts(long maxDeadlineNs) {
-    List<Attempt> expiredAttempts = new ArrayList<>();
-    attempts.removeIf(
-        attempt -> attempt.startDeadlineNs <= maxDeadlineNs && expiredAttempts.add(attempt));
-    return expiredAttempts;
+  @Nullable Attempt takeExpiredAttempt(long maxDeadlineNs) {
+    return isEmpty() || attemptsByDeadline.first().startDeadlineNs > maxDeadlineNs
+        ? null
+        : removeAttempt(attemptsByDeadline.first());
+  }
+
+  private Attempt removeAttempt(Attempt attempt) {
+    attempts.remove(attempt);
+    attemptsByDeadline.remove(attempt);
+    return attempt;
   }
 
   /** Returns the error for a group that may not wait here, or whose timeout passed here. */
   Refusal getRefusal() {
+    updateShortage();
     return priority == Priority.FLOODING_ACCOUNT && lastShortage.code() == ErrorCode.OVERLOADED
         ? FAIR_SHARE
         : lastShortage;
   }
 
-  private boolean updateShortage() {
+  private void updateShortage() {
     Refusal shortage = resource.findShortage(priority);
     if (shortage != null) {
       lastShortage = shortage;
     }
-    return shortage != null;
   }
 }

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class StartScheduler {
   private static final int MAX_QUEUED_GROUPS = 65_536;
-  private static final long EXPIRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final LaneContext lane;
   private final Attempts attempts;
@@ -34,8 +32,7 @@ final class StartScheduler {
   private final Int2ObjectHashMap<VenueResource> venues = new Int2ObjectHashMap<>();
   private final Map<Resource, StartQueue> ordinaryQueues = new LinkedHashMap<>();
   private final Map<Resource, StartQueue> floodQueues = new LinkedHashMap<>();
-  private int queuedCount;
-  private long nextExpiryNs;
+  private long nextArrivalIndex;
 
   /** {@code waitEndHandler} gets each queued attempt with its refusal, or null if it may start. */
   StartScheduler(
@@ -50,12 +47,7 @@ final class StartScheduler {
     this.venueLinks = venueLinks;
     this.floodDetector = floodDetector;
     this.waitEndHandler = waitEndHandler;
-    this.shard = new ShardResource(context, log, this::countOpenGroups);
-  }
-
-  /** Returns the number of attempts that are in no queue. */
-  int countOpenGroups() {
-    return attempts.size() - queuedCount;
+    this.shard = new ShardResource(context, log, attempts);
   }
 
   /** Returns why a venue of {@code group} is not worth waiting for, or null. */
@@ -83,13 +75,14 @@ final class StartScheduler {
 
   /** Returns null if a new group may wait in {@code queue}. */
   @Nullable Refusal requestEntry(StartQueue queue) {
-    return queue.requestEntry(lane.getNowNs()) && queuedCount < MAX_QUEUED_GROUPS
+    return queue.requestEntry(lane.getNowNs()) && attempts.getWaitingCount() < MAX_QUEUED_GROUPS
         ? null
         : queue.getRefusal();
   }
 
   void enqueueAttempt(StartQueue queue, Attempt attempt) {
-    queuedCount++;
+    attempt.arrivalIndex = nextArrivalIndex++;
+    attempts.startWait(attempt);
     queue.addAttempt(attempt, lane.getNowNs());
   }
 
@@ -104,18 +97,12 @@ final class StartScheduler {
 
   void poll(long tickDelayNs) {
     shard.poll(tickDelayNs);
-    if (queuedCount == 0) {
+    if (attempts.getWaitingCount() == 0) {
       return;
     }
-    boolean isExpiryDue = lane.getNowNs() >= nextExpiryNs;
-    if (isExpiryDue) {
-      nextExpiryNs = lane.getNowNs() + EXPIRY_INTERVAL_NS;
-    }
     for (StartQueue queue : listQueues()) {
+      endWaits(queue, queue.hasOutage() ? Long.MAX_VALUE : lane.getNowNs());
       drainQueue(queue);
-      if (isExpiryDue) {
-        endWaits(queue, queue.hasOutage() ? Long.MAX_VALUE : lane.getNowNs());
-      }
     }
   }
 
@@ -124,14 +111,17 @@ final class StartScheduler {
   }
 
   private void endWaits(StartQueue queue, long maxDeadlineNs) {
-    for (Attempt attempt : queue.takeExpiredAttempts(maxDeadlineNs)) {
+    Attempt attempt;
+    while ((attempt = queue.takeExpiredAttempt(maxDeadlineNs)) != null) {
       endWait(attempt, queue.getRefusal());
     }
   }
 
   private void drainQueue(StartQueue queue) {
     // Without the check of the shard, a whole backlog would move to the shard's queue and back.
-    while (queue.hasReadyAttempt() && shard.findShortage(queue.getPriority()) == null) {
+    while (!queue.isEmpty()
+        && hasRoom(queue.getResource(), queue.getPriority())
+        && hasRoom(shard, queue.getPriority())) {
       Attempt attempt = queue.takeNewestAttempt();
       StartQueue nextQueue = findQueue(attempt.group, Priority.QUEUED_GROUP);
       if (nextQueue == null) {
@@ -143,7 +133,7 @@ final class StartScheduler {
   }
 
   private void endWait(Attempt attempt, @Nullable Refusal refusal) {
-    queuedCount--;
+    attempts.endWait(attempt);
     waitEndHandler.accept(attempt, refusal);
   }
 
@@ -157,11 +147,17 @@ final class StartScheduler {
   private @Nullable Resource findFullResource(Group group, Priority priority) {
     for (Leg leg : group.legs()) {
       VenueResource venue = getVenue(leg.venue());
-      if (venue.findShortage(priority) != null) {
+      if (!hasRoom(venue, priority)) {
         return venue;
       }
     }
-    return shard.findShortage(priority) == null ? null : shard;
+    return hasRoom(shard, priority) ? null : shard;
+  }
+
+  private boolean hasRoom(Resource resource, Priority priority) {
+    StartQueue queueAhead =
+        priority == Priority.FLOODING_ACCOUNT ? ordinaryQueues.get(resource) : null;
+    return (queueAhead == null || queueAhead.isEmpty()) && resource.findShortage(priority) == null;
   }
 
   private StartQueue getQueue(Resource resource, boolean isFlooding) {

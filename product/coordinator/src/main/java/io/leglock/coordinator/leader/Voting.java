@@ -64,7 +64,6 @@ final class Voting {
       return;
     }
     if (refusal != null) {
-      reserves.recordRefusal(attempt, refusal);
       abortIfUndecided(attempt, refusal);
     } else if (lane.getNowNs() >= attempt.leaseDeadlineNs) {
       abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.LEASE_EXPIRED, participant));
@@ -115,6 +114,7 @@ final class Voting {
       return;
     }
     attempt.proposal = Proposal.CLOSE;
+    reserves.recordAbort(attempt, reason);
     log.append(new Command.DecideAbort(attempt.getSequence(), reason));
     for (int participant = 0; participant < attempt.links.length; participant++) {
       if (Attempt.hasParticipant(attempt.reservedMask, participant)) {

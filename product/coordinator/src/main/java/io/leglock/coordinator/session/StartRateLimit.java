@@ -24,8 +24,9 @@ public final class StartRateLimit {
   /** A thread with a short input delay is assumed to serve at least this rate. */
   private static final double ASSUMED_STARTS_PER_MS = 64;
 
-  private static final double MIN_STARTS_PER_MS = 1;
+  private static final int MIN_BACKLOG_TOKEN_COUNT = 10;
 
+  private final int minStartsPerMs;
   private final double targetDelayNs;
   private double recentStartsPerMs = ASSUMED_STARTS_PER_MS;
   private double usedTokenCount;
@@ -33,7 +34,8 @@ public final class StartRateLimit {
   private int startCount;
   private long lastUpdateNs;
 
-  public StartRateLimit(long leaseNs, long nowNs) {
+  public StartRateLimit(int minStartsPerMs, long leaseNs, long nowNs) {
+    this.minStartsPerMs = minStartsPerMs;
     this.targetDelayNs = (double) Math.max(MIN_TARGET_DELAY_NS, leaseNs / LEASE_TO_TARGET_RATIO);
     this.lastUpdateNs = nowNs;
   }
@@ -43,7 +45,7 @@ public final class StartRateLimit {
       return usedTokenCount < priority.burstShare * recentStartsPerMs * BURST_MS;
     }
     // Other processes can cause the delay, so a backlog still drains slowly into a full bucket.
-    return priority != Priority.REPEATED_RESERVE && usedTokenCount < MIN_STARTS_PER_MS * BURST_MS;
+    return priority != Priority.REPEATED_RESERVE && usedTokenCount < MIN_BACKLOG_TOKEN_COUNT;
   }
 
   public void countStart() {
@@ -57,15 +59,15 @@ public final class StartRateLimit {
     lastUpdateNs = nowNs;
     delayRatio = inputDelayNs / targetDelayNs;
     double startsPerMs = recentStartsPerMs * (1 + HEADROOM * (1 - delayRatio));
-    double tokenCount = Math.max(MIN_STARTS_PER_MS, startsPerMs) * elapsedMs;
+    double tokenCount = Math.max(minStartsPerMs, startsPerMs) * elapsedMs;
     usedTokenCount = Math.max(0, usedTokenCount - tokenCount);
 
     // Below the target, unused tokens count as starts, so that low demand does not lower the limit.
-    double minStartsPerMs =
+    double lowerBound =
         delayRatio < 1
             ? Math.min(ASSUMED_STARTS_PER_MS, computeAverage(tokenCount, elapsedMs))
-            : MIN_STARTS_PER_MS;
-    recentStartsPerMs = Math.max(minStartsPerMs, computeAverage(startCount, elapsedMs));
+            : minStartsPerMs;
+    recentStartsPerMs = Math.max(lowerBound, computeAverage(startCount, elapsedMs));
     startCount = 0;
   }
 

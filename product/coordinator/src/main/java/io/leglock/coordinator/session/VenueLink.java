@@ -65,7 +65,9 @@ public final class VenueLink {
     this.relay = this.venue;
     this.silenceTimeoutNs = 2 * lane.getSettings().getLeaseNs();
     this.answerTimes = new AnswerTimes(lane.getSettings().getLeaseNs());
-    this.rateLimit = new StartRateLimit(lane.getSettings().getLeaseNs(), lane.getNowNs());
+    this.rateLimit =
+        new StartRateLimit(
+            /* minStartsPerMs= */ 1, lane.getSettings().getLeaseNs(), lane.getNowNs());
     this.epoch = (long) term << Integer.SIZE;
   }
 

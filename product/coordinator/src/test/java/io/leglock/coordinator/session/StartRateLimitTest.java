@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StartRateLimitTest {
   private static final long MILLISECOND_NS = 1_000_000;
 
-  private final StartRateLimit limit = new StartRateLimit(49 * MILLISECOND_NS, 0);
+  private final StartRateLimit limit = new StartRateLimit(1, 49 * MILLISECOND_NS, 0);
   private final ArrayDeque<Double> reportedDelaysMs =
       new ArrayDeque<>(Collections.nCopies(15, 0.0));
   private long nowNs;
