@@ -100,7 +100,7 @@ public final class ContentionModel {
     Endpoint unused = new Endpoint("", 0);
     return new Topology(
         1,
-        scenario.getCatalog(),
+        scenario.createMarkets().getCatalog(),
         LANE_COUNT,
         Collections.nCopies(COORDINATOR_COUNT, unused),
         Collections.nCopies(scenario.cluster().venueCount(), unused),

@@ -1,6 +1,7 @@
 package io.leglock.operations;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.leglock.protocol.market.TradingStatus;
 import io.leglock.runtime.HttpStatusException;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
@@ -160,6 +161,12 @@ public final class ConfigClient {
     List<String> missing =
         config.listProcesses().stream()
             .filter(process -> !process.drained())
+            // A new venue is retired until it has been started.
+            .filter(
+                process ->
+                    process.isCoordinator()
+                        || config.toCatalog().manifest().getVenue(process.getIndex()).status()
+                            != TradingStatus.RETIRED)
             .map(ProcessConfig::name)
             .filter(name -> revisions.getOrDefault(name, 0L) < config.revision())
             .toList();

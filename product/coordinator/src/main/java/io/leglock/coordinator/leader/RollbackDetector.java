@@ -76,8 +76,10 @@ final class RollbackDetector {
     return boundByVenue.isEmpty();
   }
 
+  /** A venue that was added after the cold start has no bound, but proves nothing. */
   boolean isAnyVenueVerified() {
-    return boundByVenue.size() < context.lane().getTopology().catalog().venueCount();
+    int initialVenueCount = context.lane().getTopology().catalog().manifest().initialVenueCount();
+    return boundByVenue.size() < initialVenueCount || boundByVenue.size() <= boundByVenue.lastKey();
   }
 
   /** Says why a read must wait. Some venue must be unverified. */
