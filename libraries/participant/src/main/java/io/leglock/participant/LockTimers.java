@@ -21,7 +21,8 @@ final class LockTimers {
   private final ArrayDeque<Lock> ttlQueue = new ArrayDeque<>();
 
   private final List<Lock> locksInDoubt = new ArrayList<>();
-  private final VenueContext context;
+  final OverdueLockQueue overdueLocks = new OverdueLockQueue();
+private final VenueContext context;
   private final LockMetrics lockMetrics;
   private long nextScanNs = Actor.NO_DEADLINE;
 
@@ -73,8 +74,11 @@ final class LockTimers {
       }
       if (lock.state == LockEvent.IN_DOUBT) {
         oldestAgeNs = Math.max(oldestAgeNs, nowNs - lock.expiryNs);
-        overdueCount += nowNs - lock.expiryNs > OVERDUE_NS ? 1 : 0;
-      }
+        if (nowNs - lock.expiryNs > OVERDUE_NS) {
+overdueCount++;
+overdueLocks.trackLock(lock, context.lockTable());
+}
+} else { overdueLocks.reportFinishedLock(lock); }
     }
     locksInDoubt.removeIf(lock -> lock.state != LockEvent.IN_DOUBT);
     lockMetrics.locksInDoubt.set(locksInDoubt.size());

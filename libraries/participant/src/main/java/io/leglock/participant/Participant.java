@@ -259,4 +259,6 @@ public final class Participant implements Actor {
     ledger.appendCheckpoint(checkpointWriter);
     restoredLocks.forEach(lock -> timers.startRecovery(lock, nowNs));
   }
+
+public OverdueLockQueue getOverdueLocks() { return timers.overdueLocks; }
 }

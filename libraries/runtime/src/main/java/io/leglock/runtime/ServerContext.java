@@ -1,5 +1,7 @@
 package io.leglock.runtime;
 
+import io.leglock.runtime.monitor.ClusterMonitor;
+import io.leglock.runtime.config.ShardConfig;
 import io.leglock.client.LeglockClient;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
@@ -170,7 +172,7 @@ public final class ServerContext implements AutoCloseable {
         self.name(),
         metrics,
         self.isCoordinator() ? configStore : createVenuePolicy(),
-        this::listHttpUrls,
+        monitor, this::listMembers,
         waitReason,
         commands);
   }
@@ -216,18 +218,15 @@ public final class ServerContext implements AutoCloseable {
     return isAddress || ProcessConfig.isLoopback(host) ? host : "0.0.0.0";
   }
 
-  private Map<String, URI> listHttpUrls() {
-    ClusterConfig config = configStore.getConfig();
-    Map<String, URI> urls = new LinkedHashMap<>();
-    for (ProcessConfig process : config.listProcesses()) {
-      if (!process.drained()) {
-        urls.put(process.name(), URI.create(config.getHttpUrl(process)));
-      }
-    }
-    return urls;
-  }
+  private ClusterMonitor.Members listMembers() {
+ClusterConfig config = configStore.getConfig();
+return new ClusterMonitor.Members(
+ config.listProcesses().stream().filter(process -> !process.drained()).map(process ->
+  new ClusterMonitor.Member(process.name(), URI.create(config.getHttpUrl(process)), directory.findVenueToken(process.name()))).toList(),
+ config.shards().stream().map(ShardConfig::nodes).toList());
+}
 
-  private static NodeInfo.AdminHandler createRoute(Consumer<byte[]> handler) {
+private static NodeInfo.AdminHandler createRoute(Consumer<byte[]> handler) {
     return (token, body) -> {
       handler.accept(body);
       return "{}".getBytes(StandardCharsets.UTF_8);

@@ -1,5 +1,6 @@
 package io.leglock.sdk;
 
+import io.leglock.participant.OverdueLockQueue;
 import io.leglock.participant.Participant;
 import io.leglock.participant.ParticipantSettings;
 import io.leglock.protocol.actor.Actor;
@@ -144,4 +145,6 @@ public final class VenueEngine implements Actor {
     firstWaitingShard = waitingShards.nextSetBit(0);
     return accepting;
   }
+
+OverdueLockQueue getOverdueLocks() { return participant.getOverdueLocks(); }
 }

@@ -1,5 +1,10 @@
 package io.leglock.cli;
 
+import io.leglock.runtime.monitor.LockReport;
+import io.leglock.runtime.monitor.NodeStatus;
+import io.leglock.runtime.monitor.Diagnosis;
+import io.leglock.protocol.market.Markets;
+import java.time.Instant;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.operations.ClusterHealth;
 import io.leglock.operations.LocalCluster;
@@ -23,7 +28,9 @@ record ClusterStatus(
     boolean healthy,
     boolean killSwitchOn,
     List<ProcessStatus> processes,
-    List<ShardHealth> shards) {
+    List<ShardHealth> shards, Diagnosis diagnosis) {
+private static final int MAX_PRINTED_LOCKS = 10;
+
 
   /** The state of a process, as seen from this machine. */
   enum State {
@@ -63,14 +70,26 @@ record ClusterStatus(
         .forEach(
             (name, report) ->
                 processes.add(describeProcess(cluster, config.getProcess(name), report)));
-    return new ClusterStatus(
+    Map<String, NodeStatus> statuses = new LinkedHashMap<>();
+health.reports().forEach((name, report) -> statuses.compute(name, (key, absent) -> report.status()));
+Diagnosis diagnosis = Diagnosis.analyzeStatuses(statuses, readNames(cluster), Instant.now());
+return new ClusterStatus(
         config.clusterId(),
         config.revision(),
-        health.findProblem() == null,
-        health.reports().values().stream().anyMatch(ProcessReport::hasKillSwitch),
-        processes,
-        health.shards());
-  }
+        health.findProblem() == null && !diagnosis.hasError(), diagnosis.allAccountsHalted() || !diagnosis.haltedAccounts().isEmpty(), processes, health.shards(), diagnosis);
+}
+
+/** The status must work without the market tables. Named accounts then show as numbers. */
+private static Markets readNames(LocalCluster cluster) {
+try { return cluster.getDirectory().readMarkets(); } catch (IllegalArgumentException e) {
+System.err.println("Warning: " + e.getMessage());
+return Markets.of(cluster.getConfig().toCatalog(), Map.of()); }
+}
+
+private static String formatLock(LockReport lock) {
+return "Lock at %s, account %s, group \"%s\"%s, overdue at %s: %s".formatted(lock.venue(), lock.account(), lock.groupId(),
+ lock.tradeDate() == null ? "" : " of " + lock.tradeDate(), lock.overdueAt(), Objects.toString(lock.nextStep(), "now " + lock.state() + "."));
+}
 
   String formatJson() throws IOException {
     return new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(this);
@@ -106,10 +125,10 @@ record ClusterStatus(
     lines.add("");
     processProblems.forEach((problem, names) -> lines.add("Processes " + names + ": " + problem));
     shardProblems.forEach((problem, indexes) -> lines.add("Shards " + indexes + ": " + problem));
-    if (killSwitchOn) {
-      lines.add("A kill switch is on: some or all accounts cannot start groups.");
-    }
-    lines.add(healthy ? "The cluster is healthy." : "The cluster is not healthy.");
+    diagnosis.alerts().forEach(alert -> lines.add(alert.level() + ": " + alert.text()));
+diagnosis.overdueLocks().stream().limit(MAX_PRINTED_LOCKS).forEach(lock -> lines.add(formatLock(lock)));
+if (diagnosis.overdueLocks().size() > MAX_PRINTED_LOCKS) { lines.add("--json lists " + diagnosis.overdueLocks().size() + " locks."); }
+lines.add(healthy ? "The cluster is healthy." : "The cluster is not healthy.");
     return String.join("\n", lines);
   }
 

@@ -276,7 +276,8 @@ final class ShardReplica implements ReplicatedStateMachine {
     updateColdStart();
     ShardStatus status =
         replica == null ? ShardStatus.ofOpening(index, lane.getNode()) : replica.getStatus();
-    caughtUp |= status.waitReason() == null;
+    status = status.withHaltedAccounts(state.listHaltedAccounts());
+caughtUp |= status.waitReason() == null;
     if (status.appliedIndex() > Replica.EMPTY_LOG_INDEX) {
       archive.markJoined();
     }

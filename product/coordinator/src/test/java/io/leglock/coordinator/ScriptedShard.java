@@ -250,7 +250,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   @Override
   public ShardStatus getStatus() {
     return new ShardStatus(
-        0, 0, getLeaderNode(), term, 0, List.of(0, 1, 2), null, List.of(), replicaStop);
+        0, 0, getLeaderNode(), term, 0, List.of(0, 1, 2), null, List.of(), replicaStop, List.of());
   }
 
   void setReplicaStop(ShardStop stop) {

@@ -90,15 +90,9 @@ public final class AdminClient {
   private ProcessReport fetchReport(String name) {
     try {
       NodeStatus status = fetchNodeStatus(name);
-      return new ProcessReport(
-          true,
-          status.waitReason(),
-          http.fetchConfigRevision(config.getProcess(name)),
-          status.shards(),
-          status.metrics().stream()
-              .anyMatch(sample -> sample.name().equals("kill_switches") && sample.value() > 0));
-    } catch (IOException e) {
-      return new ProcessReport(false, String.valueOf(e.getMessage()), 0, List.of(), false);
+      return new ProcessReport(status.waitReason(), status);
+} catch (IOException e) {
+      return new ProcessReport(String.valueOf(e.getMessage()), null);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leglock.operations;
 
+import io.leglock.runtime.monitor.NodeStatus;
 import io.leglock.protocol.cluster.ShardStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,11 +9,12 @@ import org.jspecify.annotations.Nullable;
  * What one process said about itself.
  *
  * @param waitReason why it is not ready or could not be asked, or null if it is ready
- * @param hasKillSwitch whether a kill switch is on in a shard that it leads
+ * @param status null if it could not be asked
  */
-public record ProcessReport(
-    boolean reachable,
-    @Nullable String waitReason,
-    long configRevision,
-    List<ShardStatus> shards,
-    boolean hasKillSwitch) {}
+public record ProcessReport(@Nullable String waitReason, @Nullable NodeStatus status) {
+public boolean reachable() { return status != null; }
+
+public long configRevision() { return status == null ? 0 : status.streamValues("config_revision").sum(); }
+
+public List<ShardStatus> shards() { return status == null ? List.of() : status.shards(); }
+}

@@ -1,5 +1,8 @@
 package io.leglock.cli;
 
+import java.util.List;
+import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.leglock.operations.Polling;
@@ -62,12 +65,22 @@ final class HeadlessBrowser implements AutoCloseable {
         });
   }
 
-  void saveScreenshot(String name) throws IOException {
-    Path directory = Files.createDirectories(Path.of("target", "screenshots"));
-    Files.write(directory.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+  /** Saves a screenshot at three widths, and asserts that nothing is cut off at any of them. */
+void saveScreenshot(String name) throws IOException {
+  Path directory = Files.createDirectories(Path.of("target", "screenshots"));
+  for (int width : List.of(390, 920, 1400)) {
+    driver.executeCdpCommand("Emulation.setDeviceMetricsOverride", Map.of("width", width, "height", 3_200 - width, "deviceScaleFactor", 1, "mobile", false));
+    Files.write(directory.resolve(name + "-" + width + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+    Object clippedElements = driver.executeScript("""
+        return [...document.querySelectorAll('html, .card, .scroll, #alerts')]
+          .filter((element) => element.scrollWidth > element.clientWidth)
+          .map((element) => element.id || element.innerText.slice(0, 40));
+        """);
+    assertThat((List<?>) clippedElements).as("elements cut off at %d px", width).isEmpty();
   }
+}
 
-  @Override
+@Override
   public void close() {
     driver.quit();
   }

@@ -1,5 +1,6 @@
 package io.leglock.protocol.cluster;
 
+import java.util.Objects;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitReason why this replica cannot serve and what the operator should do, or null
  * @param unverifiedVenues the venues that may yet show that the shard has lost groups
  * @param stop why the shard serves nothing, or null
+ * @param haltedAccounts the accounts whose kill switch is on, with -1 for that of all accounts
  */
 public record ShardStatus(
     int shard,
@@ -21,12 +23,15 @@ public record ShardStatus(
     List<Integer> votingNodes,
     @Nullable String waitReason,
     List<Integer> unverifiedVenues,
-    @Nullable ShardStop stop) {
+    @Nullable ShardStop stop, List<Integer> haltedAccounts) {
+
+public ShardStatus { haltedAccounts = Objects.requireNonNullElse(haltedAccounts, List.of()); }
+
 
   /** Returns the status of a replica that has not joined its Raft group yet. */
   public static ShardStatus ofOpening(int shard, int node) {
     return new ShardStatus(
-        shard, node, -1, 0, 0, List.of(), "the replica is opening", List.of(), null);
+        shard, node, -1, 0, 0, List.of(), "the replica is opening", List.of(), null, List.of());
   }
 
   public ShardStatus withWaitReason(String newWaitReason) {
@@ -37,7 +42,9 @@ public record ShardStatus(
     return copyWith(waitReason, venues, stop);
   }
 
-  /** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
+  public ShardStatus withHaltedAccounts(List<Integer> accounts) { return new ShardStatus(shard, node, leaderNode, term, appliedIndex, votingNodes, waitReason, unverifiedVenues, stop, accounts); }
+
+/** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
   public ShardStatus withStop(ShardStop newStop) {
     return copyWith(newStop.describeShard(shard), unverifiedVenues, newStop);
   }
@@ -45,6 +52,6 @@ public record ShardStatus(
   private ShardStatus copyWith(
       @Nullable String newWaitReason, List<Integer> venues, @Nullable ShardStop newStop) {
     return new ShardStatus(
-        shard, node, leaderNode, term, appliedIndex, votingNodes, newWaitReason, venues, newStop);
+        shard, node, leaderNode, term, appliedIndex, votingNodes, newWaitReason, venues, newStop, haltedAccounts);
   }
 }

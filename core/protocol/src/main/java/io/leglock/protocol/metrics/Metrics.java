@@ -37,7 +37,10 @@ public final class Metrics {
     getCounter("events", "event", event).incrementAndGet();
   }
 
-  public void forEach(BiConsumer<Series, Long> consumer) {
+  /** Counts the submissions that a gateway refuses, which no shard leader sees. */
+public AtomicLong getNoLeaderCounter() { return getCounter("groups_refused", "reason", "NO_QUORUM", "cause", "NO_LEADER"); }
+
+public void forEach(BiConsumer<Series, Long> consumer) {
     values.forEach((series, value) -> consumer.accept(series, value.get()));
   }
 

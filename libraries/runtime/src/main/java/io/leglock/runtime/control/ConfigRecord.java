@@ -1,5 +1,6 @@
 package io.leglock.runtime.control;
 
+import io.leglock.runtime.config.ChecksummedYaml;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.FixedSettings;
@@ -32,22 +33,7 @@ record ConfigRecord(int formatVersion, List<Integer> initialLogNodes, ClusterCon
     return new ConfigVersion(!initialLogNodes.isEmpty(), config.revision());
   }
 
-  /** Returns YAML whose first line is a comment with the checksum of the other lines. */
-  String formatText() {
-    String body = YamlFiles.formatValue(this);
-    return formatChecksumLine(body) + body;
-  }
+  String formatText() { return ChecksummedYaml.formatValue(this); }
 
-  /** Throws {@link IllegalArgumentException} unless {@code text} is from {@link #formatText}. */
-  static ConfigRecord parseText(String source, String text) {
-    String body = text.substring(text.indexOf('\n') + 1);
-    if (!text.startsWith(formatChecksumLine(body))) {
-      throw new IllegalArgumentException(source + " does not match its checksum");
-    }
-    return YamlFiles.parseBytes(source, body.getBytes(StandardCharsets.UTF_8), ConfigRecord.class);
-  }
-
-  private static String formatChecksumLine(String body) {
-    return "# " + FixedSettings.formatChecksum("checksum", List.of(body)) + "\n";
-  }
+static ConfigRecord parseText(String source, String text) { return ChecksummedYaml.parseText(source, text, ConfigRecord.class); }
 }

@@ -63,7 +63,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   public void bindPort(HttpSettings settings, NodeInfo node, List<Route> routes) {
-    RequestRouter router = new RequestRouter(routes, node.accessPolicy());
+    RequestRouter router = new RequestRouter(routes, node.accessPolicy(), node.metrics());
     server.bindPort(
         settings.listen(),
         settings.serverTls(),

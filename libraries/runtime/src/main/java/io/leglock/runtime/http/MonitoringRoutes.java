@@ -49,7 +49,7 @@ public final class MonitoringRoutes {
             HttpMethod.GET,
             NodeStatus.PATH,
             statusAccess,
-            request -> runOnWorker(this::readNodeStatus)));
+            request -> runOnWorker(() -> readNodeStatus(request.token))));
     node.adminRoutes()
         .forEach(
             (path, command) ->
@@ -81,7 +81,7 @@ public final class MonitoringRoutes {
         PrometheusText.CONTENT_TYPE, PrometheusText.encodeMetrics(node.metrics()));
   }
 
-  private ApiResponse readNodeStatus() {
+  private ApiResponse readNodeStatus(String token) {
     Optional<String> waitReason = node.waitReason().get();
     NodeStatus status =
         new NodeStatus(
@@ -90,7 +90,8 @@ public final class MonitoringRoutes {
             waitReason.orElse(null),
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs),
             shardStatuses.get(),
-            NodeStatus.sampleMetrics(node.metrics()));
+            NodeStatus.sampleMetrics(node.metrics()), node.monitor().listRecentCounts(),
+node.accessPolicy().getPolicy().isAdmin(token) ? node.monitor().listOverdueLocks() : List.of());
     return ApiResponse.ofBytes(ApiResponse.JSON_TYPE, status.toJson());
   }
 

@@ -1,5 +1,7 @@
 package io.leglock.runtime.http;
 
+import io.leglock.runtime.monitor.ClusterMonitor;
+import io.leglock.runtime.monitor.ProcessMonitor;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.metrics.Metrics;
 import java.net.URI;
@@ -10,7 +12,6 @@ import java.util.function.Supplier;
 /**
  * What the HTTP server needs from its process. Any thread may call the suppliers.
  *
- * @param httpUrls of every coordinator and venue, by name
  * @param waitReason why the process is not ready, or empty if it is
  * @param adminRoutes by path
  */
@@ -18,7 +19,7 @@ public record NodeInfo(
     String name,
     Metrics metrics,
     PolicySource accessPolicy,
-    Supplier<Map<String, URI>> httpUrls,
+    ProcessMonitor monitor, Supplier<ClusterMonitor.Members> members,
     Supplier<Optional<String>> waitReason,
     Map<String, AdminHandler> adminRoutes) {
   /** Handles a POST, and may block. An {@link IllegalArgumentException} becomes status 400. */

@@ -1,5 +1,6 @@
 package io.leglock.runtime.http;
 
+import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
@@ -39,8 +40,10 @@ final class RequestRouter {
 
   private final List<Route> routes;
   private final PolicySource accessPolicy;
+private final Metrics metrics;
 
-  RequestRouter(List<Route> routes, PolicySource accessPolicy) {
+  RequestRouter(List<Route> routes, PolicySource accessPolicy, Metrics metrics) {
+this.metrics = metrics;
     this.routes = routes;
     this.accessPolicy = accessPolicy;
   }
@@ -91,7 +94,9 @@ final class RequestRouter {
           ErrorCode.UNAUTHENTICATED, "the header \"Authorization: Bearer TOKEN\" is missing");
     }
     if (route.access() != Route.Access.ADMIN_WITHOUT_LEASE && !accessPolicy.hasLease()) {
-      throw new ProblemException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
+      // Only submissions are concurrent.
+if (route.concurrent()) { metrics.getNoLeaderCounter().incrementAndGet(); }
+throw new ProblemException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
     }
     Grant grant = accessPolicy.getPolicy().findGrant(token);
     if (grant == null) {

@@ -1,7 +1,9 @@
 package io.leglock.runtime.monitor;
 
-import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.group.NameFormat;
+import java.util.LinkedHashMap;
+import io.leglock.protocol.market.Markets;
+import java.time.Instant;
 import io.leglock.transport.AuthorityFiles;
 import java.net.ConnectException;
 import java.net.URI;
@@ -28,31 +30,31 @@ public final class ClusterMonitor {
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(1);
   private static final long MAX_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Has either a {@code status} or an {@code error}. */
-  record ProcessStatus(
-      String name,
-      String role,
-      @Nullable String venue,
-      @Nullable NodeStatus status,
-      @Nullable String error) {}
+  /** A process. {@code venueToken} is the one that only this venue accepts. */
+public record Member(String name, URI httpUrl, @Nullable String venueToken) {}
 
-  private final Supplier<Map<String, URI>> httpUrls;
-  private final ProcessHttpClient http;
-  private final PolicySource policy;
+/** The configured processes, and the node names of each shard. */
+public record Members(List<Member> processes, List<List<String>> placement) {}
+
+/** Has either a {@code status} or an {@code error}. */
+record ProcessStatus(String name, String role, URI httpUrl, @Nullable NodeStatus status, @Nullable String error) {}
+
+record Overview(List<ProcessStatus> processes, List<List<String>> placement, Map<String, String> venueNames, Diagnosis diagnosis) {}
+
+private final Supplier<Members> members;
+private final Supplier<Markets> markets;
+private final ProcessHttpClient http;
   private final Executor workers;
 
   private @Nullable CompletableFuture<byte[]> latestRound;
   private long latestRoundNs;
 
   public ClusterMonitor(
-      Supplier<Map<String, URI>> httpUrls,
-      PolicySource policy,
-      @Nullable AuthorityFiles authorities,
-      Executor workers) {
-    this.httpUrls = httpUrls;
+      Supplier<Members> members, Supplier<Markets> markets, @Nullable AuthorityFiles authorities, Executor workers) {
+    this.members = members;
+this.markets = markets;
     this.http = new ProcessHttpClient(authorities);
     this.workers = workers;
-    this.policy = policy;
   }
 
   public synchronized CompletableFuture<byte[]> fetchClusterJson(String adminToken) {
@@ -67,23 +69,34 @@ public final class ClusterMonitor {
   }
 
   private CompletableFuture<byte[]> fetchAllProcesses(String adminToken) {
-    List<CompletableFuture<ProcessStatus>> statuses = new ArrayList<>();
-    httpUrls.get().forEach((name, url) -> statuses.add(fetchProcess(name, url, adminToken)));
-    return CompletableFuture.allOf(statuses.toArray(CompletableFuture<?>[]::new))
+    Members current = members.get();
+List<CompletableFuture<ProcessStatus>> statuses = current.processes.stream().map(member -> fetchProcess(member, adminToken)).toList();
+return CompletableFuture.allOf(statuses.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> statuses.stream().map(CompletableFuture::join).toList())
         .thenApplyAsync(
-            processes -> StatusJson.encodeValue(Map.of("processes", processes)), workers);
+            processes -> StatusJson.encodeValue(createOverview(processes, current)), workers);
   }
 
-  private CompletableFuture<ProcessStatus> fetchProcess(String name, URI url, String adminToken) {
+  private Overview createOverview(List<ProcessStatus> processes, Members current) {
+Markets names = markets.get();
+Map<String, NodeStatus> statuses = new LinkedHashMap<>();
+Map<String, String> venueNames = new LinkedHashMap<>();
+for (ProcessStatus process : processes) {
+ if (process.status != null) { statuses.put(process.name, process.status); }
+ if (process.role.equals("venue")) { venueNames.put(process.name, names.formatVenue(NameFormat.VENUE.parse(process.name))); }
+}
+return new Overview(processes, current.placement, venueNames, Diagnosis.analyzeStatuses(statuses, names, Instant.now()));
+}
+
+private CompletableFuture<ProcessStatus> fetchProcess(Member member, String adminToken) {
+String name = member.name;
+URI url = member.httpUrl;
     boolean isCoordinator = name.startsWith("C");
     String role = isCoordinator ? "coordinator" : "venue";
-    String venue =
-        isCoordinator ? null : policy.getMarkets().formatVenue(NameFormat.VENUE.parse(name));
     HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(NodeStatus.PATH));
     // A venue is another party, so it never sees a token that can trade.
-    if (isCoordinator) {
-      request.header("Authorization", "Bearer " + adminToken);
+    String token = isCoordinator ? adminToken : member.venueToken;
+if (token != null) { request.header("Authorization", "Bearer " + token);
     }
     CompletableFuture<HttpResponse<byte[]>> response =
         http.sendRequest(isCoordinator, request.build());
@@ -94,10 +107,10 @@ public final class ClusterMonitor {
         .handle(
             (status, failure) -> {
               if (failure == null) {
-                return new ProcessStatus(name, role, venue, status, null);
+                return new ProcessStatus(name, role, url, status, null);
               }
               response.cancel(true);
-              return new ProcessStatus(name, role, venue, null, describeFailure(failure));
+              return new ProcessStatus(name, role, url, null, describeFailure(failure));
             });
   }
 

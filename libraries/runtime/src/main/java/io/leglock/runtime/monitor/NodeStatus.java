@@ -1,5 +1,7 @@
 package io.leglock.runtime.monitor;
 
+import java.util.Objects;
+import java.util.stream.LongStream;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.ArrayList;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param uptimeMs when {@code metrics} were sampled, so that two samples give exact rates
  * @param shards the replicas on a coordinator; empty on a venue
+ * @param recentCounts the increase of the {@code groups_*} counters in the last 10 s
+ * @param overdueLocks empty unless the caller has the venue's token
  */
 public record NodeStatus(
     String name,
@@ -20,11 +24,29 @@ public record NodeStatus(
     @Nullable String waitReason,
     long uptimeMs,
     List<ShardStatus> shards,
-    List<Sample> metrics) {
+    List<Sample> metrics, List<Sample> recentCounts, List<LockHistory.Entry> overdueLocks) {
   public static final String PATH = "/v1/node";
 
   /** The current value of one time series. */
-  public record Sample(String name, Map<String, String> labels, long value) {}
+  public record Sample(String name, Map<String, String> labels, long value) {
+public Sample {
+Objects.requireNonNull(name, "name");
+labels = Map.copyOf(labels);
+}
+}
+
+/** A venue is another party, so a status with a missing field must fail as it is decoded. */
+public NodeStatus {
+shards = List.copyOf(shards);
+metrics = List.copyOf(metrics);
+recentCounts = List.copyOf(Objects.requireNonNullElse(recentCounts, List.of()));
+overdueLocks = List.copyOf(Objects.requireNonNullElse(overdueLocks, List.of()));
+}
+
+/** Returns the value of each series of one metric. */
+public LongStream streamValues(String metricName) {
+return metrics.stream().filter(sample -> sample.name.equals(metricName)).mapToLong(Sample::value);
+}
 
   public static List<Sample> sampleMetrics(Metrics metrics) {
     List<Sample> samples = new ArrayList<>();

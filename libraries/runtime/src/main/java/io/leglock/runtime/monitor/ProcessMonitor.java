@@ -1,5 +1,7 @@
 package io.leglock.runtime.monitor;
 
+import io.leglock.protocol.cluster.OverdueLock;
+import java.util.function.Supplier;
 import io.leglock.protocol.metrics.Metrics;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -43,14 +45,16 @@ public final class ProcessMonitor implements AutoCloseable {
   private final Deque<Map<Metrics.Series, Long>> groupCountsBySecond =
       new ArrayDeque<>(List.of(Map.of()));
 
-  public ProcessMonitor(Metrics metrics) {
+  private volatile Supplier<List<LockHistory.Entry>> overdueLocks = List::of;
+
+public ProcessMonitor(Metrics metrics) {
     this.metrics = metrics;
     ALERT_EVENTS.forEach(event -> metrics.getCounter("events", "event", event));
     repeatEverySecond(this::advanceWindow);
   }
 
   /** Runs {@code task} now and then every second. A failure is logged and stops nothing. */
-  public void repeatEverySecond(Runnable task) {
+  private void repeatEverySecond(Runnable task) {
     Runnable guardedTask =
         () -> {
           try {
@@ -62,7 +66,15 @@ public final class ProcessMonitor implements AutoCloseable {
     var unused = timer.scheduleWithFixedDelay(guardedTask, 0, 1, TimeUnit.SECONDS);
   }
 
-  public void watchDiskSpace(Path directory) {
+  public void watchOverdueLocks(Path historyFile, Supplier<List<OverdueLock>> drainChanges) {
+  LockHistory history = new LockHistory(historyFile);
+  overdueLocks = history::listEntries;
+  repeatEverySecond(() -> history.recordChanges(drainChanges.get(), System.currentTimeMillis()));
+}
+
+public List<LockHistory.Entry> listOverdueLocks() { return overdueLocks.get(); }
+
+public void watchDiskSpace(Path directory) {
     repeatEverySecond(
         () -> {
           metrics.getGauge("disk_free_bytes").set(directory.toFile().getUsableSpace());

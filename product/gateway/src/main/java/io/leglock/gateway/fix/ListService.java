@@ -1,5 +1,7 @@
 package io.leglock.gateway.fix;
 
+import io.leglock.protocol.metrics.Metrics;
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.leglock.client.ClientSettings;
@@ -60,8 +62,10 @@ final class ListService {
   private final Grant grant;
   private final FixSettings settings;
   private final LeglockClient client;
+private final AtomicLong noLeaderCount;
 
-  ListService(Grant grant, FixSettings settings, LeglockClient client) {
+  ListService(Grant grant, FixSettings settings, LeglockClient client, Metrics metrics) {
+this.noLeaderCount = metrics.getNoLeaderCounter();
     this.grant = grant;
     this.settings = settings;
     this.client = client;
@@ -118,7 +122,8 @@ final class ListService {
               if (result.errorCode() == ErrorCode.UNKNOWN) {
                 return completedFuture(list.reports().createUnknown(result.detail()));
               }
-              recentLists.removeCopy(id);
+              if (result.errorCode() == ErrorCode.NO_QUORUM) { noLeaderCount.incrementAndGet(); }
+recentLists.removeCopy(id);
               return answerFailure(list, group, result, eventLoop);
             },
             eventLoop);

@@ -106,7 +106,7 @@ final class SessionRegistry {
         tokenHash,
         unused ->
             new TokenSessions(
-                grant, new ListService(grant, settings, client), new LinkedHashMap<>()));
+                grant, new ListService(grant, settings, client, metrics), new LinkedHashMap<>()));
   }
 
   private boolean isGrantCurrent(String tokenHash, Grant grant) {

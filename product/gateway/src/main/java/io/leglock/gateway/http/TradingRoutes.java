@@ -1,5 +1,7 @@
 package io.leglock.gateway.http;
 
+import io.leglock.protocol.metrics.Metrics;
+import java.util.concurrent.atomic.AtomicLong;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.FeedBatch;
 import io.leglock.client.GroupResult;
@@ -48,9 +50,11 @@ final class TradingRoutes {
   private final PolicySource policy;
   private final Executor workers;
   private final InputDelay inputDelay;
+private final AtomicLong noLeaderCount;
 
   TradingRoutes(
-      LeglockClient client, PolicySource policy, Executor workers, InputDelay inputDelay) {
+      LeglockClient client, PolicySource policy, Executor workers, InputDelay inputDelay, Metrics metrics) {
+this.noLeaderCount = metrics.getNoLeaderCounter();
     this.inputDelay = inputDelay;
     this.client = client;
     this.policy = policy;
@@ -95,7 +99,7 @@ final class TradingRoutes {
             request.grant,
             () ->
                 client.trySubmitOnBehalfOf(
-                    request.grant.name(), group, inputDelay.subtractFrom(timeout)))
+                    request.grant.name(), group, inputDelay.subtractFrom(timeout))).thenApply(this::countRefusal)
         .thenApply(this::toResponse);
   }
 
@@ -238,4 +242,9 @@ final class TradingRoutes {
           out.writeEndObject();
         });
   }
+
+private GroupResult countRefusal(GroupResult result) {
+if (result.errorCode() == ErrorCode.NO_QUORUM) { noLeaderCount.incrementAndGet(); }
+return result;
+}
 }

@@ -4,6 +4,7 @@ const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValu
 const selectSeries = (samples, name) => samples.filter((sample) => sample.name === name);
 const getValue = (samples, name) => sumValues(selectSeries(samples, name), (sample) => sample.value);
 const getRate = (samples, name) => sumValues(selectSeries(samples, name), (sample) => sample.rate);
+const compareNames = (left, right) => left.localeCompare(right, "en", {numeric: true});
 const getSeriesKey = (sample) => sample.name + JSON.stringify(sample.labels);
 
 /** Rates are computed for each process, so that a restart never shows as a negative rate. */
@@ -39,10 +40,10 @@ function estimateLatencyMs(samples, quantile) {
 }
 
 /** A shard's leader is the replica that says so itself, in the highest term that any replica has. */
-function describeShard(shard, replicas) {
+function describeShard(shard, configuredNames, replicas, coordinators) {
   const term = Math.max(...replicas.map((replica) => replica.term));
   const leader = replicas.find((replica) => replica.term === term && replica.leaderNode === replica.node);
-  const nodes = new Set([...(leader ?? replicas[0]).votingNodes, ...replicas.map((replica) => replica.node)]);
+  const names = new Set([...configuredNames, ...(leader?.votingNodes.map((node) => `C${node}`) ?? [])]);
   const samples = leader?.process.samples.filter((sample) => sample.labels.shard === String(shard)) ?? [];
   return {
     shard,
@@ -50,21 +51,22 @@ function describeShard(shard, replicas) {
     leaderName: leader?.process.name,
     hasUnverifiedVenue: leader?.unverifiedVenues.length > 0,
     stop: replicas.find((replica) => replica.stop)?.stop,
-    members: [...nodes].sort((left, right) => left - right).map((node) => {
-      const replica = replicas.find((candidate) => candidate.node === node);
-      return {name: `C${node}`, reachable: Boolean(replica), waitReason: replica?.waitReason};
+    members: [...names].sort(compareNames).map((name) => {
+      const replica = replicas.find((candidate) => candidate.process.name === name);
+      const reachable = coordinators.some((process) => process.name === name && process.status);
+      return {name, reachable, waitReason: replica ? replica.waitReason : "the replica is opening"};
     }),
     openGroups: getValue(samples, "open_groups"),
     logDelayMs: leader ? getValue(samples, "log_delay_micros") / 1000 : null,
-    halted: getValue(samples, "kill_switches") > 0,
   };
 }
 
-function describeVenue(process) {
+function describeVenue(process, displayName, recentCounts) {
   const messageRate = getRate(process.samples, "session_messages");
   return {
     ...process,
-    name: process.venue,
+    displayName,
+    failureCount: getValue(recentCounts.filter((sample) => sample.labels.venue === process.name), "groups_failed_at_venue"),
     messageRate,
     sessionUse: messageRate / (getValue(process.samples, "session_capacity_per_second") || 1),
     rejectRate: getRate(process.samples, "throttle_rejects"),
@@ -75,7 +77,14 @@ function describeVenue(process) {
   };
 }
 
-function listAlerts(processes, shards, venues) {
+/** Sorts the worst venue first. */
+function compareVenues(left, right) {
+  const listKeys = (venue) => [!venue.status, venue.overdueLocks > 0, !venue.status?.ready, venue.failureCount, venue.rejectRate > 0];
+  const leftKeys = listKeys(left);
+  return listKeys(right).map((key, index) => key - leftKeys[index]).find(Boolean) ?? 0;
+}
+
+function listAlerts(processes, shards, diagnosis) {
   const alerts = [];
   const addAlert = (level, text, names) => names.length && alerts.push({level, text: `${text}: ${names.join(", ")}`});
   const listShards = (predicate) => shards.filter(predicate).map(({shard}) => shard);
@@ -84,16 +93,15 @@ function listAlerts(processes, shards, venues) {
     if (stop) alerts.push({level: "error", text: `Shard ${shard} is stopped (${stop.cause}): ${stop.detail}`});
   }
   addAlert("error", "Shards with no reachable leader", listShards((shard) => !shard.leaderName));
-  addAlert("error", "Venues with overdue locks", listNames(venues.filter((venue) => venue.overdueLocks > 0)));
   for (const [error, group] of Map.groupBy(processes, (process) => process.error)) {
     if (error) addAlert("error", `Unreachable (${error})`, listNames(group));
   }
   addAlert("warning", "Shards that await a venue's first logon", listShards((shard) => shard.hasUnverifiedVenue));
-  addAlert("warning", "A kill switch is on at shards", listShards((shard) => shard.halted));
   for (const [reason, group] of Map.groupBy(processes, (process) => process.status?.waitReason)) {
     if (reason) addAlert("warning", `Not ready (${reason})`, listNames(group));
   }
-  return alerts;
+  alerts.push(...diagnosis.alerts.map(({level, text}) => ({level: level.toLowerCase(), text})));
+  return alerts.sort((left, right) => (right.level === "error") - (left.level === "error"));
 }
 
 export function buildModel(response, previousResponse) {
@@ -103,21 +111,24 @@ export function buildModel(response, previousResponse) {
       ...process,
       samples: process.status ? computeRates(process.status, previousStatuses.get(process.name)) : [],
     }))
-    .sort((left, right) => left.name.localeCompare(right.name, "en", {numeric: true}));
+    .sort((left, right) => compareNames(left.name, right.name));
   const coordinators = processes.filter(({role}) => role === "coordinator");
-  const venues = processes.filter(({role}) => role === "venue").map(describeVenue);
+  const recentCounts = coordinators.flatMap(({status}) => status?.recentCounts ?? []);
+  const venues = processes
+    .filter(({role}) => role === "venue")
+    .map((process) => describeVenue(process, response.venueNames[process.name], recentCounts))
+    .sort(compareVenues);
   const replicas = coordinators.flatMap((process) => process.status?.shards.map((shard) => ({...shard, process})) ?? []);
-  const shards = [...Map.groupBy(replicas, ({shard}) => shard)]
-    .map(([shard, group]) => describeShard(shard, group))
-    .sort((left, right) => left.shard - right.shard);
+  const replicasByShard = Map.groupBy(replicas, ({shard}) => shard);
+  const shards = response.placement.map((names, shard) => describeShard(shard, names, replicasByShard.get(shard) ?? [], coordinators));
   const samples = coordinators.flatMap((process) => process.samples);
   const listReasons = (result) => sumByLabel(samples, `groups_${result}`, "reason").map((row) => ({...row, result}));
   return {
     coordinators,
     venues,
     shards,
-    alerts: listAlerts(processes, shards, venues),
-    reasons: ["aborted", "refused"].flatMap(listReasons).sort((left, right) => right.total - left.total),
+    alerts: listAlerts(processes, shards, response.diagnosis),
+    reasons: ["aborted", "refused"].flatMap(listReasons).filter(({total}) => total > 0).sort((left, right) => right.total - left.total),
     openGroups: shards.every((shard) => shard.leaderName) ? sumValues(shards, (shard) => shard.openGroups) : null,
     locksInDoubt: sumValues(venues, (venue) => venue.locksInDoubt),
     rates: previousResponse && {

@@ -2,9 +2,12 @@ import {buildModel} from "./cluster-model.js";
 import {CHART_WINDOW_MS, createBadge, createBar, createElement, createTable, drawChart, formatNumber} from "./widgets.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+// A node waits at most 1 s for the other processes.
+const STALE_TIMEOUT_MS = 1300;
 const REFRESH_TIMEOUT_MS = 5000;
 const LOOKUP_TIMEOUT_MS = 15_000;
 const TOKEN_KEY = "leglock-token";
+const MAX_LOCK_ROWS = 200;
 const STATUS_LEVELS = {COMMITTED: "ok", ABORTED: "warning", PENDING: "info"};
 
 const getElement = (id) => document.getElementById(id);
@@ -12,6 +15,7 @@ const setContent = (id, ...children) => getElement(id).replaceChildren(...childr
 
 let previousResponse = null;
 let chartPoints = [];
+let coordinators = [];
 
 async function fetchJson(path, timeoutMs) {
   const response = await fetch(path, {
@@ -65,7 +69,7 @@ function renderShards({coordinators, shards}) {
     ["Leader", (row) => row.stop ? createBadge("error", "stopped")
       : createBadge(row.leaderName ? "ok" : "error", row.leaderName ?? "none")],
     ["Replicas", (row) => createElement("span", "", ...row.members.map(createMember))],
-    ["Term", (row) => row.term, "numeric"],
+    ["Term", (row) => formatNumber(row.term), "numeric"],
     ["Open groups", (row) => formatNumber(row.leaderName && row.openGroups), "numeric"],
     ["Log delay", (row) => formatNumber(row.logDelayMs, 1, " ms"), "numeric"],
   ], shards, "No coordinator has reported a shard."));
@@ -81,17 +85,19 @@ function renderReasons(reasons) {
 }
 
 function createVenueTile(venue) {
-  const level = !venue.status || venue.rejectRate > 0 ? "error"
+  const level = !venue.status || venue.rejectRate > 0 || venue.overdueLocks > 0 ? "error"
     : !venue.status.ready || venue.sessionUse > 0.8 ? "warning" : "info";
   const state = !venue.status ? "unreachable"
     : venue.status.ready ? formatNumber(100 * venue.sessionUse, 1, "%") : "not ready";
   const createDetail = (className, value, unit) =>
     createElement("small", className, formatNumber(venue.status && value, 0, unit));
   return createElement("div", "venue",
-    createElement("div", "venue-title", createElement("strong", "", venue.name), createElement("span", level, state)),
+    createElement("div", "venue-title", createElement("strong", "", venue.displayName), createElement("span", level, state)),
     createBar(level, venue.sessionUse),
     createDetail("muted", venue.messageRate, " messages/s"),
     createDetail("muted", venue.lockedLots, " lots locked"),
+    venue.displayName === venue.name ? "" : createElement("small", "muted", `process ${venue.name}`),
+    venue.failureCount > 0 ? createElement("small", "warning", formatNumber(venue.failureCount, 0, " failures in 10 s")) : "",
     venue.rejectRate > 0 ? createDetail("error", venue.rejectRate, " rejects/s") : "");
 }
 
@@ -101,16 +107,58 @@ function renderVenues(venues) {
     .filter((venue) => venue.locksInDoubt > 0)
     .sort((left, right) => right.oldestInDoubtMs - left.oldestInDoubtMs);
   setContent("locks", createTable([
-    ["Venue", (row) => createBadge(row.overdueLocks > 0 ? "error" : "muted", row.name)],
+    ["Venue", (row) => createBadge(row.overdueLocks > 0 ? "error" : "muted", row.displayName)],
     ["In doubt", (row) => formatNumber(row.locksInDoubt), "numeric"],
     ["Overdue", (row) => formatNumber(row.overdueLocks), "numeric"],
     ["Age of oldest", (row) => formatNumber(row.oldestInDoubtMs, 0, " ms"), "numeric"],
   ], venuesInDoubt, "No reachable venue has a lock in doubt."));
 }
 
+function createLookupButton({account, groupId, tradeDate}) {
+  const button = createElement("button", "link", groupId);
+  button.addEventListener("click", () => {
+    const form = getElement("lookup");
+    Object.entries({account, id: groupId, tradeDate}).forEach(([name, value]) => (form.elements[name].value = value ?? ""));
+    form.requestSubmit();
+    form.scrollIntoView({block: "center"});
+  });
+  return button;
+}
+
+function renderDiagnosis({overdueLocks, haltedAccounts}) {
+  getElement("overdue").hidden = overdueLocks.length === 0;
+  getElement("overdue").classList.toggle("urgent", overdueLocks.some((lock) => lock.nextStep));
+  getElement("halts").hidden = haltedAccounts.length === 0;
+  setContent("halted-accounts", ...haltedAccounts.map((account) => createBadge("warning", account)));
+  const formatTime = (time) => new Date(time).toLocaleString([], {dateStyle: "short", timeStyle: "medium"});
+  setContent("overdue-locks", createTable([
+    ["Venue", (lock) => lock.venue],
+    ["Account", (lock) => lock.account],
+    ["Group", createLookupButton],
+    ["Overdue at", (lock) => formatTime(lock.overdueAt)],
+    ["State", (lock) => createBadge(lock.nextStep ? "error" : "muted", lock.state)],
+    ["Next step", (lock) => lock.nextStep
+      ?? (lock.finishedAt ? `None: it finished at ${formatTime(lock.finishedAt)}.` : "Look up the group: the venue has restarted.")],
+  ], overdueLocks.slice(0, MAX_LOCK_ROWS), ""));
+}
+
+function renderDisconnected(healthText, reason) {
+  getElement("dashboard").classList.add("stale");
+  const links = coordinators
+    .filter(({httpUrl}) => httpUrl !== location.origin)
+    .flatMap(({name, httpUrl}) => [" ", Object.assign(createElement("a", "", name), {href: httpUrl})]);
+  const text = createElement("span", "", `No data from this coordinator (${reason}). Retrying.`,
+    links.length ? " Other nodes serve this page too:" : "", ...links);
+  renderAlerts([{level: "error", text}], healthText);
+}
+
 function renderCluster(response) {
   const model = buildModel(response, previousResponse);
+  // Rebuilding an unchanged table would take the focus from its buttons.
+  const formatRows = (cluster) => JSON.stringify([cluster?.diagnosis.overdueLocks, cluster?.diagnosis.haltedAccounts]);
+  if (formatRows(response) !== formatRows(previousResponse)) renderDiagnosis(response.diagnosis);
   previousResponse = response;
+  coordinators = model.coordinators;
   getElement("dashboard").hidden = false;
   getElement("dashboard").classList.remove("stale");
   setContent("updated", `Updated ${new Date().toLocaleTimeString()}`);
@@ -138,14 +186,15 @@ function showSignIn(errorText) {
 
 async function refreshDashboard() {
   setSignedIn(true);
+  const staleTimer = setTimeout(() => renderDisconnected("No response", "it is slow or paused"), STALE_TIMEOUT_MS);
   try {
     renderCluster(await fetchJson("v1/cluster", REFRESH_TIMEOUT_MS));
   } catch (error) {
     previousResponse = null;
     if (error.status === 401 || error.status === 403) return showSignIn(error.message);
-    getElement("dashboard").classList.add("stale");
-    const text = `No data from this coordinator (${error.message}). Retrying; every coordinator serves this page.`;
-    renderAlerts([{level: "error", text}], "Disconnected");
+    renderDisconnected("Disconnected", error.message);
+  } finally {
+    clearTimeout(staleTimer);
   }
   setTimeout(refreshDashboard, REFRESH_INTERVAL_MS);
 }
@@ -158,9 +207,9 @@ function createGroupView(group) {
     ["Venue", (leg) => leg.venue],
     ["Symbol", (leg) => leg.symbol],
     ["Side", (leg) => leg.side],
-    ["Quantity", (leg) => formatNumber(leg.quantity), "numeric"],
+    ["Quantity", (leg) => leg.quantity, "numeric"],
     ["Limit", (leg) => leg.limitPrice, "numeric"],
-    ["Fills", (leg) => leg.fills.map((fill) => `${formatNumber(fill.quantity)} @ ${fill.price}`).join(", ") || "–", "numeric"],
+    ["Fills", (leg) => leg.fills.map((fill) => `${fill.quantity}\u00a0@\u00a0${fill.price}`).join(", ") || "–", "numeric"],
   ], group.legs, "")];
 }
 
@@ -170,7 +219,7 @@ async function lookUpGroup(event) {
   const result = createElement("div", "", createElement("p", "muted", "Loading…"));
   setContent("lookup-result", result);
   try {
-    const query = new URLSearchParams(new FormData(event.target));
+    const query = new URLSearchParams([...new FormData(event.target)].filter(([, value]) => value));
     result.replaceChildren(...createGroupView(await fetchJson(`v1/groups?${query}`, LOOKUP_TIMEOUT_MS)));
   } catch (error) {
     result.replaceChildren(createElement("p", "error", error.message));

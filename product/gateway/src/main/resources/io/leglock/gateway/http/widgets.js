@@ -25,8 +25,11 @@ export function createBar(level, fraction) {
 /** Each column is [title, function from row to cell content, optional class name]. */
 export function createTable(columns, rows, emptyText) {
   if (rows.length === 0) return createElement("p", "muted", emptyText);
-  const createRow = (tag, getContent) =>
-    createElement("tr", "", ...columns.map((column) => createElement(tag, column[2] ?? "", getContent(column))));
+  const createRow = (tag, getContent) => createElement("tr", "", ...columns.map((column) => {
+    const cell = createElement(tag, column[2] ?? "", getContent(column));
+    cell.dataset.title = column[0];
+    return cell;
+  }));
   return createElement("table", "",
     createElement("thead", "", createRow("th", ([title]) => title)),
     createElement("tbody", "", ...rows.map((row) => createRow("td", ([, getCell]) => getCell(row)))));

@@ -1,5 +1,7 @@
 package io.leglock.gateway.http;
 
+import io.leglock.runtime.monitor.ClusterMonitor;
+import io.leglock.runtime.monitor.ProcessMonitor;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.client.FakeCoordinator;
@@ -48,6 +50,7 @@ abstract class GatewayFixture {
           List.of());
 
   final Metrics metrics = new Metrics();
+final ProcessMonitor monitor = new ProcessMonitor(metrics);
   final Map<String, URI> httpUrls = new ConcurrentSkipListMap<>();
   volatile AccessPolicy policy = POLICY;
   volatile boolean hasLease = true;
@@ -69,6 +72,7 @@ abstract class GatewayFixture {
     gateway.close();
     closeClient();
     coordinator.close();
+monitor.close();
   }
 
   void closeClient() {
@@ -81,7 +85,7 @@ abstract class GatewayFixture {
             new HttpSettings(new Endpoint("127.0.0.1", 0), null, null, idleTimeout),
             createNodeInfo("C0"),
             client,
-            () -> List.of(new ShardStatus(0, 0, 0, 3, 42, List.of(0), null, List.of(), null)));
+            () -> List.of(new ShardStatus(0, 0, 0, 3, 42, List.of(0), null, List.of(), null, List.of())));
     httpUrls.put("C0", URI.create("http://127.0.0.1:" + gateway.getPort()));
   }
 
@@ -110,7 +114,7 @@ abstract class GatewayFixture {
             return hasLease;
           }
         },
-        () -> httpUrls,
+        monitor, () -> new ClusterMonitor.Members(httpUrls.entrySet().stream().map(url -> new ClusterMonitor.Member(url.getKey(), url.getValue(), null)).toList(), List.of(List.of("C0"))),
         () -> Optional.ofNullable(waitReason),
         Map.of("/v1/echo", echoBody));
   }

@@ -1,0 +1,51 @@
+package io.leglock.runtime.monitor;
+
+import java.util.function.UnaryOperator;
+import java.util.Optional;
+import io.leglock.protocol.group.NameFormat;
+import java.util.List;
+import io.leglock.protocol.market.Markets;
+import java.util.Map;
+import java.util.TreeMap;
+/** What became of the submissions of the last seconds, over all coordinators. */
+record RecentResults(List<NodeStatus.Sample> counts) {
+  private static final int MIN_FAILURE_COUNT = 5;
+  private static final int WARNING_PERCENT = 90;
+  private static final int ERROR_PERCENT = 50;
+
+  Optional<Alert> findAlert(Markets markets) {
+    Map<String, Long> failuresByCause = sumByLabel("groups_aborted", "reason");
+    sumByLabel("groups_refused", "cause").forEach((cause, count) -> failuresByCause.merge(cause, count, Long::sum));
+    long failureCount = sumValues(failuresByCause);
+    long commitCount = sumValues(sumByLabel("groups_committed", ""));
+    long percent = 100 * commitCount / Math.max(1, commitCount + failureCount);
+    if (failureCount < MIN_FAILURE_COUNT || percent >= WARNING_PERCENT) {
+      return Optional.empty();
+    }
+    String text = "Only %d%% of %d submissions committed in the last %d s.".formatted(percent, commitCount + failureCount, ProcessMonitor.WINDOW_SECONDS)
+        + describeLargest("Main cause", failuresByCause, failureCount, cause -> cause)
+        + describeLargest("Worst venue", sumByLabel("groups_failed_at_venue", "venue"), failureCount,
+            venue -> markets.formatVenue(NameFormat.VENUE.parse(venue)));
+    return Optional.of(new Alert(percent < ERROR_PERCENT ? Alert.Level.ERROR : Alert.Level.WARNING, text));
+  }
+
+  private Map<String, Long> sumByLabel(String name, String label) {
+    Map<String, Long> sums = new TreeMap<>();
+    for (NodeStatus.Sample sample : counts) {
+      if (sample.name().equals(name)) {
+        sums.merge(sample.labels().getOrDefault(label, ""), sample.value(), Long::sum);
+      }
+    }
+    return sums;
+  }
+
+  private static String describeLargest(String title, Map<String, Long> countsByKey, long failureCount, UnaryOperator<String> formatKey) {
+    return countsByKey.entrySet().stream().max(Map.Entry.comparingByValue())
+        .map(largest -> " %s: %s (%d%% of failures).".formatted(title, formatKey.apply(largest.getKey()), Math.min(100, 100 * largest.getValue() / failureCount)))
+        .orElse("");
+  }
+
+  private static long sumValues(Map<String, Long> countsByKey) {
+    return countsByKey.values().stream().mapToLong(Long::longValue).sum();
+  }
+}
