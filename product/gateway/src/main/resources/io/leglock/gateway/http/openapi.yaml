@@ -189,7 +189,11 @@ components:
           minimum: 1
           maximum: 60000
           default: 1000
-        legs: {type: array, minItems: 2, maxItems: 6, items: {$ref: "#/components/schemas/Leg"}}
+        legs:
+          type: array
+          minItems: 2
+          maxItems: 6
+          items: {$ref: "#/components/schemas/Leg", unevaluatedProperties: false}
     GroupStatus:
       type: object
       required: [id, account, status, reason, legs]
