@@ -83,6 +83,7 @@ final class ShardReplica implements ReplicatedStateMachine {
     this.feedPages = new FeedPages(state, archive);
     this.noticeBroadcaster = noticeBroadcaster;
     this.host = host;
+    publishStopGauges();
     continueOpening();
     if (replica == null) {
       host.deferOpening(index, lane.topology.shards().get(index));
@@ -109,15 +110,19 @@ final class ShardReplica implements ReplicatedStateMachine {
       return;
     }
     stop = newStop;
-    for (ShardStop.Cause cause : ShardStop.Cause.values()) {
-      lane.getMetrics()
-          .getGauge("shard_stopped", "shard", Integer.toString(index), "cause", cause.name())
-          .set(newStop != null && newStop.cause() == cause ? 1 : 0);
-    }
+    publishStopGauges();
     closeLeader();
   }
 
-  private void closeLeader() {
+  private void publishStopGauges() {
+    for (ShardStop.Cause cause : ShardStop.Cause.values()) {
+      lane.getMetrics()
+          .getGauge("shard_stopped", "shard", Integer.toString(index), "cause", cause.name())
+          .set(stop != null && stop.cause() == cause ? 1 : 0);
+    }
+    }
+
+private void closeLeader() {
     if (leader != null) {
       leader.close();
       leader = null;

@@ -146,7 +146,7 @@ class ConfigEndToEndTest {
       }
     }
     assertThat(operator.runCommand("cluster history"))
-        .containsPattern(config.revision() + "\t\\S+Z\tadmin$");
+        .containsPattern(config.revision() + "\t\\S+Z\tadmin\t(tokens|limits)\\.\\S+: .* -> .*$");
   }
 
   @Test

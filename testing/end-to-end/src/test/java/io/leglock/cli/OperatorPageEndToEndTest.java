@@ -1,5 +1,6 @@
 package io.leglock.cli;
 
+import org.agrona.IoUtil;
 import io.leglock.runtime.ClusterHttpClient;
 import java.util.Map;
 import java.nio.file.Files;
@@ -62,7 +63,7 @@ checkRenewal(cluster, operator, load);
 browser.waitForText("#health", "Healthy");
 assertThat(operator.fetchStatus().at("/diagnosis/overdueLocks/0/state").asText()).isIn("EXECUTED", "EXPIRED");
 checkQuorumLoss(browser, cluster);
-cluster.startAll();
+checkStoppedShard(browser, cluster);
 load.awaitCommits();
 load.stopWorkers();
 load.assertOutcomesUnchanged(1);
@@ -192,7 +193,8 @@ private static void checkRenewal(LocalCluster cluster, CliCluster operator, Back
 private static void checkQuorumLoss(HeadlessBrowser browser, LocalCluster cluster) throws IOException {
   cluster.killAll(List.of("C1", "C2", "V01"));
   browser.waitForText("#alerts", "(?s)no reachable leader.*C1, C2, V01");
-  String group = Files.readString(Path.of("../../examples/group.json"));
+  browser.waitForText("#coordinators", "C0 leads 0");
+String group = Files.readString(Path.of("../../examples/group.json"));
   ClusterHttpClient http = createHttpClient(cluster);
   for (int attempt = 0; attempt < 5; attempt++) {
     assertThatThrownBy(() -> http.sendCommand(cluster.getConfig().getProcess("C0"), "/v1/groups", group)).hasMessageContaining("NO_QUORUM");
@@ -205,5 +207,20 @@ private static void checkQuorumLoss(HeadlessBrowser browser, LocalCluster cluste
   browser.saveScreenshot("operator-paused-node");
   cluster.killAll(List.of("C0", "V00"));
   browser.waitForText("#health", "Disconnected");
+}
+
+/** The nodes start without their data, as with unmounted disks, and then get it back. */
+private static void checkStoppedShard(HeadlessBrowser browser, LocalCluster cluster) throws IOException {
+Path root = cluster.getDirectory().root();
+for (String node : NODES) { Files.move(cluster.getDataDirectory(node), root.resolve(node)); }
+cluster.getConfig().listProcesses().forEach(process -> cluster.start(process.name()));
+browser.waitForText("#alerts", "Shard 0 is stopped \\(BEHIND_VENUE\\)");
+browser.saveScreenshot("operator-stopped-shard");
+cluster.killAll(NODES);
+for (String node : NODES) {
+IoUtil.delete(cluster.getDataDirectory(node).toFile(), false);
+Files.move(root.resolve(node), cluster.getDataDirectory(node));
+}
+cluster.startAll();
 }
 }

@@ -81,7 +81,7 @@ final class ConfigLog implements ReplicatedStateMachine {
     if (isLeader && history.isEmpty() && pendingChange == null && isCaughtUp) {
       var unused =
           appendChange(
-              ConfigChange.FILE_AUTHOR, ConfigRecord.of(findInitialNodes(), store.getConfig()));
+              ConfigChange.FILE_AUTHOR, "initial config", ConfigRecord.of(findInitialNodes(), store.getConfig()));
     }
     return host.poll(nowNs);
   }
@@ -104,12 +104,14 @@ final class ConfigLog implements ReplicatedStateMachine {
           "revision is %d: expected %d".formatted(next.revision(), current.revision() + 1));
     }
     FixedSettings.validateChange(current, next);
-    if (!next.toAccessPolicy(loadValidMarkets(next)).isAdmin(token)) {
+    Markets markets = loadValidMarkets(next);
+if (!next.toAccessPolicy(markets).isAdmin(token)) {
       throw new IllegalArgumentException(
           "the change revokes its own token \"%s\": put another admin token in admin.token first"
               .formatted(author.name()));
     }
-    return appendChange(author.name(), store.getRecord().withConfig(next));
+    List<String> marketChanges = new MarketChange(store.getMarkets(), markets).describeChanges();
+return appendChange(author.name(), ConfigDiff.describeChanges(current, next, marketChanges), store.getRecord().withConfig(next));
   }
 
   private Markets loadValidMarkets(ClusterConfig next) {
@@ -146,9 +148,9 @@ final class ConfigLog implements ReplicatedStateMachine {
     return grant;
   }
 
-  private CompletableFuture<ConfigChange> appendChange(String author, ConfigRecord next) {
+  private CompletableFuture<ConfigChange> appendChange(String author, String description, ConfigRecord next) {
     String time = clock.instant().truncatedTo(ChronoUnit.MILLIS).toString();
-    ConfigChange change = new ConfigChange(next.config().revision(), author, time);
+    ConfigChange change = new ConfigChange(next.config().revision(), author, time, description);
     if (replica == null
         || !replica.propose(new Changes(List.of(change), next.formatText()).encodeBytes())) {
       return CompletableFuture.failedFuture(createUnavailableError());

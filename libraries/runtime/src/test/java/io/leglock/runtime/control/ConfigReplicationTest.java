@@ -118,7 +118,7 @@ class ConfigReplicationTest {
     assertRejected(ADMIN_TOKEN, config -> parseConfig(weakened), "faultControl=true");
 
     ConfigChange change = commitChange(this::incrementRevision);
-    assertThat(change).isEqualTo(new ConfigChange(6, "operator", "1970-01-01T01:00:02Z"));
+    assertThat(change).isEqualTo(new ConfigChange(6, "operator", "1970-01-01T01:00:02Z", ""));
     assertThat(commitChange(UnaryOperator.identity())).isEqualTo(change);
   }
 

@@ -97,7 +97,7 @@ function createVenueTile(venue) {
     createDetail("muted", venue.messageRate, " messages/s"),
     createDetail("muted", venue.lockedLots, " lots locked"),
     venue.displayName === venue.name ? "" : createElement("small", "muted", `process ${venue.name}`),
-    venue.failureCount > 0 ? createElement("small", "warning", formatNumber(venue.failureCount, 0, " failures in 10 s")) : "",
+    venue.failureCount > 0 ? createElement("small", "warning", formatNumber(venue.failureCount, 0, " failed in 10 s")) : "",
     venue.rejectRate > 0 ? createDetail("error", venue.rejectRate, " rejects/s") : "");
 }
 
