@@ -31,6 +31,9 @@ and ID. But a lock is often overdue because that shard is down. So the venue nam
 public, so it adds the locks only for its own token. The engine hands at most 100 locks at a time to a monitoring
 thread through a bounded queue, and that thread writes the history. The ledger format is unchanged.
 
+The first version advised "return the shard to service, or start V01". A browser test with a stopped shard showed
+both venues running and the lock still open: a restarted venue counts only in a quorum with the shard.
+
 ## Renewing a CA
 
 A new CA key needs three rolling restarts (trust both, switch, drop the old) and a change at every client in

@@ -152,7 +152,8 @@ final class RaftReplica implements Replica {
             core.getCommittedMembership().voters(),
             findWaitReason(),
             /* unverifiedVenues= */ List.of(),
-            /* stop= */ null, List.of());
+            /* stop= */ null,
+            List.of());
     Set<Integer> lostNodes =
         probe.isProbing()
             ? probe.findUnrecoverableNodes(exchange.summarizeLog(), desiredNodes)

@@ -22,7 +22,7 @@ final class LockTimers {
 
   private final List<Lock> locksInDoubt = new ArrayList<>();
   final OverdueLockQueue overdueLocks = new OverdueLockQueue();
-private final VenueContext context;
+  private final VenueContext context;
   private final LockMetrics lockMetrics;
   private long nextScanNs = Actor.NO_DEADLINE;
 
@@ -75,10 +75,12 @@ private final VenueContext context;
       if (lock.state == LockEvent.IN_DOUBT) {
         oldestAgeNs = Math.max(oldestAgeNs, nowNs - lock.expiryNs);
         if (nowNs - lock.expiryNs > OVERDUE_NS) {
-overdueCount++;
-overdueLocks.trackLock(lock, context.lockTable());
-}
-} else { overdueLocks.reportFinishedLock(lock); }
+          overdueCount++;
+          overdueLocks.trackLock(lock, context.lockTable());
+        }
+      } else {
+        overdueLocks.reportFinishedLock(lock);
+      }
     }
     locksInDoubt.removeIf(lock -> lock.state != LockEvent.IN_DOUBT);
     lockMetrics.locksInDoubt.set(locksInDoubt.size());

@@ -260,5 +260,7 @@ public final class Participant implements Actor {
     restoredLocks.forEach(lock -> timers.startRecovery(lock, nowNs));
   }
 
-public OverdueLockQueue getOverdueLocks() { return timers.overdueLocks; }
+  public OverdueLockQueue getOverdueLocks() {
+    return timers.overdueLocks;
+  }
 }

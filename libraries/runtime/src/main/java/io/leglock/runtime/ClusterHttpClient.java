@@ -82,7 +82,9 @@ public final class ClusterHttpClient {
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + path));
     if (process.isCoordinator() && path.startsWith("/v1/")) {
       request.header("Authorization", "Bearer " + coordinatorToken.get());
-    } else if (!process.isCoordinator() && (body != null || (path.startsWith("/v1/") && directory.findVenueToken(process.name()) != null))) {
+    } else if (!process.isCoordinator()
+        && (body != null
+            || (path.startsWith("/v1/") && directory.findVenueToken(process.name()) != null))) {
       request.header("Authorization", "Bearer " + directory.readVenueToken(process.name()));
     }
     if (body != null) {

@@ -1,7 +1,5 @@
 package io.leglock.runtime;
 
-import io.leglock.runtime.monitor.ClusterMonitor;
-import io.leglock.runtime.config.ShardConfig;
 import io.leglock.client.LeglockClient;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
@@ -14,12 +12,14 @@ import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.control.ConfigService;
 import io.leglock.runtime.control.ConfigStore;
 import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.http.HttpSettings;
 import io.leglock.runtime.http.NodeInfo;
+import io.leglock.runtime.monitor.ClusterMonitor;
 import io.leglock.runtime.monitor.ProcessMonitor;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.log.FileLog;
@@ -39,7 +39,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -172,7 +171,8 @@ public final class ServerContext implements AutoCloseable {
         self.name(),
         metrics,
         self.isCoordinator() ? configStore : createVenuePolicy(),
-        monitor, this::listMembers,
+        monitor,
+        this::listMembers,
         waitReason,
         commands);
   }
@@ -219,14 +219,21 @@ public final class ServerContext implements AutoCloseable {
   }
 
   private ClusterMonitor.Members listMembers() {
-ClusterConfig config = configStore.getConfig();
-return new ClusterMonitor.Members(
- config.listProcesses().stream().filter(process -> !process.drained()).map(process ->
-  new ClusterMonitor.Member(process.name(), URI.create(config.getHttpUrl(process)), directory.findVenueToken(process.name()))).toList(),
- config.shards().stream().map(ShardConfig::nodes).toList());
-}
+    ClusterConfig config = configStore.getConfig();
+    return new ClusterMonitor.Members(
+        config.listProcesses().stream()
+            .filter(process -> !process.drained())
+            .map(
+                process ->
+                    new ClusterMonitor.Member(
+                        process.name(),
+                        URI.create(config.getHttpUrl(process)),
+                        directory.findVenueToken(process.name())))
+            .toList(),
+        config.shards().stream().map(ShardConfig::nodes).toList());
+  }
 
-private static NodeInfo.AdminHandler createRoute(Consumer<byte[]> handler) {
+  private static NodeInfo.AdminHandler createRoute(Consumer<byte[]> handler) {
     return (token, body) -> {
       handler.accept(body);
       return "{}".getBytes(StandardCharsets.UTF_8);

@@ -146,5 +146,7 @@ public final class VenueEngine implements Actor {
     return accepting;
   }
 
-OverdueLockQueue getOverdueLocks() { return participant.getOverdueLocks(); }
+  OverdueLockQueue getOverdueLocks() {
+    return participant.getOverdueLocks();
+  }
 }

@@ -56,7 +56,9 @@ public final class VenueHost implements Server {
     Stages stages = options.hasEngineThread() ? startOnTwoThreads(host) : startOnOneThread(host);
     filter = stages.filter();
     engine = stages.engine();
-context.monitor.watchOverdueLocks(context.dataPath.resolve("overdue-locks.yaml"), engine.actor().getOverdueLocks()::drainChanges);
+    context.monitor.watchOverdueLocks(
+        context.dataPath.resolve("overdue-locks.yaml"),
+        engine.actor().getOverdueLocks()::drainChanges);
   }
 
   private Stages startOnOneThread(ActorHost host) throws IOException {

@@ -151,7 +151,14 @@ final class ClusterCommand {
       description = "Prints the time and the author of each config revision.")
   void printHistory(@Mixin OperatorOptions options) {
     for (ConfigChange change : options.createConfigClient().fetchHistory()) {
-      System.out.println(change.revision() + "\t" + change.time() + "\t" + change.author() + "\t" + change.description());
+      System.out.println(
+          change.revision()
+              + "\t"
+              + change.time()
+              + "\t"
+              + change.author()
+              + "\t"
+              + change.description());
     }
   }
 

@@ -1,18 +1,18 @@
 package io.leglock.cli;
 
-import io.leglock.runtime.monitor.LockReport;
-import io.leglock.runtime.monitor.NodeStatus;
-import io.leglock.runtime.monitor.Diagnosis;
-import io.leglock.protocol.market.Markets;
-import java.time.Instant;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.operations.ClusterHealth;
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.ProcessReport;
 import io.leglock.operations.ShardHealth;
+import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.monitor.Diagnosis;
+import io.leglock.runtime.monitor.LockReport;
+import io.leglock.runtime.monitor.NodeStatus;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,9 +28,9 @@ record ClusterStatus(
     boolean healthy,
     boolean killSwitchOn,
     List<ProcessStatus> processes,
-    List<ShardHealth> shards, Diagnosis diagnosis) {
-private static final int MAX_PRINTED_LOCKS = 10;
-
+    List<ShardHealth> shards,
+    Diagnosis diagnosis) {
+  private static final int MAX_PRINTED_LOCKS = 10;
 
   /** The state of a process, as seen from this machine. */
   enum State {
@@ -71,25 +71,40 @@ private static final int MAX_PRINTED_LOCKS = 10;
             (name, report) ->
                 processes.add(describeProcess(cluster, config.getProcess(name), report)));
     Map<String, NodeStatus> statuses = new LinkedHashMap<>();
-health.reports().forEach((name, report) -> statuses.compute(name, (key, absent) -> report.status()));
-Diagnosis diagnosis = Diagnosis.analyzeStatuses(statuses, readNames(cluster), Instant.now());
-return new ClusterStatus(
+    health
+        .reports()
+        .forEach((name, report) -> statuses.compute(name, (key, absent) -> report.status()));
+    Diagnosis diagnosis = Diagnosis.analyzeStatuses(statuses, readNames(cluster), Instant.now());
+    return new ClusterStatus(
         config.clusterId(),
         config.revision(),
-        health.findProblem() == null && !diagnosis.hasError(), diagnosis.allAccountsHalted() || !diagnosis.haltedAccounts().isEmpty(), processes, health.shards(), diagnosis);
-}
+        health.findProblem() == null && !diagnosis.hasError(),
+        diagnosis.allAccountsHalted() || !diagnosis.haltedAccounts().isEmpty(),
+        processes,
+        health.shards(),
+        diagnosis);
+  }
 
-/** The status must work without the market tables. Named accounts then show as numbers. */
-private static Markets readNames(LocalCluster cluster) {
-try { return cluster.getDirectory().readMarkets(); } catch (IllegalArgumentException e) {
-System.err.println("Warning: " + e.getMessage());
-return Markets.of(cluster.getConfig().toCatalog(), Map.of()); }
-}
+  /** The status must work without the market tables. Named accounts then show as numbers. */
+  private static Markets readNames(LocalCluster cluster) {
+    try {
+      return cluster.getDirectory().readMarkets();
+    } catch (IllegalArgumentException e) {
+      System.err.println("Warning: " + e.getMessage());
+      return Markets.of(cluster.getConfig().toCatalog(), Map.of());
+    }
+  }
 
-private static String formatLock(LockReport lock) {
-return "Lock at %s, account %s, group \"%s\"%s, overdue at %s: %s".formatted(lock.venue(), lock.account(), lock.groupId(),
- lock.tradeDate() == null ? "" : " of " + lock.tradeDate(), lock.overdueAt(), Objects.toString(lock.nextStep(), "now " + lock.state() + "."));
-}
+  private static String formatLock(LockReport lock) {
+    return "Lock at %s, account %s, group \"%s\"%s, overdue at %s: %s"
+        .formatted(
+            lock.venue(),
+            lock.account(),
+            lock.groupId(),
+            lock.tradeDate() == null ? "" : " of " + lock.tradeDate(),
+            lock.overdueAt(),
+            Objects.toString(lock.nextStep(), "now " + lock.state() + "."));
+  }
 
   String formatJson() throws IOException {
     return new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(this);
@@ -126,9 +141,13 @@ return "Lock at %s, account %s, group \"%s\"%s, overdue at %s: %s".formatted(loc
     processProblems.forEach((problem, names) -> lines.add("Processes " + names + ": " + problem));
     shardProblems.forEach((problem, indexes) -> lines.add("Shards " + indexes + ": " + problem));
     diagnosis.alerts().forEach(alert -> lines.add(alert.level() + ": " + alert.text()));
-diagnosis.overdueLocks().stream().limit(MAX_PRINTED_LOCKS).forEach(lock -> lines.add(formatLock(lock)));
-if (diagnosis.overdueLocks().size() > MAX_PRINTED_LOCKS) { lines.add("--json lists " + diagnosis.overdueLocks().size() + " locks."); }
-lines.add(healthy ? "The cluster is healthy." : "The cluster is not healthy.");
+    diagnosis.overdueLocks().stream()
+        .limit(MAX_PRINTED_LOCKS)
+        .forEach(lock -> lines.add(formatLock(lock)));
+    if (diagnosis.overdueLocks().size() > MAX_PRINTED_LOCKS) {
+      lines.add("--json lists " + diagnosis.overdueLocks().size() + " locks.");
+    }
+    lines.add(healthy ? "The cluster is healthy." : "The cluster is not healthy.");
     return String.join("\n", lines);
   }
 

@@ -120,9 +120,9 @@ final class ShardReplica implements ReplicatedStateMachine {
           .getGauge("shard_stopped", "shard", Integer.toString(index), "cause", cause.name())
           .set(stop != null && stop.cause() == cause ? 1 : 0);
     }
-    }
+  }
 
-private void closeLeader() {
+  private void closeLeader() {
     if (leader != null) {
       leader.close();
       leader = null;
@@ -282,7 +282,7 @@ private void closeLeader() {
     ShardStatus status =
         replica == null ? ShardStatus.ofOpening(index, lane.getNode()) : replica.getStatus();
     status = status.withHaltedAccounts(state.listHaltedAccounts());
-caughtUp |= status.waitReason() == null;
+    caughtUp |= status.waitReason() == null;
     if (status.appliedIndex() > Replica.EMPTY_LOG_INDEX) {
       archive.markJoined();
     }

@@ -91,7 +91,7 @@ public final class AdminClient {
     try {
       NodeStatus status = fetchNodeStatus(name);
       return new ProcessReport(status.waitReason(), status);
-} catch (IOException e) {
+    } catch (IOException e) {
       return new ProcessReport(String.valueOf(e.getMessage()), null);
     }
   }

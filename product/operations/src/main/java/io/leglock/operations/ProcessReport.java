@@ -1,7 +1,7 @@
 package io.leglock.operations;
 
-import io.leglock.runtime.monitor.NodeStatus;
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.runtime.monitor.NodeStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param status null if it could not be asked
  */
 public record ProcessReport(@Nullable String waitReason, @Nullable NodeStatus status) {
-public boolean reachable() { return status != null; }
+  public boolean reachable() {
+    return status != null;
+  }
 
-public long configRevision() { return status == null ? 0 : status.streamValues("config_revision").sum(); }
+  public long configRevision() {
+    return status == null ? 0 : status.streamValues("config_revision").sum();
+  }
 
-public List<ShardStatus> shards() { return status == null ? List.of() : status.shards(); }
+  public List<ShardStatus> shards() {
+    return status == null ? List.of() : status.shards();
+  }
 }

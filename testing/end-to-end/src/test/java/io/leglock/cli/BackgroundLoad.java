@@ -47,10 +47,14 @@ final class BackgroundLoad implements AutoCloseable {
         CliCluster.TIMEOUT, () -> countCommits() >= expectedCount ? null : "groups do not commit");
   }
 
-  void stopWorkers() { stopping = true; workers.forEach(CompletableFuture::join); }
+  void stopWorkers() {
+    stopping = true;
+    workers.forEach(CompletableFuture::join);
+  }
 
-/** Stops the load, and asserts that nearly all of it committed. */
-void stopLoad() { stopWorkers();
+  /** Stops the load, and asserts that nearly all of it committed. */
+  void stopLoad() {
+    stopWorkers();
     assertThat((double) countCommits() / outcomes.size()).isGreaterThanOrEqualTo(0.99);
   }
 

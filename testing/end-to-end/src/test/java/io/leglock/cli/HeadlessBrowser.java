@@ -1,7 +1,5 @@
 package io.leglock.cli;
 
-import java.util.List;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -10,6 +8,8 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
@@ -66,21 +66,26 @@ final class HeadlessBrowser implements AutoCloseable {
   }
 
   /** Saves a screenshot at three widths, and asserts that nothing is cut off at any of them. */
-void saveScreenshot(String name) throws IOException {
-  Path directory = Files.createDirectories(Path.of("target", "screenshots"));
-  for (int width : List.of(390, 920, 1400)) {
-    driver.executeCdpCommand("Emulation.setDeviceMetricsOverride", Map.of("width", width, "height", 3_200 - width, "deviceScaleFactor", 1, "mobile", false));
-    Files.write(directory.resolve(name + "-" + width + ".png"), driver.getScreenshotAs(OutputType.BYTES));
-    Object clippedElements = driver.executeScript("""
+  void saveScreenshot(String name) throws IOException {
+    Path directory = Files.createDirectories(Path.of("target", "screenshots"));
+    for (int width : List.of(390, 920, 1400)) {
+      driver.executeCdpCommand(
+          "Emulation.setDeviceMetricsOverride",
+          Map.of("width", width, "height", 3_200 - width, "deviceScaleFactor", 1, "mobile", false));
+      Files.write(
+          directory.resolve(name + "-" + width + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+      Object clippedElements =
+          driver.executeScript(
+              """
         return [...document.querySelectorAll('html, .card, .scroll, #alerts')]
           .filter((element) => element.scrollWidth > element.clientWidth)
           .map((element) => element.id || element.innerText.slice(0, 40));
         """);
-    assertThat((List<?>) clippedElements).as("elements cut off at %d px", width).isEmpty();
+      assertThat((List<?>) clippedElements).as("elements cut off at %d px", width).isEmpty();
+    }
   }
-}
 
-@Override
+  @Override
   public void close() {
     driver.quit();
   }

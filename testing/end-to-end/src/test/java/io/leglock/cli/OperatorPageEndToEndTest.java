@@ -1,38 +1,41 @@
 package io.leglock.cli;
 
-import org.agrona.IoUtil;
-import io.leglock.runtime.ClusterHttpClient;
-import java.util.Map;
-import java.nio.file.Files;
-import java.nio.charset.StandardCharsets;
-import io.leglock.runtime.config.ClusterDirectory;
-import io.leglock.operations.ClusterOperator;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.client.LeglockClient;
 import io.leglock.operations.AdminClient;
+import io.leglock.operations.ClusterOperator;
 import io.leglock.operations.ClusterSpec;
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
+import io.leglock.runtime.ClusterHttpClient;
 import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.fault.FaultRequest;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 
-/** Runbook procedures on a loaded TLS cluster, as a real browser shows them. Screenshots go to target/screenshots. */
+/**
+ * Runbook procedures on a loaded TLS cluster, as a real browser shows them. Screenshots go to
+ * target/screenshots.
+ */
 class OperatorPageEndToEndTest {
   private static final List<String> NODES = List.of("C0", "C1", "C2");
-private static final String MARKUP_ID = "<img src=x onerror=alert(1)> &amp;";
+  private static final String MARKUP_ID = "<img src=x onerror=alert(1)> &amp;";
 
   @Test
   @Timeout(600)
@@ -53,25 +56,26 @@ private static final String MARKUP_ID = "<img src=x onerror=alert(1)> &amp;";
         browser.waitForText("#health", "Healthy");
         browser.saveScreenshot("operator-healthy");
         CliCluster operator = new CliCluster(root);
-checkMetrics(cluster);
-checkSlowVenue(browser, cluster, operator);
-checkKillSwitch(browser, operator);
-checkFullDisk(browser, cluster.getAdminClient());
-checkOverdueLock(browser, cluster, operator, load);
-checkRenewal(cluster, operator, load);
-// The venue's history has survived its restart.
-browser.waitForText("#health", "Healthy");
-assertThat(operator.fetchStatus().at("/diagnosis/overdueLocks/0/state").asText()).isIn("EXECUTED", "EXPIRED");
-checkQuorumLoss(browser, cluster);
-checkStoppedShard(browser, cluster);
-load.awaitCommits();
-load.stopWorkers();
-load.assertOutcomesUnchanged(1);
-}
-}
-}
+        checkMetrics(cluster);
+        checkSlowVenue(browser, cluster, operator);
+        checkKillSwitch(browser, operator);
+        checkFullDisk(browser, cluster.getAdminClient());
+        checkOverdueLock(browser, cluster, operator, load);
+        checkRenewal(cluster, operator, load);
+        // The venue's history has survived its restart.
+        browser.waitForText("#health", "Healthy");
+        assertThat(operator.fetchStatus().at("/diagnosis/overdueLocks/0/state").asText())
+            .isIn("EXECUTED", "EXPIRED");
+        checkQuorumLoss(browser, cluster);
+        checkStoppedShard(browser, cluster);
+        load.awaitCommits();
+        load.stopWorkers();
+        load.assertOutcomesUnchanged(1);
+      }
+    }
+  }
 
-private static void checkSignIn(HeadlessBrowser browser, String token) throws IOException {
+  private static void checkSignIn(HeadlessBrowser browser, String token) throws IOException {
     browser.typeText("#token", "wrong\n");
     browser.waitForText("#sign-in-error", "token is unknown");
     assertThat(browser.driver.findElement(By.id("dashboard")).isDisplayed()).isFalse();
@@ -114,113 +118,149 @@ private static void checkSignIn(HeadlessBrowser browser, String token) throws IO
     } while (admin.fetchMetrics("V00").get("leglock_locks_open") == 0);
   }
 
-  /** Every metric has HELP text, and those in the shipped rules and dashboard exist without a fault. */
-private static void checkMetrics(LocalCluster cluster) throws IOException {
-  ClusterConfig config = cluster.getConfig();
-  ClusterHttpClient http = createHttpClient(cluster);
-  StringBuilder text = new StringBuilder();
-  for (String name : List.of("C0", "C1", "C2", "V00")) {
-    text.append(new String(http.sendQuery(config.getProcess(name), "/metrics"), StandardCharsets.UTF_8));
+  /**
+   * Every metric has HELP text, and those in the shipped rules and dashboard exist without a fault.
+   */
+  private static void checkMetrics(LocalCluster cluster) throws IOException {
+    ClusterConfig config = cluster.getConfig();
+    ClusterHttpClient http = createHttpClient(cluster);
+    StringBuilder text = new StringBuilder();
+    for (String name : List.of("C0", "C1", "C2", "V00")) {
+      text.append(
+          new String(http.sendQuery(config.getProcess(name), "/metrics"), StandardCharsets.UTF_8));
+    }
+    String metrics = text.toString();
+    assertThat(findNames("(?<=# TYPE )\\w+", metrics))
+        .allMatch(name -> metrics.contains("# HELP " + name + " "), "in metric-help.properties");
+    for (String file : List.of("prometheus-rules.yaml", "grafana-dashboard.json")) {
+      assertThat(findNames("(?m)^leglock_\\w+", metrics))
+          .containsAll(
+              findNames(
+                  "leglock_\\w+", Files.readString(Path.of("../../distribution/deploy", file))));
+    }
   }
-  String metrics = text.toString();
-  assertThat(findNames("(?<=# TYPE )\\w+", metrics)).allMatch(name -> metrics.contains("# HELP " + name + " "), "in metric-help.properties");
-  for (String file : List.of("prometheus-rules.yaml", "grafana-dashboard.json")) {
-    assertThat(findNames("(?m)^leglock_\\w+", metrics)).containsAll(findNames("leglock_\\w+", Files.readString(Path.of("../../distribution/deploy", file))));
+
+  private static List<String> findNames(String regex, String text) {
+    return Pattern.compile(regex)
+        .matcher(text)
+        .results()
+        .map(match -> match.group())
+        .distinct()
+        .toList();
   }
-}
 
-private static List<String> findNames(String regex, String text) {
-  return Pattern.compile(regex).matcher(text).results().map(match -> match.group()).distinct().toList();
-}
-
-private static ClusterHttpClient createHttpClient(LocalCluster cluster) {
-  return new ClusterHttpClient(cluster.getDirectory(), cluster.getConfig(), cluster::getAdminToken);
-}
-
-private static void checkSlowVenue(HeadlessBrowser browser, LocalCluster cluster, CliCluster operator) throws IOException {
-  cluster.getAdminClient().injectFault("V01", FaultRequest.delayFsync(3_000));
-  browser.waitForText("#alerts", "Only \\d% of .* Worst venue: V01");
-  browser.waitForText("#venues", "^V01\n");
-  assertThat(operator.runCommand("cluster status")).contains("Worst venue: V01", "is not healthy");
-  browser.saveScreenshot("operator-slow-venue");
-  cluster.getAdminClient().injectFault("V01", FaultRequest.delayFsync(0));
-}
-
-private static void checkKillSwitch(HeadlessBrowser browser, CliCluster operator) {
-  operator.runCommand("kill-switch on --account A0007");
-  browser.waitForText("#halted-accounts", "A0007");
-  assertThat(operator.runCommand("cluster status")).contains("Halted accounts: A0007");
-  operator.runCommand("kill-switch off --account A0007");
-}
-
-private static void checkFullDisk(HeadlessBrowser browser, AdminClient admin) throws IOException {
-  for (String node : NODES) { admin.injectFault(node, FaultRequest.fillDisk(true)); }
-  browser.waitForText("#reasons", "refused DISK_FULL");
-  for (String node : NODES) { admin.injectFault(node, FaultRequest.fillDisk(false)); }
-}
-
-private static void checkOverdueLock(HeadlessBrowser browser, LocalCluster cluster, CliCluster operator, BackgroundLoad load) throws IOException, InterruptedException {
-  isolateVenueWithOpenLock(cluster, load);
-  String nextStep = "Restore the network between V00 and shard \\d+, or reconnect V00 to V01";
-  browser.waitForText("#alerts", "overdue locks: V00");
-  browser.waitForText("#locks", "V00 [1-9]\\d* [1-9]\\d* [\\d,]+ ms");
-  browser.waitForText("#overdue-locks", "V00 A\\d+ group-\\d+ .* IN_DOUBT " + nextStep);
-  browser.driver.executeScript("document.querySelector('#overdue-locks button').click()");
-  browser.waitForText("#lookup-result", "(COMMITTED|ABORTED|PENDING) A\\d+ group-");
-  assertThat(operator.runCommand("cluster status")).containsPattern("account A\\d+, group \"group-\\d+\".*" + nextStep);
-  ClusterDirectory publicDirectory = new ClusterDirectory(cluster.getDirectory().root().resolve("public"));
-  Files.copy(cluster.getDirectory().getAuthorityFiles().venueCaFile(), Files.createDirectory(publicDirectory.root()).resolve("venue-ca.pem"));
-  assertThat(new ClusterHttpClient(publicDirectory, cluster.getConfig(), () -> "").sendQuery(cluster.getConfig().getProcess("V00"), "/v1/node"))
-      .asString(StandardCharsets.UTF_8).contains("\"overdueLocks\":[]");
-  browser.saveScreenshot("operator-overdue-lock");
-  cluster.getAdminClient().injectFault("V00", FaultRequest.blockLinks(List.of(), List.of()));
-  browser.waitForText("#overdue-locks", "(?s)^(?!.*IN_DOUBT).*(EXECUTED|EXPIRED) None");
-}
-
-/** The load's client keeps the old CA certificate throughout. */
-private static void checkRenewal(LocalCluster cluster, CliCluster operator, BackgroundLoad load) throws IOException {
-  Map<String, Double> before = cluster.getAdminClient().fetchMetrics("C1");
-  operator.runCommand("cluster renew");
-  new ClusterOperator(cluster.getDirectory(), CliCluster.TIMEOUT, progress -> {}).restartProcesses(cluster, List.of("C1", "V00"));
-  load.awaitCommits();
-  Map<String, Double> after = new AdminClient(cluster.getDirectory()).fetchMetrics("C1");
-  for (String label : List.of("process", "ca", "venue-ca")) {
-    String series = "leglock_certificate_expiry_timestamp_seconds{certificate=\"" + label + "\"}";
-    assertThat(after.get(series)).isGreaterThan(before.get(series));
+  private static ClusterHttpClient createHttpClient(LocalCluster cluster) {
+    return new ClusterHttpClient(
+        cluster.getDirectory(), cluster.getConfig(), cluster::getAdminToken);
   }
-}
 
-private static void checkQuorumLoss(HeadlessBrowser browser, LocalCluster cluster) throws IOException {
-  cluster.killAll(List.of("C1", "C2", "V01"));
-  browser.waitForText("#alerts", "(?s)no reachable leader.*C1, C2, V01");
-  browser.waitForText("#coordinators", "C0 leads 0");
-String group = Files.readString(Path.of("../../examples/group.json"));
-  ClusterHttpClient http = createHttpClient(cluster);
-  for (int attempt = 0; attempt < 5; attempt++) {
-    assertThatThrownBy(() -> http.sendCommand(cluster.getConfig().getProcess("C0"), "/v1/groups", group)).hasMessageContaining("NO_QUORUM");
+  private static void checkSlowVenue(
+      HeadlessBrowser browser, LocalCluster cluster, CliCluster operator) throws IOException {
+    cluster.getAdminClient().injectFault("V01", FaultRequest.delayFsync(3_000));
+    browser.waitForText("#alerts", "Only \\d% of .* Worst venue: V01");
+    browser.waitForText("#venues", "^V01\n");
+    assertThat(operator.runCommand("cluster status"))
+        .contains("Worst venue: V01", "is not healthy");
+    browser.saveScreenshot("operator-slow-venue");
+    cluster.getAdminClient().injectFault("V01", FaultRequest.delayFsync(0));
   }
-  browser.waitForText("#reasons", "refused NO_QUORUM [\\d.]+ 5");
-  browser.saveScreenshot("operator-quorum-loss");
-  cluster.pause("C0");
-  browser.waitForText("#health", "No response");
-  browser.waitForText("#alerts", "serve this page too: C1 C2");
-  browser.saveScreenshot("operator-paused-node");
-  cluster.killAll(List.of("C0", "V00"));
-  browser.waitForText("#health", "Disconnected");
-}
 
-/** The nodes start without their data, as with unmounted disks, and then get it back. */
-private static void checkStoppedShard(HeadlessBrowser browser, LocalCluster cluster) throws IOException {
-Path root = cluster.getDirectory().root();
-for (String node : NODES) { Files.move(cluster.getDataDirectory(node), root.resolve(node)); }
-cluster.getConfig().listProcesses().forEach(process -> cluster.start(process.name()));
-browser.waitForText("#alerts", "Shard 0 is stopped \\(BEHIND_VENUE\\)");
-browser.saveScreenshot("operator-stopped-shard");
-cluster.killAll(NODES);
-for (String node : NODES) {
-IoUtil.delete(cluster.getDataDirectory(node).toFile(), false);
-Files.move(root.resolve(node), cluster.getDataDirectory(node));
-}
-cluster.startAll();
-}
+  private static void checkKillSwitch(HeadlessBrowser browser, CliCluster operator) {
+    operator.runCommand("kill-switch on --account A0007");
+    browser.waitForText("#halted-accounts", "A0007");
+    assertThat(operator.runCommand("cluster status")).contains("Halted accounts: A0007");
+    operator.runCommand("kill-switch off --account A0007");
+  }
+
+  private static void checkFullDisk(HeadlessBrowser browser, AdminClient admin) throws IOException {
+    for (String node : NODES) {
+      admin.injectFault(node, FaultRequest.fillDisk(true));
+    }
+    browser.waitForText("#reasons", "refused DISK_FULL");
+    for (String node : NODES) {
+      admin.injectFault(node, FaultRequest.fillDisk(false));
+    }
+  }
+
+  private static void checkOverdueLock(
+      HeadlessBrowser browser, LocalCluster cluster, CliCluster operator, BackgroundLoad load)
+      throws IOException, InterruptedException {
+    isolateVenueWithOpenLock(cluster, load);
+    String nextStep = "Restore the network between V00 and shard \\d+, or reconnect V00 to V01";
+    browser.waitForText("#alerts", "overdue locks: V00");
+    browser.waitForText("#locks", "V00 [1-9]\\d* [1-9]\\d* [\\d,]+ ms");
+    browser.waitForText("#overdue-locks", "V00 A\\d+ group-\\d+ .* IN_DOUBT " + nextStep);
+    browser.driver.executeScript("document.querySelector('#overdue-locks button').click()");
+    browser.waitForText("#lookup-result", "(COMMITTED|ABORTED|PENDING) A\\d+ group-");
+    assertThat(operator.runCommand("cluster status"))
+        .containsPattern("account A\\d+, group \"group-\\d+\".*" + nextStep);
+    ClusterDirectory publicDirectory =
+        new ClusterDirectory(cluster.getDirectory().root().resolve("public"));
+    Files.copy(
+        cluster.getDirectory().getAuthorityFiles().venueCaFile(),
+        Files.createDirectory(publicDirectory.root()).resolve("venue-ca.pem"));
+    assertThat(
+            new ClusterHttpClient(publicDirectory, cluster.getConfig(), () -> "")
+                .sendQuery(cluster.getConfig().getProcess("V00"), "/v1/node"))
+        .asString(StandardCharsets.UTF_8)
+        .contains("\"overdueLocks\":[]");
+    browser.saveScreenshot("operator-overdue-lock");
+    cluster.getAdminClient().injectFault("V00", FaultRequest.blockLinks(List.of(), List.of()));
+    browser.waitForText("#overdue-locks", "(?s)^(?!.*IN_DOUBT).*(EXECUTED|EXPIRED) None");
+  }
+
+  /** The load's client keeps the old CA certificate throughout. */
+  private static void checkRenewal(LocalCluster cluster, CliCluster operator, BackgroundLoad load)
+      throws IOException {
+    Map<String, Double> before = cluster.getAdminClient().fetchMetrics("C1");
+    operator.runCommand("cluster renew");
+    new ClusterOperator(cluster.getDirectory(), CliCluster.TIMEOUT, progress -> {})
+        .restartProcesses(cluster, List.of("C1", "V00"));
+    load.awaitCommits();
+    Map<String, Double> after = new AdminClient(cluster.getDirectory()).fetchMetrics("C1");
+    for (String label : List.of("process", "ca", "venue-ca")) {
+      String series = "leglock_certificate_expiry_timestamp_seconds{certificate=\"" + label + "\"}";
+      assertThat(after.get(series)).isGreaterThan(before.get(series));
+    }
+  }
+
+  private static void checkQuorumLoss(HeadlessBrowser browser, LocalCluster cluster)
+      throws IOException {
+    cluster.killAll(List.of("C1", "C2", "V01"));
+    browser.waitForText("#alerts", "(?s)no reachable leader.*C1, C2, V01");
+    browser.waitForText("#coordinators", "C0 leads 0");
+    String group = Files.readString(Path.of("../../examples/group.json"));
+    ClusterHttpClient http = createHttpClient(cluster);
+    for (int attempt = 0; attempt < 5; attempt++) {
+      assertThatThrownBy(
+              () -> http.sendCommand(cluster.getConfig().getProcess("C0"), "/v1/groups", group))
+          .hasMessageContaining("NO_QUORUM");
+    }
+    browser.waitForText("#reasons", "refused NO_QUORUM [\\d.]+ 5");
+    browser.saveScreenshot("operator-quorum-loss");
+    cluster.pause("C0");
+    browser.waitForText("#health", "No response");
+    browser.waitForText("#alerts", "serve this page too: C1 C2");
+    browser.saveScreenshot("operator-paused-node");
+    cluster.killAll(List.of("C0", "V00"));
+    browser.waitForText("#health", "Disconnected");
+  }
+
+  /** The nodes start without their data, as with unmounted disks, and then get it back. */
+  private static void checkStoppedShard(HeadlessBrowser browser, LocalCluster cluster)
+      throws IOException {
+    Path root = cluster.getDirectory().root();
+    for (String node : NODES) {
+      Files.move(cluster.getDataDirectory(node), root.resolve(node));
+    }
+    cluster.getConfig().listProcesses().forEach(process -> cluster.start(process.name()));
+    browser.waitForText("#alerts", "Shard 0 is stopped \\(BEHIND_VENUE\\)");
+    browser.saveScreenshot("operator-stopped-shard");
+    cluster.killAll(NODES);
+    for (String node : NODES) {
+      IoUtil.delete(cluster.getDataDirectory(node).toFile(), false);
+      Files.move(root.resolve(node), cluster.getDataDirectory(node));
+    }
+    cluster.startAll();
+  }
 }

@@ -1,7 +1,7 @@
 package io.leglock.protocol.cluster;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +23,12 @@ public record ShardStatus(
     List<Integer> votingNodes,
     @Nullable String waitReason,
     List<Integer> unverifiedVenues,
-    @Nullable ShardStop stop, List<Integer> haltedAccounts) {
+    @Nullable ShardStop stop,
+    List<Integer> haltedAccounts) {
 
-public ShardStatus { haltedAccounts = Objects.requireNonNullElse(haltedAccounts, List.of()); }
-
+  public ShardStatus {
+    haltedAccounts = Objects.requireNonNullElse(haltedAccounts, List.of());
+  }
 
   /** Returns the status of a replica that has not joined its Raft group yet. */
   public static ShardStatus ofOpening(int shard, int node) {
@@ -42,9 +44,21 @@ public ShardStatus { haltedAccounts = Objects.requireNonNullElse(haltedAccounts,
     return copyWith(waitReason, venues, stop);
   }
 
-  public ShardStatus withHaltedAccounts(List<Integer> accounts) { return new ShardStatus(shard, node, leaderNode, term, appliedIndex, votingNodes, waitReason, unverifiedVenues, stop, accounts); }
+  public ShardStatus withHaltedAccounts(List<Integer> accounts) {
+    return new ShardStatus(
+        shard,
+        node,
+        leaderNode,
+        term,
+        appliedIndex,
+        votingNodes,
+        waitReason,
+        unverifiedVenues,
+        stop,
+        accounts);
+  }
 
-/** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
+  /** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
   public ShardStatus withStop(ShardStop newStop) {
     return copyWith(newStop.describeShard(shard), unverifiedVenues, newStop);
   }
@@ -52,6 +66,15 @@ public ShardStatus { haltedAccounts = Objects.requireNonNullElse(haltedAccounts,
   private ShardStatus copyWith(
       @Nullable String newWaitReason, List<Integer> venues, @Nullable ShardStop newStop) {
     return new ShardStatus(
-        shard, node, leaderNode, term, appliedIndex, votingNodes, newWaitReason, venues, newStop, haltedAccounts);
+        shard,
+        node,
+        leaderNode,
+        term,
+        appliedIndex,
+        votingNodes,
+        newWaitReason,
+        venues,
+        newStop,
+        haltedAccounts);
   }
 }

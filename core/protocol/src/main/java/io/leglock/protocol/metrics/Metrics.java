@@ -38,9 +38,11 @@ public final class Metrics {
   }
 
   /** Counts the submissions that a gateway refuses, which no shard leader sees. */
-public AtomicLong getNoLeaderCounter() { return getCounter("groups_refused", "reason", "NO_QUORUM", "cause", "NO_LEADER"); }
+  public AtomicLong getNoLeaderCounter() {
+    return getCounter("groups_refused", "reason", "NO_QUORUM", "cause", "NO_LEADER");
+  }
 
-public void forEach(BiConsumer<Series, Long> consumer) {
+  public void forEach(BiConsumer<Series, Long> consumer) {
     values.forEach((series, value) -> consumer.accept(series, value.get()));
   }
 

@@ -1,7 +1,8 @@
 package io.leglock.runtime.config;
 
-import java.util.List;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+
 /** YAML whose first line is a comment with the checksum of the other lines. */
 public final class ChecksummedYaml {
   private ChecksummedYaml() {}

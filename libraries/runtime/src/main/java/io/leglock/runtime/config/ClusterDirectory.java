@@ -180,12 +180,18 @@ public record ClusterDirectory(Path root, Path configFile) {
     }
   }
 
-  /** Returns null if this host cannot read the token, which a venue's public status does not need. */
-public @Nullable String findVenueToken(String name) {
-try { return readVenueToken(name); } catch (IOException e) { return null; }
-}
+  /**
+   * Returns null if this host cannot read the token, which a venue's public status does not need.
+   */
+  public @Nullable String findVenueToken(String name) {
+    try {
+      return readVenueToken(name);
+    } catch (IOException e) {
+      return null;
+    }
+  }
 
-/** Returns the file of the distributed audit's secret, which no server accepts. */
+  /** Returns the file of the distributed audit's secret, which no server accepts. */
   public Path getAuditTokenFile() {
     return root.resolve("audit.token");
   }

@@ -67,7 +67,8 @@ public record MarketChange(Markets current, Markets next) {
 
   private static List<String> describeTable(String subject, MarketTable before, MarketTable after) {
     Map<String, List<String>> namesByChange = new TreeMap<>();
-    List<MarketEntry> entries = before.getHash().equals(after.getHash()) ? List.of() : after.listEntries();
+    List<MarketEntry> entries =
+        before.getHash().equals(after.getHash()) ? List.of() : after.listEntries();
     for (int index = 0; index < entries.size(); index++) {
       MarketEntry entry = entries.get(index);
       MarketEntry previous = before.findEntry(before.findIndex(entry.name()));

@@ -10,7 +10,8 @@ import io.leglock.protocol.codec.Encoder;
  * @param author the name of an admin token, or {@link #FILE_AUTHOR}
  * @param time ISO 8601, by the clock of the config log's leader
  */
-public record ConfigChange(long revision, String author, String time, String description) implements Encodable {
+public record ConfigChange(long revision, String author, String time, String description)
+    implements Encodable {
   /** The author of the first committed revision. No token name has parentheses. */
   static final String FILE_AUTHOR = "(cluster.yaml)";
 

@@ -1,25 +1,30 @@
 package io.leglock.runtime.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
 import io.leglock.runtime.config.ClusterConfig;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.Set;
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.TreeSet;
+
 /** Describes what a revision changes, for the history. It never includes a token's hash. */
 final class ConfigDiff {
   /** Every snapshot of the config log holds all descriptions. */
   private static final int MAX_LENGTH = 4_000;
-  private static final ObjectMapper JSON = new ObjectMapper().setDefaultPropertyInclusion(JsonInclude.Include.NON_EMPTY);
-  private static final Map<String, String> KEY_FIELDS_BY_LIST = Map.of("coordinators", "name", "venues", "name", "tokens", "name", "limits", "accounts");
+
+  private static final ObjectMapper JSON =
+      new ObjectMapper().setDefaultPropertyInclusion(JsonInclude.Include.NON_EMPTY);
+  private static final Map<String, String> KEY_FIELDS_BY_LIST =
+      Map.of("coordinators", "name", "venues", "name", "tokens", "name", "limits", "accounts");
 
   private ConfigDiff() {}
 
-  static String describeChanges(ClusterConfig current, ClusterConfig next, List<String> marketChanges) {
+  static String describeChanges(
+      ClusterConfig current, ClusterConfig next, List<String> marketChanges) {
     List<String> changes = new ArrayList<>();
     compareFields("", toTree(current), toTree(next), changes);
     if (!current.shards().equals(next.shards())) {
@@ -27,21 +32,26 @@ final class ConfigDiff {
     }
     changes.addAll(marketChanges);
     String text = String.join("; ", changes).replaceAll("\\p{Cntrl}", "?");
-    return text.length() <= MAX_LENGTH ? text : text.substring(0, MAX_LENGTH) + "... (" + changes.size() + " changes)";
+    return text.length() <= MAX_LENGTH
+        ? text
+        : text.substring(0, MAX_LENGTH) + "... (" + changes.size() + " changes)";
   }
 
   /** Turns each list into an object, so that its entries are compared by name. */
   private static JsonNode toTree(ClusterConfig config) {
     ObjectNode tree = JSON.valueToTree(config);
-    KEY_FIELDS_BY_LIST.forEach((list, keyField) -> {
-      JsonNode entries = tree.path(list);
-      ObjectNode entriesByKey = tree.putObject(list);
-      entries.forEach(entry -> entriesByKey.replace(((ObjectNode) entry).remove(keyField).asText(), entry));
-    });
+    KEY_FIELDS_BY_LIST.forEach(
+        (list, keyField) -> {
+          JsonNode entries = tree.path(list);
+          ObjectNode entriesByKey = tree.putObject(list);
+          entries.forEach(
+              entry -> entriesByKey.replace(((ObjectNode) entry).remove(keyField).asText(), entry));
+        });
     return tree.remove(List.of("revision", "shards", "markets"));
   }
 
-  private static void compareFields(String prefix, JsonNode before, JsonNode after, List<String> changes) {
+  private static void compareFields(
+      String prefix, JsonNode before, JsonNode after, List<String> changes) {
     Set<String> fields = new TreeSet<>();
     before.fieldNames().forEachRemaining(fields::add);
     after.fieldNames().forEachRemaining(fields::add);
@@ -52,7 +62,11 @@ final class ConfigDiff {
         compareFields(prefix + field + ".", oldValue, newValue, changes);
       } else if (!oldValue.equals(newValue)) {
         boolean isHash = field.equals("sha256") && newValue.isTextual();
-        changes.add(prefix + field + ": " + (isHash ? "replaced" : formatValue(oldValue) + " -> " + formatValue(newValue)));
+        changes.add(
+            prefix
+                + field
+                + ": "
+                + (isHash ? "replaced" : formatValue(oldValue) + " -> " + formatValue(newValue)));
       }
     }
   }

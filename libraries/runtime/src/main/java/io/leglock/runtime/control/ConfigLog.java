@@ -81,7 +81,9 @@ final class ConfigLog implements ReplicatedStateMachine {
     if (isLeader && history.isEmpty() && pendingChange == null && isCaughtUp) {
       var unused =
           appendChange(
-              ConfigChange.FILE_AUTHOR, "initial config", ConfigRecord.of(findInitialNodes(), store.getConfig()));
+              ConfigChange.FILE_AUTHOR,
+              "initial config",
+              ConfigRecord.of(findInitialNodes(), store.getConfig()));
     }
     return host.poll(nowNs);
   }
@@ -105,13 +107,16 @@ final class ConfigLog implements ReplicatedStateMachine {
     }
     FixedSettings.validateChange(current, next);
     Markets markets = loadValidMarkets(next);
-if (!next.toAccessPolicy(markets).isAdmin(token)) {
+    if (!next.toAccessPolicy(markets).isAdmin(token)) {
       throw new IllegalArgumentException(
           "the change revokes its own token \"%s\": put another admin token in admin.token first"
               .formatted(author.name()));
     }
     List<String> marketChanges = new MarketChange(store.getMarkets(), markets).describeChanges();
-return appendChange(author.name(), ConfigDiff.describeChanges(current, next, marketChanges), store.getRecord().withConfig(next));
+    return appendChange(
+        author.name(),
+        ConfigDiff.describeChanges(current, next, marketChanges),
+        store.getRecord().withConfig(next));
   }
 
   private Markets loadValidMarkets(ClusterConfig next) {
@@ -148,7 +153,8 @@ return appendChange(author.name(), ConfigDiff.describeChanges(current, next, mar
     return grant;
   }
 
-  private CompletableFuture<ConfigChange> appendChange(String author, String description, ConfigRecord next) {
+  private CompletableFuture<ConfigChange> appendChange(
+      String author, String description, ConfigRecord next) {
     String time = clock.instant().truncatedTo(ChronoUnit.MILLIS).toString();
     ConfigChange change = new ConfigChange(next.config().revision(), author, time, description);
     if (replica == null

@@ -1,11 +1,8 @@
 package io.leglock.runtime.control;
 
-import io.leglock.runtime.config.ChecksummedYaml;
 import io.leglock.protocol.validation.FieldChecks;
+import io.leglock.runtime.config.ChecksummedYaml;
 import io.leglock.runtime.config.ClusterConfig;
-import io.leglock.runtime.config.FixedSettings;
-import io.leglock.runtime.config.YamlFiles;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /**
@@ -33,7 +30,11 @@ record ConfigRecord(int formatVersion, List<Integer> initialLogNodes, ClusterCon
     return new ConfigVersion(!initialLogNodes.isEmpty(), config.revision());
   }
 
-  String formatText() { return ChecksummedYaml.formatValue(this); }
+  String formatText() {
+    return ChecksummedYaml.formatValue(this);
+  }
 
-static ConfigRecord parseText(String source, String text) { return ChecksummedYaml.parseText(source, text, ConfigRecord.class); }
+  static ConfigRecord parseText(String source, String text) {
+    return ChecksummedYaml.parseText(source, text, ConfigRecord.class);
+  }
 }

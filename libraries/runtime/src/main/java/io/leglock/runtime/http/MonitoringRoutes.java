@@ -90,8 +90,11 @@ public final class MonitoringRoutes {
             waitReason.orElse(null),
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs),
             shardStatuses.get(),
-            NodeStatus.sampleMetrics(node.metrics()), node.monitor().listRecentCounts(),
-node.accessPolicy().getPolicy().isAdmin(token) ? node.monitor().listOverdueLocks() : List.of());
+            NodeStatus.sampleMetrics(node.metrics()),
+            node.monitor().listRecentCounts(),
+            node.accessPolicy().getPolicy().isAdmin(token)
+                ? node.monitor().listOverdueLocks()
+                : List.of());
     return ApiResponse.ofBytes(ApiResponse.JSON_TYPE, status.toJson());
   }
 

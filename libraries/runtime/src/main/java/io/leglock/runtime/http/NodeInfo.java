@@ -1,10 +1,9 @@
 package io.leglock.runtime.http;
 
-import io.leglock.runtime.monitor.ClusterMonitor;
-import io.leglock.runtime.monitor.ProcessMonitor;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.metrics.Metrics;
-import java.net.URI;
+import io.leglock.runtime.monitor.ClusterMonitor;
+import io.leglock.runtime.monitor.ProcessMonitor;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -19,7 +18,8 @@ public record NodeInfo(
     String name,
     Metrics metrics,
     PolicySource accessPolicy,
-    ProcessMonitor monitor, Supplier<ClusterMonitor.Members> members,
+    ProcessMonitor monitor,
+    Supplier<ClusterMonitor.Members> members,
     Supplier<Optional<String>> waitReason,
     Map<String, AdminHandler> adminRoutes) {
   /** Handles a POST, and may block. An {@link IllegalArgumentException} becomes status 400. */

@@ -1,10 +1,10 @@
 package io.leglock.runtime.http;
 
-import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.metrics.Metrics;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -40,10 +40,10 @@ final class RequestRouter {
 
   private final List<Route> routes;
   private final PolicySource accessPolicy;
-private final Metrics metrics;
+  private final Metrics metrics;
 
   RequestRouter(List<Route> routes, PolicySource accessPolicy, Metrics metrics) {
-this.metrics = metrics;
+    this.metrics = metrics;
     this.routes = routes;
     this.accessPolicy = accessPolicy;
   }
@@ -95,8 +95,10 @@ this.metrics = metrics;
     }
     if (route.access() != Route.Access.ADMIN_WITHOUT_LEASE && !accessPolicy.hasLease()) {
       // Only submissions are concurrent.
-if (route.concurrent()) { metrics.getNoLeaderCounter().incrementAndGet(); }
-throw new ProblemException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
+      if (route.concurrent()) {
+        metrics.getNoLeaderCounter().incrementAndGet();
+      }
+      throw new ProblemException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
     }
     Grant grant = accessPolicy.getPolicy().findGrant(token);
     if (grant == null) {

@@ -1,9 +1,7 @@
 package io.leglock.runtime.monitor;
 
 import io.leglock.protocol.group.NameFormat;
-import java.util.LinkedHashMap;
 import io.leglock.protocol.market.Markets;
-import java.time.Instant;
 import io.leglock.transport.AuthorityFiles;
 import java.net.ConnectException;
 import java.net.URI;
@@ -11,7 +9,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,28 +30,36 @@ public final class ClusterMonitor {
   private static final long MAX_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A process. {@code venueToken} is the one that only this venue accepts. */
-public record Member(String name, URI httpUrl, @Nullable String venueToken) {}
+  public record Member(String name, URI httpUrl, @Nullable String venueToken) {}
 
-/** The configured processes, and the node names of each shard. */
-public record Members(List<Member> processes, List<List<String>> placement) {}
+  /** The configured processes, and the node names of each shard. */
+  public record Members(List<Member> processes, List<List<String>> placement) {}
 
-/** Has either a {@code status} or an {@code error}. */
-record ProcessStatus(String name, String role, URI httpUrl, @Nullable NodeStatus status, @Nullable String error) {}
+  /** Has either a {@code status} or an {@code error}. */
+  record ProcessStatus(
+      String name, String role, URI httpUrl, @Nullable NodeStatus status, @Nullable String error) {}
 
-record Overview(List<ProcessStatus> processes, List<List<String>> placement, Map<String, String> venueNames, Diagnosis diagnosis) {}
+  record Overview(
+      List<ProcessStatus> processes,
+      List<List<String>> placement,
+      Map<String, String> venueNames,
+      Diagnosis diagnosis) {}
 
-private final Supplier<Members> members;
-private final Supplier<Markets> markets;
-private final ProcessHttpClient http;
+  private final Supplier<Members> members;
+  private final Supplier<Markets> markets;
+  private final ProcessHttpClient http;
   private final Executor workers;
 
   private @Nullable CompletableFuture<byte[]> latestRound;
   private long latestRoundNs;
 
   public ClusterMonitor(
-      Supplier<Members> members, Supplier<Markets> markets, @Nullable AuthorityFiles authorities, Executor workers) {
+      Supplier<Members> members,
+      Supplier<Markets> markets,
+      @Nullable AuthorityFiles authorities,
+      Executor workers) {
     this.members = members;
-this.markets = markets;
+    this.markets = markets;
     this.http = new ProcessHttpClient(authorities);
     this.workers = workers;
   }
@@ -70,33 +77,43 @@ this.markets = markets;
 
   private CompletableFuture<byte[]> fetchAllProcesses(String adminToken) {
     Members current = members.get();
-List<CompletableFuture<ProcessStatus>> statuses = current.processes.stream().map(member -> fetchProcess(member, adminToken)).toList();
-return CompletableFuture.allOf(statuses.toArray(CompletableFuture<?>[]::new))
+    List<CompletableFuture<ProcessStatus>> statuses =
+        current.processes.stream().map(member -> fetchProcess(member, adminToken)).toList();
+    return CompletableFuture.allOf(statuses.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> statuses.stream().map(CompletableFuture::join).toList())
         .thenApplyAsync(
             processes -> StatusJson.encodeValue(createOverview(processes, current)), workers);
   }
 
   private Overview createOverview(List<ProcessStatus> processes, Members current) {
-Markets names = markets.get();
-Map<String, NodeStatus> statuses = new LinkedHashMap<>();
-Map<String, String> venueNames = new LinkedHashMap<>();
-for (ProcessStatus process : processes) {
- if (process.status != null) { statuses.put(process.name, process.status); }
- if (process.role.equals("venue")) { venueNames.put(process.name, names.formatVenue(NameFormat.VENUE.parse(process.name))); }
-}
-return new Overview(processes, current.placement, venueNames, Diagnosis.analyzeStatuses(statuses, names, Instant.now()));
-}
+    Markets names = markets.get();
+    Map<String, NodeStatus> statuses = new LinkedHashMap<>();
+    Map<String, String> venueNames = new LinkedHashMap<>();
+    for (ProcessStatus process : processes) {
+      if (process.status != null) {
+        statuses.put(process.name, process.status);
+      }
+      if (process.role.equals("venue")) {
+        venueNames.put(process.name, names.formatVenue(NameFormat.VENUE.parse(process.name)));
+      }
+    }
+    return new Overview(
+        processes,
+        current.placement,
+        venueNames,
+        Diagnosis.analyzeStatuses(statuses, names, Instant.now()));
+  }
 
-private CompletableFuture<ProcessStatus> fetchProcess(Member member, String adminToken) {
-String name = member.name;
-URI url = member.httpUrl;
+  private CompletableFuture<ProcessStatus> fetchProcess(Member member, String adminToken) {
+    String name = member.name;
+    URI url = member.httpUrl;
     boolean isCoordinator = name.startsWith("C");
     String role = isCoordinator ? "coordinator" : "venue";
     HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(NodeStatus.PATH));
     // A venue is another party, so it never sees a token that can trade.
     String token = isCoordinator ? adminToken : member.venueToken;
-if (token != null) { request.header("Authorization", "Bearer " + token);
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
     }
     CompletableFuture<HttpResponse<byte[]>> response =
         http.sendRequest(isCoordinator, request.build());

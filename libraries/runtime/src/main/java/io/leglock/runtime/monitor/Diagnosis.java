@@ -1,21 +1,22 @@
 package io.leglock.runtime.monitor;
 
-import java.util.stream.Collectors;
-import java.util.function.BinaryOperator;
-import io.leglock.protocol.group.NameFormat;
-import java.util.ArrayList;
-import java.util.List;
 import io.leglock.client.LeglockClient;
-import io.leglock.protocol.market.Markets;
-import java.time.Instant;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.Map;
-import java.util.Comparator;
-import java.util.SortedSet;
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.market.Markets;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
 /**
  * What the statuses of the reachable processes say about trading. The operator page and {@code
  * cluster status} both show it.
@@ -24,17 +25,32 @@ import java.time.Duration;
  * @param haltedAccounts the accounts whose own kill switch is on
  * @param overdueLocks the open locks, and then the finished ones, each newest first
  */
-public record Diagnosis(List<Alert> alerts, boolean allAccountsHalted, List<String> haltedAccounts, List<LockReport> overdueLocks) {
+public record Diagnosis(
+    List<Alert> alerts,
+    boolean allAccountsHalted,
+    List<String> haltedAccounts,
+    List<LockReport> overdueLocks) {
   private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
   private static final int MIN_FREE_DISK_PERCENT = 10;
 
-  public static Diagnosis analyzeStatuses(Map<String, NodeStatus> statusesByName, Markets markets, Instant now) {
+  public static Diagnosis analyzeStatuses(
+      Map<String, NodeStatus> statusesByName, Markets markets, Instant now) {
     List<NodeStatus> nodes = new ArrayList<>();
-    statusesByName.forEach((name, status) -> { if (name.startsWith("C")) { nodes.add(status); } });
+    statusesByName.forEach(
+        (name, status) -> {
+          if (name.startsWith("C")) {
+            nodes.add(status);
+          }
+        });
     List<ShardStatus> replicas = nodes.stream().flatMap(node -> node.shards().stream()).toList();
     List<Alert> alerts = new ArrayList<>();
-    new RecentResults(nodes.stream().flatMap(node -> node.recentCounts().stream()).toList()).findAlert(markets).ifPresent(alerts::add);
-    addAlert(alerts, Alert.Level.ERROR, "Venues with overdue locks",
+    new RecentResults(nodes.stream().flatMap(node -> node.recentCounts().stream()).toList())
+        .findAlert(markets)
+        .ifPresent(alerts::add);
+    addAlert(
+        alerts,
+        Alert.Level.ERROR,
+        "Venues with overdue locks",
         selectNames(statusesByName, status -> status.streamValues("overdue_locks").sum() > 0));
 
     SortedSet<Integer> accounts = findHaltedAccounts(replicas);
@@ -45,13 +61,26 @@ public record Diagnosis(List<Alert> alerts, boolean allAccountsHalted, List<Stri
     List<String> haltedAccounts = accounts.stream().map(markets::formatAccount).toList();
     addAlert(alerts, Alert.Level.WARNING, "Halted accounts", haltedAccounts);
 
-    addAlert(alerts, Alert.Level.WARNING, "Less than " + MIN_FREE_DISK_PERCENT + "% of the disk is free",
+    addAlert(
+        alerts,
+        Alert.Level.WARNING,
+        "Less than " + MIN_FREE_DISK_PERCENT + "% of the disk is free",
         selectNames(statusesByName, Diagnosis::isDiskLow));
     long warningSeconds = now.plus(EXPIRY_WARNING).getEpochSecond();
-    addAlert(alerts, Alert.Level.WARNING, "A certificate expires within %d days, so run `leglock cluster renew` and restart".formatted(EXPIRY_WARNING.toDays()),
-        selectNames(statusesByName, status -> status.streamValues("certificate_expiry_timestamp_seconds").anyMatch(expiry -> expiry < warningSeconds)));
+    addAlert(
+        alerts,
+        Alert.Level.WARNING,
+        "A certificate expires within %d days, so run `leglock cluster renew` and restart"
+            .formatted(EXPIRY_WARNING.toDays()),
+        selectNames(
+            statusesByName,
+            status ->
+                status
+                    .streamValues("certificate_expiry_timestamp_seconds")
+                    .anyMatch(expiry -> expiry < warningSeconds)));
     alerts.sort(Comparator.comparing(Alert::level));
-    return new Diagnosis(alerts, allAccountsHalted, haltedAccounts, listLocks(statusesByName, replicas, markets));
+    return new Diagnosis(
+        alerts, allAccountsHalted, haltedAccounts, listLocks(statusesByName, replicas, markets));
   }
 
   public boolean hasError() {
@@ -61,32 +90,60 @@ public record Diagnosis(List<Alert> alerts, boolean allAccountsHalted, List<Stri
   /** Reads the newest replica of each shard, so it needs no quorum. */
   private static SortedSet<Integer> findHaltedAccounts(List<ShardStatus> replicas) {
     return replicas.stream()
-        .collect(Collectors.toMap(ShardStatus::shard, replica -> replica, BinaryOperator.maxBy(Comparator.comparingLong(ShardStatus::appliedIndex))))
-        .values().stream().flatMap(replica -> replica.haltedAccounts().stream()).collect(Collectors.toCollection(TreeSet::new));
+        .collect(
+            Collectors.toMap(
+                ShardStatus::shard,
+                replica -> replica,
+                BinaryOperator.maxBy(Comparator.comparingLong(ShardStatus::appliedIndex))))
+        .values()
+        .stream()
+        .flatMap(replica -> replica.haltedAccounts().stream())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  private static List<LockReport> listLocks(Map<String, NodeStatus> statusesByName, List<ShardStatus> replicas, Markets markets) {
-    Set<Integer> servingShards = replicas.stream().filter(replica -> replica.leaderNode() == replica.node() && replica.waitReason() == null)
-        .map(ShardStatus::shard).collect(Collectors.toSet());
+  private static List<LockReport> listLocks(
+      Map<String, NodeStatus> statusesByName, List<ShardStatus> replicas, Markets markets) {
+    Set<Integer> servingShards =
+        replicas.stream()
+            .filter(
+                replica -> replica.leaderNode() == replica.node() && replica.waitReason() == null)
+            .map(ShardStatus::shard)
+            .collect(Collectors.toSet());
     List<LockReport> locks = new ArrayList<>();
-    statusesByName.forEach((name, status) -> {
-      for (LockHistory.Entry entry : status.overdueLocks()) {
-        locks.add(LockReport.describeEntry(NameFormat.VENUE.parse(name), entry, statusesByName.keySet(), servingShards, markets));
-      }
-    });
-    locks.sort(Comparator.comparing((LockReport lock) -> lock.nextStep() != null).thenComparing(LockReport::overdueAt).reversed());
+    statusesByName.forEach(
+        (name, status) -> {
+          for (LockHistory.Entry entry : status.overdueLocks()) {
+            locks.add(
+                LockReport.describeEntry(
+                    NameFormat.VENUE.parse(name),
+                    entry,
+                    statusesByName.keySet(),
+                    servingShards,
+                    markets));
+          }
+        });
+    locks.sort(
+        Comparator.comparing((LockReport lock) -> lock.nextStep() != null)
+            .thenComparing(LockReport::overdueAt)
+            .reversed());
     return locks;
   }
 
   private static boolean isDiskLow(NodeStatus status) {
-    return status.streamValues("disk_free_bytes").sum() < status.streamValues("disk_size_bytes").sum() / 100 * MIN_FREE_DISK_PERCENT;
+    return status.streamValues("disk_free_bytes").sum()
+        < status.streamValues("disk_size_bytes").sum() / 100 * MIN_FREE_DISK_PERCENT;
   }
 
-  private static List<String> selectNames(Map<String, NodeStatus> statusesByName, Predicate<NodeStatus> condition) {
-    return statusesByName.entrySet().stream().filter(entry -> condition.test(entry.getValue())).map(Map.Entry::getKey).toList();
+  private static List<String> selectNames(
+      Map<String, NodeStatus> statusesByName, Predicate<NodeStatus> condition) {
+    return statusesByName.entrySet().stream()
+        .filter(entry -> condition.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
-  private static void addAlert(List<Alert> alerts, Alert.Level level, String text, List<String> names) {
+  private static void addAlert(
+      List<Alert> alerts, Alert.Level level, String text, List<String> names) {
     if (!names.isEmpty()) {
       alerts.add(new Alert(level, text + ": " + Alert.formatNames(names)));
     }

@@ -1,20 +1,21 @@
 package io.leglock.runtime.monitor;
 
-import io.leglock.runtime.config.ChecksummedYaml;
-import java.util.Objects;
-import java.nio.file.NoSuchFileException;
-import java.util.stream.Stream;
-import java.util.List;
-import java.io.IOException;
 import io.leglock.protocol.cluster.OverdueLock;
 import io.leglock.protocol.validation.FieldChecks;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.slf4j.Logger;
-import java.nio.file.Files;
 import io.leglock.runtime.config.AtomicFiles;
-import java.util.LinkedHashMap;
+import io.leglock.runtime.config.ChecksummedYaml;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** A venue's most recent overdue locks, which it keeps in a file. It is thread-safe. */
 public final class LockHistory {
   static final int MAX_STORED_ENTRIES = 1_000;
@@ -39,7 +40,11 @@ public final class LockHistory {
   LockHistory(Path file) {
     this.file = file;
     for (Entry entry : readEntries()) {
-      entriesByGroup.put(getKey(entry.lock), isOpen(entry) ? new Entry(entry.lock.withState(OverdueLock.State.UNKNOWN), entry.overdueAtMs, 0) : entry);
+      entriesByGroup.put(
+          getKey(entry.lock),
+          isOpen(entry)
+              ? new Entry(entry.lock.withState(OverdueLock.State.UNKNOWN), entry.overdueAtMs, 0)
+              : entry);
     }
     publishEntries();
   }
@@ -50,11 +55,19 @@ public final class LockHistory {
     }
     for (OverdueLock lock : changes) {
       long finishedAtMs = lock.state() == OverdueLock.State.IN_DOUBT ? 0 : nowMs;
-      entriesByGroup.compute(getKey(lock), (key, previous) -> new Entry(lock, previous == null ? nowMs : previous.overdueAtMs, finishedAtMs));
+      entriesByGroup.compute(
+          getKey(lock),
+          (key, previous) ->
+              new Entry(lock, previous == null ? nowMs : previous.overdueAtMs, finishedAtMs));
     }
-    entriesByGroup.values().removeIf(entry -> entriesByGroup.size() > MAX_STORED_ENTRIES && !isOpen(entry));
+    entriesByGroup
+        .values()
+        .removeIf(entry -> entriesByGroup.size() > MAX_STORED_ENTRIES && !isOpen(entry));
     publishEntries();
-    AtomicFiles.writeSecret(file, ChecksummedYaml.formatValue(new Contents(FORMAT_VERSION, List.copyOf(entriesByGroup.values()))));
+    AtomicFiles.writeSecret(
+        file,
+        ChecksummedYaml.formatValue(
+            new Contents(FORMAT_VERSION, List.copyOf(entriesByGroup.values()))));
   }
 
   /** Returns the open locks and the newest finished ones. It never waits for the disk. */
@@ -63,15 +76,21 @@ public final class LockHistory {
   }
 
   private void publishEntries() {
-    List<Entry> finished = entriesByGroup.values().stream().filter(entry -> !isOpen(entry)).toList();
-    listedEntries = Stream.concat(entriesByGroup.values().stream().filter(LockHistory::isOpen),
-        finished.stream().skip(Math.max(0, finished.size() - MAX_LISTED_FINISHED_ENTRIES))).toList();
+    List<Entry> finished =
+        entriesByGroup.values().stream().filter(entry -> !isOpen(entry)).toList();
+    listedEntries =
+        Stream.concat(
+                entriesByGroup.values().stream().filter(LockHistory::isOpen),
+                finished.stream().skip(Math.max(0, finished.size() - MAX_LISTED_FINISHED_ENTRIES)))
+            .toList();
   }
 
   private List<Entry> readEntries() {
     try {
-      Contents contents = ChecksummedYaml.parseText(file.toString(), Files.readString(file), Contents.class);
-      FieldChecks.requireRange("formatVersion", contents.formatVersion, FORMAT_VERSION, FORMAT_VERSION);
+      Contents contents =
+          ChecksummedYaml.parseText(file.toString(), Files.readString(file), Contents.class);
+      FieldChecks.requireRange(
+          "formatVersion", contents.formatVersion, FORMAT_VERSION, FORMAT_VERSION);
       return contents.entries;
     } catch (NoSuchFileException e) {
       return List.of();

@@ -1,13 +1,13 @@
 package io.leglock.runtime.monitor;
 
-import java.util.Objects;
-import java.util.stream.LongStream;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,29 +24,33 @@ public record NodeStatus(
     @Nullable String waitReason,
     long uptimeMs,
     List<ShardStatus> shards,
-    List<Sample> metrics, List<Sample> recentCounts, List<LockHistory.Entry> overdueLocks) {
+    List<Sample> metrics,
+    List<Sample> recentCounts,
+    List<LockHistory.Entry> overdueLocks) {
   public static final String PATH = "/v1/node";
 
   /** The current value of one time series. */
   public record Sample(String name, Map<String, String> labels, long value) {
-public Sample {
-Objects.requireNonNull(name, "name");
-labels = Map.copyOf(labels);
-}
-}
+    public Sample {
+      Objects.requireNonNull(name, "name");
+      labels = Map.copyOf(labels);
+    }
+  }
 
-/** A venue is another party, so a status with a missing field must fail as it is decoded. */
-public NodeStatus {
-shards = List.copyOf(shards);
-metrics = List.copyOf(metrics);
-recentCounts = List.copyOf(Objects.requireNonNullElse(recentCounts, List.of()));
-overdueLocks = List.copyOf(Objects.requireNonNullElse(overdueLocks, List.of()));
-}
+  /** A venue is another party, so a status with a missing field must fail as it is decoded. */
+  public NodeStatus {
+    shards = List.copyOf(shards);
+    metrics = List.copyOf(metrics);
+    recentCounts = List.copyOf(Objects.requireNonNullElse(recentCounts, List.of()));
+    overdueLocks = List.copyOf(Objects.requireNonNullElse(overdueLocks, List.of()));
+  }
 
-/** Returns the value of each series of one metric. */
-public LongStream streamValues(String metricName) {
-return metrics.stream().filter(sample -> sample.name.equals(metricName)).mapToLong(Sample::value);
-}
+  /** Returns the value of each series of one metric. */
+  public LongStream streamValues(String metricName) {
+    return metrics.stream()
+        .filter(sample -> sample.name.equals(metricName))
+        .mapToLong(Sample::value);
+  }
 
   public static List<Sample> sampleMetrics(Metrics metrics) {
     List<Sample> samples = new ArrayList<>();

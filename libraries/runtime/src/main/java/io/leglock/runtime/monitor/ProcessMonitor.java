@@ -1,7 +1,6 @@
 package io.leglock.runtime.monitor;
 
 import io.leglock.protocol.cluster.OverdueLock;
-import java.util.function.Supplier;
 import io.leglock.protocol.metrics.Metrics;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +47,7 @@ public final class ProcessMonitor implements AutoCloseable {
 
   private volatile Supplier<List<LockHistory.Entry>> overdueLocks = List::of;
 
-public ProcessMonitor(Metrics metrics) {
+  public ProcessMonitor(Metrics metrics) {
     this.metrics = metrics;
     ALERT_EVENTS.forEach(event -> metrics.getCounter("events", "event", event));
     repeatEverySecond(this::advanceWindow);
@@ -67,14 +67,16 @@ public ProcessMonitor(Metrics metrics) {
   }
 
   public void watchOverdueLocks(Path historyFile, Supplier<List<OverdueLock>> drainChanges) {
-  LockHistory history = new LockHistory(historyFile);
-  overdueLocks = history::listEntries;
-  repeatEverySecond(() -> history.recordChanges(drainChanges.get(), System.currentTimeMillis()));
-}
+    LockHistory history = new LockHistory(historyFile);
+    overdueLocks = history::listEntries;
+    repeatEverySecond(() -> history.recordChanges(drainChanges.get(), System.currentTimeMillis()));
+  }
 
-public List<LockHistory.Entry> listOverdueLocks() { return overdueLocks.get(); }
+  public List<LockHistory.Entry> listOverdueLocks() {
+    return overdueLocks.get();
+  }
 
-public void watchDiskSpace(Path directory) {
+  public void watchDiskSpace(Path directory) {
     repeatEverySecond(
         () -> {
           metrics.getGauge("disk_free_bytes").set(directory.toFile().getUsableSpace());

@@ -1,12 +1,13 @@
 package io.leglock.runtime.monitor;
 
-import java.util.function.UnaryOperator;
-import java.util.Optional;
 import io.leglock.protocol.group.NameFormat;
-import java.util.List;
 import io.leglock.protocol.market.Markets;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
 /** What became of the submissions of the last seconds, over all coordinators. */
 record RecentResults(List<NodeStatus.Sample> counts) {
   private static final int MIN_FAILURE_COUNT = 5;
@@ -15,18 +16,25 @@ record RecentResults(List<NodeStatus.Sample> counts) {
 
   Optional<Alert> findAlert(Markets markets) {
     Map<String, Long> failuresByCause = sumByLabel("groups_aborted", "reason");
-    sumByLabel("groups_refused", "cause").forEach((cause, count) -> failuresByCause.merge(cause, count, Long::sum));
+    sumByLabel("groups_refused", "cause")
+        .forEach((cause, count) -> failuresByCause.merge(cause, count, Long::sum));
     long failureCount = sumValues(failuresByCause);
     long commitCount = sumValues(sumByLabel("groups_committed", ""));
     long percent = 100 * commitCount / Math.max(1, commitCount + failureCount);
     if (failureCount < MIN_FAILURE_COUNT || percent >= WARNING_PERCENT) {
       return Optional.empty();
     }
-    String text = "Only %d%% of %d submissions committed in the last %d s.".formatted(percent, commitCount + failureCount, ProcessMonitor.WINDOW_SECONDS)
-        + describeLargest("Main cause", failuresByCause, failureCount, cause -> cause)
-        + describeLargest("Worst venue", sumByLabel("groups_failed_at_venue", "venue"), failureCount,
-            venue -> markets.formatVenue(NameFormat.VENUE.parse(venue)));
-    return Optional.of(new Alert(percent < ERROR_PERCENT ? Alert.Level.ERROR : Alert.Level.WARNING, text));
+    String text =
+        "Only %d%% of %d submissions committed in the last %d s."
+                .formatted(percent, commitCount + failureCount, ProcessMonitor.WINDOW_SECONDS)
+            + describeLargest("Main cause", failuresByCause, failureCount, cause -> cause)
+            + describeLargest(
+                "Worst venue",
+                sumByLabel("groups_failed_at_venue", "venue"),
+                failureCount,
+                venue -> markets.formatVenue(NameFormat.VENUE.parse(venue)));
+    return Optional.of(
+        new Alert(percent < ERROR_PERCENT ? Alert.Level.ERROR : Alert.Level.WARNING, text));
   }
 
   private Map<String, Long> sumByLabel(String name, String label) {
@@ -39,9 +47,20 @@ record RecentResults(List<NodeStatus.Sample> counts) {
     return sums;
   }
 
-  private static String describeLargest(String title, Map<String, Long> countsByKey, long failureCount, UnaryOperator<String> formatKey) {
-    return countsByKey.entrySet().stream().max(Map.Entry.comparingByValue())
-        .map(largest -> " %s: %s (%d%% of failures).".formatted(title, formatKey.apply(largest.getKey()), Math.min(100, 100 * largest.getValue() / failureCount)))
+  private static String describeLargest(
+      String title,
+      Map<String, Long> countsByKey,
+      long failureCount,
+      UnaryOperator<String> formatKey) {
+    return countsByKey.entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .map(
+            largest ->
+                " %s: %s (%d%% of failures)."
+                    .formatted(
+                        title,
+                        formatKey.apply(largest.getKey()),
+                        Math.min(100, 100 * largest.getValue() / failureCount)))
         .orElse("");
   }
 

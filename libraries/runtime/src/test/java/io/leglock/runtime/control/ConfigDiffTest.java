@@ -1,26 +1,40 @@
 package io.leglock.runtime.control;
 
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leglock.runtime.TestConfigs;
 import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.LimitConfig;
 import io.leglock.runtime.config.TokenConfig;
 import java.util.List;
 import java.util.Map;
-import io.leglock.runtime.config.LimitConfig;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 class ConfigDiffTest {
-@Test
-void namesEachChangedTokenAndLimitWithoutAHash() {
- ClusterConfig base = TestConfigs.parseConfig(TestConfigs.TEXT);
- ClusterConfig current = base.withTokens(List.of(createToken("kept", "a"), createToken("old", "b"))).withLimits(List.of(createLimit(5)));
- ClusterConfig next = base.withTokens(List.of(createToken("new", "c"), createToken("kept", "d"))).withLimits(List.of(createLimit(9)));
+  @Test
+  void namesEachChangedTokenAndLimitWithoutAHash() {
+    ClusterConfig base = TestConfigs.parseConfig(TestConfigs.TEXT);
+    ClusterConfig current =
+        base.withTokens(List.of(createToken("kept", "a"), createToken("old", "b")))
+            .withLimits(List.of(createLimit(5)));
+    ClusterConfig next =
+        base.withTokens(List.of(createToken("new", "c"), createToken("kept", "d")))
+            .withLimits(List.of(createLimit(9)));
 
- assertThat(ConfigDiff.describeChanges(current, next, List.of("Venue CME: added")).split("; ")).containsExactly(
-  "limits.A0001.maxLegQuantity: 5 -> 9", "tokens.kept.sha256: replaced",
-  "tokens.new: none -> {\"accounts\":[\"A0001\"],\"admin\":false}", "tokens.old: {\"accounts\":[\"A0001\"],\"admin\":false} -> none", "Venue CME: added");
-}
+    assertThat(ConfigDiff.describeChanges(current, next, List.of("Venue CME: added")).split("; "))
+        .containsExactly(
+            "limits.A0001.maxLegQuantity: 5 -> 9",
+            "tokens.kept.sha256: replaced",
+            "tokens.new: none -> {\"accounts\":[\"A0001\"],\"admin\":false}",
+            "tokens.old: {\"accounts\":[\"A0001\"],\"admin\":false} -> none",
+            "Venue CME: added");
+  }
 
-private static TokenConfig createToken(String name, String hashDigit) { return new TokenConfig(name, hashDigit.repeat(64), List.of("A0001"), false); }
+  private static TokenConfig createToken(String name, String hashDigit) {
+    return new TokenConfig(name, hashDigit.repeat(64), List.of("A0001"), false);
+  }
 
-private static LimitConfig createLimit(long maxLegQuantity) { return new LimitConfig("A0001", maxLegQuantity, null, null, Map.of(), null); }
+  private static LimitConfig createLimit(long maxLegQuantity) {
+    return new LimitConfig("A0001", maxLegQuantity, null, null, Map.of(), null);
+  }
 }

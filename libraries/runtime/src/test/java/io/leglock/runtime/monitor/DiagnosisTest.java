@@ -1,65 +1,117 @@
 package io.leglock.runtime.monitor;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.Collectors;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.protocol.cluster.OverdueLock;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.metrics.Metrics;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.time.Instant;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import io.leglock.protocol.market.Markets;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class DiagnosisTest {
-private static final Instant NOW = Instant.parse("2030-01-01T00:00:00Z");
+  private static final Instant NOW = Instant.parse("2030-01-01T00:00:00Z");
 
-private final Metrics metrics = new Metrics();
+  private final Metrics metrics = new Metrics();
 
-@ParameterizedTest
-@CsvSource({"0,0,", "0,4,", "90,10,", "89,11,WARNING", "50,50,WARNING", "49,51,ERROR", "0,5,ERROR"})
-void alertsOnTheCommitRatio(int commitCount, int refusalCount, Alert.Level expectedLevel) {
- metrics.getCounter("groups_committed").set(commitCount);
- metrics.getNoLeaderCounter().set(refusalCount);
+  @ParameterizedTest
+  @CsvSource({
+    "0,0,",
+    "0,4,",
+    "90,10,",
+    "89,11,WARNING",
+    "50,50,WARNING",
+    "49,51,ERROR",
+    "0,5,ERROR"
+  })
+  void alertsOnTheCommitRatio(int commitCount, int refusalCount, Alert.Level expectedLevel) {
+    metrics.getCounter("groups_committed").set(commitCount);
+    metrics.getNoLeaderCounter().set(refusalCount);
 
- assertThat(listAlerts()).map(Alert::level).isEqualTo(Stream.ofNullable(expectedLevel).toList());
-}
+    assertThat(listAlerts()).map(Alert::level).isEqualTo(Stream.ofNullable(expectedLevel).toList());
+  }
 
-@Test
-void namesTheMainCauseAndTheWorstVenue() {
- metrics.getCounter("groups_aborted", "reason", "NO_LIQUIDITY").set(2);
- metrics.getCounter("groups_refused", "cause", "VENUE_SLOW").set(8);
- metrics.getCounter("groups_failed_at_venue", "venue", "V00").set(1);
- metrics.getCounter("groups_failed_at_venue", "venue", "V07").set(9);
+  @Test
+  void namesTheMainCauseAndTheWorstVenue() {
+    metrics.getCounter("groups_aborted", "reason", "NO_LIQUIDITY").set(2);
+    metrics.getCounter("groups_refused", "cause", "VENUE_SLOW").set(8);
+    metrics.getCounter("groups_failed_at_venue", "venue", "V00").set(1);
+    metrics.getCounter("groups_failed_at_venue", "venue", "V07").set(9);
 
- assertThat(listAlerts()).map(Alert::text).containsExactly("Only 0% of 10 submissions committed in the last 10 s. Main cause: VENUE_SLOW (80% of failures). Worst venue: V07 (90% of failures).");
-}
+    assertThat(listAlerts())
+        .map(Alert::text)
+        .containsExactly(
+            "Only 0% of 10 submissions committed in the last 10 s. Main cause: VENUE_SLOW (80% of failures). Worst venue: V07 (90% of failures).");
+  }
 
-@ParameterizedTest
-@CsvSource({"31,10,''", "29,10,A certificate.*: C0", "-1,10,A certificate.*: C0", "31,9,Less than 10%.*: C0"})
-void warnsOfExpiryAndLowDiskSpace(int remainingDays, int freePercent, String expectedRegex) {
- metrics.getGauge("certificate_expiry_timestamp_seconds").set(NOW.plus(Duration.ofDays(remainingDays)).getEpochSecond());
- metrics.getGauge("disk_size_bytes").set(100);
- metrics.getGauge("disk_free_bytes").set(freePercent);
+  @ParameterizedTest
+  @CsvSource({
+    "31,10,''",
+    "29,10,A certificate.*: C0",
+    "-1,10,A certificate.*: C0",
+    "31,9,Less than 10%.*: C0"
+  })
+  void warnsOfExpiryAndLowDiskSpace(int remainingDays, int freePercent, String expectedRegex) {
+    metrics
+        .getGauge("certificate_expiry_timestamp_seconds")
+        .set(NOW.plus(Duration.ofDays(remainingDays)).getEpochSecond());
+    metrics.getGauge("disk_size_bytes").set(100);
+    metrics.getGauge("disk_free_bytes").set(freePercent);
 
- assertThat(listAlerts().stream().map(Alert::text).collect(Collectors.joining())).matches(expectedRegex);
-}
+    assertThat(listAlerts().stream().map(Alert::text).collect(Collectors.joining()))
+        .matches(expectedRegex);
+  }
 
-@Test
-void recentCountsLeaveTheWindow() {
- try (ProcessMonitor monitor = new ProcessMonitor(metrics)) {
-  metrics.getNoLeaderCounter().set(100);
-  for (int second = 0; second < ProcessMonitor.WINDOW_SECONDS; second++) { monitor.advanceWindow(); }
-  metrics.getNoLeaderCounter().set(103);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "false|V01|, or reconnect V00 to V01.",
+        "false|V02|.",
+        "true|V01|.",
+        "true|V02|, and start V01."
+      })
+  void suggestsOnlyStepsThatFormAQuorum(
+      boolean precedesRestart, String reachableVenue, String expectedEnd) {
+    OverdueLock lock =
+        new OverdueLock(
+            2, 0, 7, "a\nb", null, List.of(0, 1), precedesRestart, OverdueLock.State.IN_DOUBT);
 
-  assertThat(monitor.listRecentCounts()).map(NodeStatus.Sample::value).containsExactly(3L);
- }
-}
+    LockReport report =
+        LockReport.describeEntry(
+            0,
+            new LockHistory.Entry(lock, 1, 0),
+            Set.of(reachableVenue),
+            Set.of(),
+            Markets.NUMBERED);
 
-private List<Alert> listAlerts() {
- List<NodeStatus.Sample> samples = NodeStatus.sampleMetrics(metrics);
- NodeStatus status = new NodeStatus("C0", true, null, 0, List.of(), samples, samples, List.of());
- return Diagnosis.analyzeStatuses(Map.of("C0", status), Markets.NUMBERED, NOW).alerts();
-}
+    assertThat(report.nextStep()).isEqualTo("Return shard 2 to service" + expectedEnd);
+    assertThat(report.groupId()).isEqualTo("a?b");
+  }
+
+  @Test
+  void recentCountsLeaveTheWindow() {
+    try (ProcessMonitor monitor = new ProcessMonitor(metrics)) {
+      metrics.getNoLeaderCounter().set(100);
+      for (int second = 0; second < ProcessMonitor.WINDOW_SECONDS; second++) {
+        monitor.advanceWindow();
+      }
+      metrics.getNoLeaderCounter().set(103);
+
+      assertThat(monitor.listRecentCounts()).map(NodeStatus.Sample::value).containsExactly(3L);
+    }
+  }
+
+  private List<Alert> listAlerts() {
+    List<NodeStatus.Sample> samples = NodeStatus.sampleMetrics(metrics);
+    NodeStatus status = new NodeStatus("C0", true, null, 0, List.of(), samples, samples, List.of());
+    return Diagnosis.analyzeStatuses(Map.of("C0", status), Markets.NUMBERED, NOW).alerts();
+  }
 }

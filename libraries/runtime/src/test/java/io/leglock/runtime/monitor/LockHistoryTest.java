@@ -1,42 +1,60 @@
 package io.leglock.runtime.monitor;
 
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leglock.protocol.cluster.OverdueLock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.nio.file.Files;
-import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class LockHistoryTest {
-@TempDir Path root;
+  @TempDir Path root;
 
-@Test
-void keepsAnOpenLockThroughEvictionAndARestart() {
- Path file = root.resolve("history");
- LockHistory history = new LockHistory(file);
- OverdueLock open = createLock(0);
- history.recordChanges(List.of(open), 1);
- history.recordChanges(IntStream.rangeClosed(1, LockHistory.MAX_STORED_ENTRIES).mapToObj(sequence -> createLock(sequence).withState(OverdueLock.State.EXPIRED)).toList(), 2);
+  @Test
+  void keepsAnOpenLockThroughEvictionAndARestart() {
+    Path file = root.resolve("history");
+    LockHistory history = new LockHistory(file);
+    OverdueLock open = createLock(0);
+    history.recordChanges(List.of(open), 1);
+    history.recordChanges(
+        IntStream.rangeClosed(1, LockHistory.MAX_STORED_ENTRIES)
+            .mapToObj(sequence -> createLock(sequence).withState(OverdueLock.State.EXPIRED))
+            .toList(),
+        2);
 
- assertThat(history.listEntries()).startsWith(new LockHistory.Entry(open, 1, 0)).hasSize(1 + LockHistory.MAX_LISTED_FINISHED_ENTRIES);
- assertThat(file).content().contains("<0>", "<2>").doesNotContain("<1>");
+    assertThat(history.listEntries())
+        .startsWith(new LockHistory.Entry(open, 1, 0))
+        .hasSize(1 + LockHistory.MAX_LISTED_FINISHED_ENTRIES);
+    assertThat(file).content().contains("<0>", "<2>").doesNotContain("<1>");
 
- LockHistory reopened = new LockHistory(file);
- assertThat(reopened.listEntries()).isEqualTo(history.listEntries().stream().skip(1).toList());
- reopened.recordChanges(List.of(open), 3);
- assertThat(reopened.listEntries()).isEqualTo(history.listEntries());
-}
+    LockHistory reopened = new LockHistory(file);
+    assertThat(reopened.listEntries()).isEqualTo(history.listEntries().stream().skip(1).toList());
+    reopened.recordChanges(List.of(open), 3);
+    assertThat(reopened.listEntries()).isEqualTo(history.listEntries());
+  }
 
-@Test
-void startsEmptyOnADamagedFile() throws IOException {
- Path file = root.resolve("history");
- new LockHistory(file).recordChanges(List.of(createLock(0)), 1);
- Files.writeString(file, Files.readString(file).replace("<0>", "<1>"));
+  @Test
+  void startsEmptyOnADamagedFile() throws IOException {
+    Path file = root.resolve("history");
+    new LockHistory(file).recordChanges(List.of(createLock(0)), 1);
+    Files.writeString(file, Files.readString(file).replace("<0>", "<1>"));
 
- assertThat(new LockHistory(file).listEntries()).isEmpty();
-}
+    assertThat(new LockHistory(file).listEntries()).isEmpty();
+  }
 
-private static OverdueLock createLock(long sequence) { return new OverdueLock(0, sequence, 7, " #: '<" + sequence + ">", null, List.of(0, 1), OverdueLock.State.IN_DOUBT); }
+  private static OverdueLock createLock(long sequence) {
+    return new OverdueLock(
+        0,
+        sequence,
+        7,
+        " #: '<" + sequence + ">",
+        null,
+        List.of(0, 1),
+        false,
+        OverdueLock.State.IN_DOUBT);
+  }
 }

@@ -1,7 +1,5 @@
 package io.leglock.gateway.fix;
 
-import io.leglock.protocol.metrics.Metrics;
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.leglock.client.ClientSettings;
@@ -18,6 +16,7 @@ import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.metrics.Metrics;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -27,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
@@ -62,10 +62,10 @@ final class ListService {
   private final Grant grant;
   private final FixSettings settings;
   private final LeglockClient client;
-private final AtomicLong noLeaderCount;
+  private final AtomicLong noLeaderCount;
 
   ListService(Grant grant, FixSettings settings, LeglockClient client, Metrics metrics) {
-this.noLeaderCount = metrics.getNoLeaderCounter();
+    this.noLeaderCount = metrics.getNoLeaderCounter();
     this.grant = grant;
     this.settings = settings;
     this.client = client;
@@ -122,8 +122,10 @@ this.noLeaderCount = metrics.getNoLeaderCounter();
               if (result.errorCode() == ErrorCode.UNKNOWN) {
                 return completedFuture(list.reports().createUnknown(result.detail()));
               }
-              if (result.errorCode() == ErrorCode.NO_QUORUM) { noLeaderCount.incrementAndGet(); }
-recentLists.removeCopy(id);
+              if (result.errorCode() == ErrorCode.NO_QUORUM) {
+                noLeaderCount.incrementAndGet();
+              }
+              recentLists.removeCopy(id);
               return answerFailure(list, group, result, eventLoop);
             },
             eventLoop);

@@ -42,13 +42,19 @@ public final class HttpGateway {
     Executor workers = server.getWorkers();
     List<Route> routes =
         new ArrayList<>(
-            new TradingRoutes(client, node.accessPolicy(), workers, server.getInputDelay(), node.metrics())
+            new TradingRoutes(
+                    client, node.accessPolicy(), workers, server.getInputDelay(), node.metrics())
                 .listRoutes());
     routes.addAll(
         new MonitoringRoutes(node, shardStatuses, workers)
             .listNodeRoutes(Route.Access.ADMIN_WITHOUT_LEASE));
     routes.addAll(
-        listOperatorRoutes(new ClusterMonitor(node.members(), () -> node.accessPolicy().getPolicy().markets(), settings.authorities(), workers)));
+        listOperatorRoutes(
+            new ClusterMonitor(
+                node.members(),
+                () -> node.accessPolicy().getPolicy().markets(),
+                settings.authorities(),
+                workers)));
     server.bindPort(settings, node, routes);
     return server;
   }

@@ -1,7 +1,5 @@
 package io.leglock.gateway.http;
 
-import io.leglock.protocol.metrics.Metrics;
-import java.util.concurrent.atomic.AtomicLong;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.FeedBatch;
 import io.leglock.client.GroupResult;
@@ -15,6 +13,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.http.ApiRequest;
 import io.leglock.runtime.http.ApiResponse;
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,11 +50,15 @@ final class TradingRoutes {
   private final PolicySource policy;
   private final Executor workers;
   private final InputDelay inputDelay;
-private final AtomicLong noLeaderCount;
+  private final AtomicLong noLeaderCount;
 
   TradingRoutes(
-      LeglockClient client, PolicySource policy, Executor workers, InputDelay inputDelay, Metrics metrics) {
-this.noLeaderCount = metrics.getNoLeaderCounter();
+      LeglockClient client,
+      PolicySource policy,
+      Executor workers,
+      InputDelay inputDelay,
+      Metrics metrics) {
+    this.noLeaderCount = metrics.getNoLeaderCounter();
     this.inputDelay = inputDelay;
     this.client = client;
     this.policy = policy;
@@ -99,7 +103,8 @@ this.noLeaderCount = metrics.getNoLeaderCounter();
             request.grant,
             () ->
                 client.trySubmitOnBehalfOf(
-                    request.grant.name(), group, inputDelay.subtractFrom(timeout))).thenApply(this::countRefusal)
+                    request.grant.name(), group, inputDelay.subtractFrom(timeout)))
+        .thenApply(this::countRefusal)
         .thenApply(this::toResponse);
   }
 
@@ -243,8 +248,10 @@ this.noLeaderCount = metrics.getNoLeaderCounter();
         });
   }
 
-private GroupResult countRefusal(GroupResult result) {
-if (result.errorCode() == ErrorCode.NO_QUORUM) { noLeaderCount.incrementAndGet(); }
-return result;
-}
+  private GroupResult countRefusal(GroupResult result) {
+    if (result.errorCode() == ErrorCode.NO_QUORUM) {
+      noLeaderCount.incrementAndGet();
+    }
+    return result;
+  }
 }

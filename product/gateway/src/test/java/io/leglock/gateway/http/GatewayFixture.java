@@ -1,7 +1,5 @@
 package io.leglock.gateway.http;
 
-import io.leglock.runtime.monitor.ClusterMonitor;
-import io.leglock.runtime.monitor.ProcessMonitor;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.client.FakeCoordinator;
@@ -17,6 +15,8 @@ import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.http.HttpServer;
 import io.leglock.runtime.http.HttpSettings;
 import io.leglock.runtime.http.NodeInfo;
+import io.leglock.runtime.monitor.ClusterMonitor;
+import io.leglock.runtime.monitor.ProcessMonitor;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -50,7 +50,7 @@ abstract class GatewayFixture {
           List.of());
 
   final Metrics metrics = new Metrics();
-final ProcessMonitor monitor = new ProcessMonitor(metrics);
+  final ProcessMonitor monitor = new ProcessMonitor(metrics);
   final Map<String, URI> httpUrls = new ConcurrentSkipListMap<>();
   volatile AccessPolicy policy = POLICY;
   volatile boolean hasLease = true;
@@ -72,7 +72,7 @@ final ProcessMonitor monitor = new ProcessMonitor(metrics);
     gateway.close();
     closeClient();
     coordinator.close();
-monitor.close();
+    monitor.close();
   }
 
   void closeClient() {
@@ -85,7 +85,9 @@ monitor.close();
             new HttpSettings(new Endpoint("127.0.0.1", 0), null, null, idleTimeout),
             createNodeInfo("C0"),
             client,
-            () -> List.of(new ShardStatus(0, 0, 0, 3, 42, List.of(0), null, List.of(), null, List.of())));
+            () ->
+                List.of(
+                    new ShardStatus(0, 0, 0, 3, 42, List.of(0), null, List.of(), null, List.of())));
     httpUrls.put("C0", URI.create("http://127.0.0.1:" + gateway.getPort()));
   }
 
@@ -114,7 +116,13 @@ monitor.close();
             return hasLease;
           }
         },
-        monitor, () -> new ClusterMonitor.Members(httpUrls.entrySet().stream().map(url -> new ClusterMonitor.Member(url.getKey(), url.getValue(), null)).toList(), List.of(List.of("C0"))),
+        monitor,
+        () ->
+            new ClusterMonitor.Members(
+                httpUrls.entrySet().stream()
+                    .map(url -> new ClusterMonitor.Member(url.getKey(), url.getValue(), null))
+                    .toList(),
+                List.of(List.of("C0"))),
         () -> Optional.ofNullable(waitReason),
         Map.of("/v1/echo", echoBody));
   }
