@@ -43,15 +43,11 @@ public final class TlsSettings {
   public static TlsSettings forNode(
       AuthorityFiles authorities, Path certificateFile, Path keyFile) {
     Path[] caFiles = {authorities.coordinatorCaFile(), authorities.venueCaFile()};
+    TlsIdentity identity = TlsIdentity.readFiles(certificateFile, keyFile);
     return new TlsSettings(
-        buildContext(
-            SslContextBuilder.forClient().keyManager(certificateFile.toFile(), keyFile.toFile()),
-            caFiles),
+        buildContext(identity.createClientBuilder(), caFiles),
         // Clients have no certificate. A peer that claims a node's address must have one.
-        buildContext(
-            SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
-                .clientAuth(ClientAuth.OPTIONAL),
-            caFiles));
+        buildContext(identity.createServerBuilder().clientAuth(ClientAuth.OPTIONAL), caFiles));
   }
 
   public static TlsSettings forClient(Path caFile) {
@@ -93,11 +89,7 @@ public final class TlsSettings {
     try {
       List<X509Certificate> trusted = new ArrayList<>();
       for (Path caFile : caFiles) {
-        try (InputStream in = Files.newInputStream(caFile)) {
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(in)
-              .forEach(certificate -> trusted.add((X509Certificate) certificate));
-        }
+        trusted.addAll(TlsIdentity.readCertificates(caFile));
       }
       if (trusted.isEmpty()) {
         throw new CertificateException("no certificate found");

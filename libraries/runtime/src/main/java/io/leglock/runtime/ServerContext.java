@@ -26,6 +26,7 @@ import io.leglock.storage.log.FileLog;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
 import io.leglock.transport.LinkFaults;
+import io.leglock.transport.TlsIdentity;
 import io.leglock.transport.TlsSettings;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
@@ -195,11 +196,12 @@ public final class ServerContext implements AutoCloseable {
     if (tls == null) {
       return new HttpSettings(endpoint, null, null);
     }
-    File certificateFile = directory.getCertificateFile(self.name()).toFile();
+    TlsIdentity identity =
+        TlsIdentity.readFiles(
+            directory.getCertificateFile(self.name()), directory.getKeyFile(self.name()));
     return new HttpSettings(
         endpoint,
-        SslContextBuilder.forServer(certificateFile, directory.getKeyFile(self.name()).toFile())
-            .build(),
+        identity.createServerBuilder().build(),
         directory.getAuthorityFiles());
   }
 
