@@ -83,9 +83,7 @@ public final class JvmOptions {
           "-XX:InlineSmallCode=600",
           "-XX:MaxInlineLevel=6");
 
-  /**
-   * Dozens share a machine, so each keeps few JVM threads, and compiles before the load is high.
-   */
+  /** Dozens share a machine, so each keeps few JVM threads. */
   private static final List<String> QUIET_VENUE =
       joinLists(
           CHEAP_COMPILATION,
@@ -95,8 +93,7 @@ public final class JvmOptions {
           "-Xmn64m",
           "-XX:MaxTenuringThreshold=1",
           PRE_TOUCH,
-          SERVER_LOGGING,
-          "-XX:CompileThresholdScaling=0.2");
+          SERVER_LOGGING);
 
   /** A restarted node must take few cores from its neighbors; see journal/node-return.md. */
   private static final List<String> COORDINATOR =
@@ -108,8 +105,6 @@ public final class JvmOptions {
           // G1 would grow the heap under overload, and pre-touch the new regions inside a pause.
           "-XX:GCTimeRatio=1",
           PRE_TOUCH,
-          // One chunk, so one thread touches the whole initial heap.
-          "-XX:PreTouchParallelChunkSize=1g",
           "-Xmn512m",
           "-XX:MaxTenuringThreshold=2",
           GC_THREADS,
