@@ -1,4 +1,5 @@
 package io.leglock.transport;
+import io.leglock.protocol.actor.Batch;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
@@ -26,6 +27,11 @@ final class ActorProxy implements Actor {
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
     mailbox.send(sender, message);
+  }
+
+  @Override
+  public void onMessages(Batch<Message> batch, long nowNs) {
+    mailbox.sendBatch(batch);
   }
 
   @Override

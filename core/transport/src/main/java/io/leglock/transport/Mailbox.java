@@ -1,4 +1,6 @@
 package io.leglock.transport;
+import java.util.function.BiConsumer;
+import io.leglock.protocol.actor.Batch;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
@@ -24,13 +26,29 @@ public final class Mailbox implements Network {
     void onMessage(Address peer, Message message, long sentNs);
   }
 
-  private record Item(Address peer, Message message) {}
+  private record ListBatch(List<Address> peers, List<Message> messages) implements Batch<Message> {
+    ListBatch(int capacity) {
+      this(new ArrayList<>(capacity), new ArrayList<>(capacity));
+    }
+
+    @Override
+    public int getSize() {
+      return peers.size();
+    }
+
+    @Override
+    public void forEach(BiConsumer<Address, Message> receiver) {
+      for (int index = 0; index < peers.size(); index++) {
+        receiver.accept(peers.get(index), messages.get(index));
+      }
+    }
+  }
 
   private final Executor executor;
   private final Receiver receiver;
   private final Metrics metrics;
   private final AtomicInteger pendingCount = new AtomicInteger();
-  private List<Item> openBatch = new ArrayList<>();
+  private ListBatch openBatch = new ListBatch(0);
 
   public Mailbox(Executor executor, Receiver receiver, Metrics metrics) {
     this.executor = executor;
@@ -40,35 +58,38 @@ public final class Mailbox implements Network {
 
   @Override
   public void send(Address peer, Message message) {
-    openBatch.add(new Item(peer, message));
-    if (openBatch.size() == MAX_BATCH_SIZE) {
+    openBatch.peers().add(peer);
+    openBatch.messages().add(message);
+    if (openBatch.getSize() == MAX_BATCH_SIZE) {
       flush();
     }
   }
 
   /** Hands the messages since the last call to the receiving thread. */
   public void flush() {
-    if (!openBatch.isEmpty()) {
-      submitBatch();
+    if (openBatch.getSize() > 0) {
+      submitBatch(openBatch);
+      openBatch = new ListBatch(Math.min(MAX_BATCH_SIZE, 2 * openBatch.getSize()));
     }
   }
 
-  private void submitBatch() {
-    List<Item> batch = openBatch;
-    openBatch = new ArrayList<>(batch.size() * 2);
-    if (pendingCount.get() + batch.size() > CAPACITY) {
+  void sendBatch(Batch<Message> batch) {
+    flush();
+    submitBatch(batch);
+  }
+
+  private void submitBatch(Batch<Message> batch) {
+    if (pendingCount.get() + batch.getSize() > CAPACITY) {
       metrics.countEvent("mailbox_overflow");
       return;
     }
-    pendingCount.addAndGet(batch.size());
+    pendingCount.addAndGet(batch.getSize());
     long sentNs = ActorHost.getNowNs();
     executor.execute(() -> deliverBatch(batch, sentNs));
   }
 
-  private void deliverBatch(List<Item> batch, long sentNs) {
-    for (Item item : batch) {
-      receiver.onMessage(item.peer(), item.message(), sentNs);
-    }
-    pendingCount.addAndGet(-batch.size());
+  private void deliverBatch(Batch<Message> batch, long sentNs) {
+    batch.forEach((peer, message) -> receiver.onMessage(peer, message, sentNs));
+    pendingCount.addAndGet(-batch.getSize());
   }
 }

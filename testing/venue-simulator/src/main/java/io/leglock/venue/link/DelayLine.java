@@ -1,4 +1,5 @@
 package io.leglock.venue.link;
+import io.leglock.protocol.actor.Batch;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
@@ -26,22 +27,42 @@ final class DelayLine<T> {
   /** Beyond this many messages in flight, the line drops new ones, as a full network queue does. */
   static final int CAPACITY = 1 << 20;
 
-  private static final int MAX_SPARE_BUFFER_COUNT = 32;
+  /** Gets the messages of a tick as one batch, and a message with no delay by itself. */
+  interface Receiver<T> {
+    void acceptMessage(Address peer, T message);
+
+    default void acceptBatch(Batch<T> batch) {
+      batch.forEach(this::acceptMessage);
+    }
+  }
 
   /** The messages of one tick. Only buckets are sorted, so adding a message takes constant time. */
-  private record Bucket(long dueNs, List<Address> peers, Encoder messages) {}
+  private record Bucket<T>(long dueNs, List<Address> peers, Encoder messages, Codec<T> codec)
+      implements Batch<T> {
+    @Override
+    public int getSize() {
+      return peers.size();
+    }
+
+    @Override
+    public void forEach(BiConsumer<Address, T> receiver) {
+      Decoder in = new Decoder(messages.getBuffer(), 0, messages.getLength());
+      for (Address peer : peers) {
+        receiver.accept(peer, codec.decoder().apply(in));
+      }
+    }
+  }
 
   /** Converts a message to bytes and back. */
   record Codec<T>(BiConsumer<T, Encoder> encoder, Function<Decoder, T> decoder) {}
 
-  private final Long2ObjectHashMap<Bucket> bucketsByDueNs = new Long2ObjectHashMap<>();
-  private final PriorityQueue<Bucket> buckets =
+  private final Long2ObjectHashMap<Bucket<T>> bucketsByDueNs = new Long2ObjectHashMap<>();
+  private final PriorityQueue<Bucket<T>> buckets =
       new PriorityQueue<>(Comparator.comparingLong(Bucket::dueNs));
-  private final ArrayDeque<Encoder> spareBuffers = new ArrayDeque<>();
   private final Codec<T> codec;
   private final DeliverySchedule schedule;
   private final Metrics metrics;
-  private final BiConsumer<Address, T> receiver;
+  private final Receiver<T> receiver;
   private int messageCount;
 
   DelayLine(
@@ -50,7 +71,7 @@ final class DelayLine<T> {
       SplittableRandom random,
       Metrics metrics,
       Codec<T> codec,
-      BiConsumer<Address, T> receiver) {
+      Receiver<T> receiver) {
     this.schedule = new DeliverySchedule(settings, ticks, random);
     this.codec = codec;
     this.metrics = metrics;
@@ -65,11 +86,11 @@ final class DelayLine<T> {
   /** Returns the delay that {@code message} got. */
   long addMessage(Address peer, T message, long nowNs) {
     if (!schedule.hasDelay()) {
-      receiver.accept(peer, message);
+      receiver.acceptMessage(peer, message);
     } else if (messageCount == CAPACITY) {
       metrics.countEvent("delay_line_overflow");
     } else {
-      Bucket bucket = getBucket(schedule.computeDueNs(nowNs));
+      Bucket<T> bucket = getBucket(schedule.computeDueNs(nowNs));
       bucket.peers().add(peer);
       codec.encoder().accept(message, bucket.messages());
       messageCount++;
@@ -80,29 +101,22 @@ final class DelayLine<T> {
 
   void deliverDueMessages(long nowNs) {
     while (getDeadlineNs() <= nowNs) {
-      Bucket bucket = buckets.remove();
+      Bucket<T> bucket = buckets.remove();
       bucketsByDueNs.remove(bucket.dueNs());
-      messageCount -= bucket.peers().size();
-      Decoder in = new Decoder(bucket.messages().getBuffer(), 0, bucket.messages().getLength());
-      for (Address peer : bucket.peers()) {
-        receiver.accept(peer, codec.decoder().apply(in));
-      }
-      if (spareBuffers.size() < MAX_SPARE_BUFFER_COUNT) {
-        spareBuffers.push(bucket.messages().clear());
-      }
+      messageCount -= bucket.getSize();
+      receiver.acceptBatch(bucket);
     }
   }
 
   long getDeadlineNs() {
-    Bucket first = buckets.peek();
+    Bucket<T> first = buckets.peek();
     return first == null ? Actor.NO_DEADLINE : first.dueNs();
   }
 
-  private Bucket getBucket(long dueNs) {
-    Bucket bucket = bucketsByDueNs.get(dueNs);
+  private Bucket<T> getBucket(long dueNs) {
+    Bucket<T> bucket = bucketsByDueNs.get(dueNs);
     if (bucket == null) {
-      Encoder buffer = spareBuffers.isEmpty() ? new Encoder() : spareBuffers.pop();
-      bucket = new Bucket(dueNs, new ArrayList<>(), buffer);
+      bucket = new Bucket<>(dueNs, new ArrayList<>(), new Encoder(), codec);
       bucketsByDueNs.put(dueNs, bucket);
       buckets.add(bucket);
     }

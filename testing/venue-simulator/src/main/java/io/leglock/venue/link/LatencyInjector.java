@@ -1,4 +1,5 @@
 package io.leglock.venue.link;
+import io.leglock.protocol.actor.Batch;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
@@ -20,6 +21,19 @@ public final class LatencyInjector implements LinkFilter {
   /** News of a connection, which crosses the same slow link as a message. */
   private enum LinkEvent {
     DISCONNECTED
+  }
+
+  /** An engine on another thread reads bytes faster than objects from this core's cache. */
+  private final class EngineInput implements DelayLine.Receiver<Message> {
+    @Override
+    public void acceptMessage(Address sender, Message message) {
+      engine.onMessage(sender, message, deliveryNs);
+    }
+
+    @Override
+    public void acceptBatch(Batch<Message> batch) {
+      engine.onMessages(batch, deliveryNs);
+    }
   }
 
   private static final DelayLine.Codec<Message> MESSAGE_CODEC =
@@ -59,7 +73,7 @@ public final class LatencyInjector implements LinkFilter {
             seeds.split(),
             metrics,
             MESSAGE_CODEC,
-            (sender, message) -> engine.onMessage(sender, message, deliveryNs));
+            new EngineInput());
     disconnects =
         new DelayLine<>(
             latency,
