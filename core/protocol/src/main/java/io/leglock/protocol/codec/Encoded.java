@@ -28,6 +28,11 @@ public final class Encoded<T extends Encodable> implements Encodable {
     return valueDecoder.apply(createDecoder());
   }
 
+  /** Loads both ends of the value into the cache, and returns an arbitrary number. */
+  public int prefetchBytes() {
+    return bytes.length == 0 ? 0 : bytes[bytes.length - 1];
+  }
+
   /** Lets a caller read part of the value. */
   public Decoder createDecoder() {
     return new Decoder(bytes);

@@ -32,7 +32,7 @@ final class Attempt {
   final List<Integer> venues;
   final VenueLink[] links;
   final List<Requester> requesters = new ArrayList<>(1);
-  final List<Fill> fills = new ArrayList<>();
+  final List<Fill> fills = new ArrayList<>(Group.MAX_LEG_COUNT);
   Proposal proposal = Proposal.NONE;
   Submitter submitter = Submitter.UNKNOWN;
   boolean needsOutcome;
@@ -107,6 +107,12 @@ final class Attempt {
       participant--;
     }
     return participant;
+  }
+
+  void addFills(List<Fill> venueFills) {
+    for (int index = 0; index < venueFills.size(); index++) {
+      fills.add(venueFills.get(index));
+    }
   }
 
   int getFullMask() {

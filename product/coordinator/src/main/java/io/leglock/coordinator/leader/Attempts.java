@@ -1,4 +1,5 @@
 package io.leglock.coordinator.leader;
+import org.agrona.collections.LongArrayList;
 
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.coordinator.state.SequenceMap;
@@ -18,6 +19,9 @@ final class Attempts {
 
   /** Apart from the others, so that no scan of the open groups pays for a long start queue. */
   private final Map<GroupId, Attempt> waitingAttemptsById = new HashMap<>();
+
+  @SuppressWarnings("unused") // Keeps the JIT compiler from removing the prefetching loads.
+  private int loadedSum;
 
   void add(Attempt attempt) {
     attemptsById.put(attempt.group.id(), attempt);
@@ -68,6 +72,22 @@ final class Attempts {
 
   Collection<Attempt> getAll() {
     return attemptsById.values();
+  }
+
+  /** Loads attempts into the cache, one level of references per loop, so that misses overlap. */
+  void prefetchAttempts(LongArrayList sequences) {
+    @Nullable Object[] slots = attemptsBySequence.peekSlots(sequences);
+    int sum = 0;
+    for (Object slot : slots) {
+      sum += slot instanceof Attempt attempt && attempt.hasBegun() ? 1 : 0;
+    }
+    for (Object slot : slots) {
+      sum += slot instanceof Attempt attempt ? attempt.links.length + attempt.fills.size() : 0;
+    }
+    for (Object slot : slots) {
+      sum += slot instanceof Attempt attempt ? attempt.group.id().account() : 0;
+    }
+    loadedSum = sum;
   }
 
   int size() {

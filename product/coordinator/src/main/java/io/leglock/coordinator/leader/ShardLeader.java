@@ -1,4 +1,5 @@
 package io.leglock.coordinator.leader;
+import org.agrona.collections.LongArrayList;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
@@ -162,6 +163,11 @@ public final class ShardLeader implements GroupListener {
   @Override
   public void onClosed(OpenGroup open) {
     attempts.remove(attempts.getAttempt(open));
+  }
+
+  @Override
+  public void prefetchGroups(LongArrayList sequences) {
+    attempts.prefetchAttempts(sequences);
   }
 
   public void onBatchApplied() {

@@ -69,7 +69,7 @@ final class Voting {
       abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.LEASE_EXPIRED, participant));
     } else {
       attempt.yesVoteMask |= 1 << participant;
-      attempt.fills.addAll(vote.fills());
+      attempt.addFills(vote.fills());
       if (attempt.yesVoteMask == attempt.getFullMask()) {
         decideCommit(attempt);
       } else if (attempt.yesVoteMask == attempt.reservedMask) {

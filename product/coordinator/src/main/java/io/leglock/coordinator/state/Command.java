@@ -26,6 +26,11 @@ public sealed interface Command extends Encodable {
     return false;
   }
 
+  /** Returns the sequence number of the open group that this command changes, or -1. */
+  default long sequence() {
+    return -1;
+  }
+
   static Command decode(Decoder in) {
     int code = in.readInt();
     return switch (code) {

@@ -1,4 +1,5 @@
 package io.leglock.coordinator.state;
+import org.agrona.collections.LongArrayList;
 
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.Outcome;
@@ -7,6 +8,9 @@ import io.leglock.protocol.group.Outcome;
 public interface GroupListener {
   /** The listener of a follower. */
   GroupListener NONE = new GroupListener() {};
+
+  /** Hints that the groups of {@code sequences} change next. */
+  default void prefetchGroups(LongArrayList sequences) {}
 
   default void onBegun(OpenGroup open) {}
 

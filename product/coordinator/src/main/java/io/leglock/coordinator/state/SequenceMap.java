@@ -1,4 +1,5 @@
 package io.leglock.coordinator.state;
+import org.agrona.collections.LongArrayList;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,7 +15,7 @@ public final class SequenceMap<T> {
   private static final int RING_SIZE = 4_096;
 
   private final long[] ringSequences = new long[RING_SIZE];
-  private final List<@Nullable T> ringValues =
+  private final ArrayList<@Nullable T> ringValues =
       new ArrayList<>(Collections.nCopies(RING_SIZE, null));
   private final Long2ObjectHashMap<T> displacedValues = new Long2ObjectHashMap<>();
 
@@ -31,6 +32,15 @@ public final class SequenceMap<T> {
   public @Nullable T get(long sequence) {
     int slot = getSlot(sequence);
     return ringSequences[slot] == sequence ? ringValues.get(slot) : displacedValues.get(sequence);
+  }
+
+  /** Returns the values in the ring slots of {@code sequences}, without loading any of them. */
+  public @Nullable Object[] peekSlots(LongArrayList sequences) {
+    @Nullable Object[] values = new Object[sequences.size()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = ringValues.get(getSlot(sequences.getLong(index)));
+    }
+    return values;
   }
 
   public void remove(long sequence) {

@@ -1,4 +1,5 @@
 package io.leglock.coordinator.state;
+import org.agrona.collections.LongArrayList;
 
 import io.leglock.coordinator.state.OpenGroup.Phase;
 import io.leglock.protocol.cluster.ShardStop;
@@ -42,6 +43,7 @@ public final class ShardState {
 
   private final ShardArchive archive;
   private final Metrics metrics;
+  private final GroupPrefetcher prefetcher = new GroupPrefetcher();
   private SequenceMap<OpenGroup> openGroups = new SequenceMap<>();
   private final IntHashSet haltedAccounts = new IntHashSet();
   private @Nullable Long lastHaltNs;
@@ -70,6 +72,7 @@ public final class ShardState {
 
   public void applyBatch(CommandBatch batch) {
     batchTimeMs = batch.unixTimeMs();
+    listener.prefetchGroups(prefetcher.prefetchGroups(batch.commands(), openGroups));
     for (Command command : batch.commands()) {
       if (stop == null || command.appliesWhileStopped()) {
         command.applyTo(this, batch.term());
