@@ -1,8 +1,8 @@
 package io.leglock.transport;
-import io.leglock.protocol.actor.Batch;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Batch;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.concurrent.Executor;

@@ -1,8 +1,7 @@
 package io.leglock.transport;
-import java.util.function.BiConsumer;
-import io.leglock.protocol.actor.Batch;
 
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Batch;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 
 /**
  * Carries messages from one actor's thread to another's, in order and a batch at a time. Only the

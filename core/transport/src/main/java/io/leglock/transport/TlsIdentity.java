@@ -61,7 +61,8 @@ public final class TlsIdentity {
     return SslContextBuilder.forClient().keyManager(key, chain).keyStoreType(KEY_STORE_TYPE);
   }
 
-  static List<X509Certificate> readCertificates(Path file) throws IOException, CertificateException {
+  static List<X509Certificate> readCertificates(Path file)
+      throws IOException, CertificateException {
     try (InputStream in = Files.newInputStream(file)) {
       return CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
           .map(X509Certificate.class::cast)

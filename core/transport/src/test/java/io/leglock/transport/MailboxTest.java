@@ -1,16 +1,16 @@
 package io.leglock.transport;
-import java.util.function.BiConsumer;
-import io.leglock.protocol.message.Message;
-import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.actor.Batch;
 
 import static io.leglock.transport.TestHosts.V00;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Batch;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 class MailboxTest {

@@ -28,9 +28,7 @@ import io.leglock.transport.HostSettings;
 import io.leglock.transport.LinkFaults;
 import io.leglock.transport.TlsIdentity;
 import io.leglock.transport.TlsSettings;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.NetUtil;
-import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -200,9 +198,7 @@ public final class ServerContext implements AutoCloseable {
         TlsIdentity.readFiles(
             directory.getCertificateFile(self.name()), directory.getKeyFile(self.name()));
     return new HttpSettings(
-        endpoint,
-        identity.createServerBuilder().build(),
-        directory.getAuthorityFiles());
+        endpoint, identity.createServerBuilder().build(), directory.getAuthorityFiles());
   }
 
   public LeglockClient connectClient() {

@@ -95,10 +95,11 @@ public final class JvmOptions {
           PRE_TOUCH,
           SERVER_LOGGING);
 
-  /** A restarted node must take few cores from its neighbors; see journal/node-return.md. */
+  /** The default inlining saves a fifth of a leader's time; see journal/leader-cpu.md. */
   private static final List<String> COORDINATOR =
-      joinLists(
-          CHEAP_COMPILATION,
+      List.of(
+          // A restarted node must take few cores from its neighbors.
+          "-XX:CICompilerCount=" + (CORE_COUNT >= 8 ? 4 : 2),
           "-XX:+UseG1GC",
           "-Xms1g",
           "-Xmx3g",

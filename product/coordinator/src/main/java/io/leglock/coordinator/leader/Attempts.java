@@ -1,5 +1,4 @@
 package io.leglock.coordinator.leader;
-import org.agrona.collections.LongArrayList;
 
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.coordinator.state.SequenceMap;
@@ -8,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,4 @@
 package io.leglock.coordinator.leader;
-import org.agrona.collections.LongArrayList;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
@@ -36,6 +35,7 @@ import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.VenueTiming;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**

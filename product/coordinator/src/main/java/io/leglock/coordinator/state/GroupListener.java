@@ -1,8 +1,8 @@
 package io.leglock.coordinator.state;
-import org.agrona.collections.LongArrayList;
 
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.Outcome;
+import org.agrona.collections.LongArrayList;
 
 /** Receives each transition of a group once it is committed and applied, so it may be revealed. */
 public interface GroupListener {

@@ -1,10 +1,10 @@
 package io.leglock.coordinator.state;
-import org.agrona.collections.LongArrayList;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**

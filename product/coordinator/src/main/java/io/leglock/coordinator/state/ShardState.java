@@ -1,5 +1,4 @@
 package io.leglock.coordinator.state;
-import org.agrona.collections.LongArrayList;
 
 import io.leglock.coordinator.state.OpenGroup.Phase;
 import io.leglock.protocol.cluster.ShardStop;

@@ -1,8 +1,8 @@
 package io.leglock.venue.link;
-import io.leglock.protocol.actor.Batch;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Batch;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
@@ -67,13 +67,7 @@ public final class LatencyInjector implements LinkFilter {
         new DelayLine<>(
             latency, ticks, seeds.split(), metrics, MESSAGE_CODEC, this::deliverOutbound);
     inbound =
-        new DelayLine<>(
-            latency,
-            ticks,
-            seeds.split(),
-            metrics,
-            MESSAGE_CODEC,
-            new EngineInput());
+        new DelayLine<>(latency, ticks, seeds.split(), metrics, MESSAGE_CODEC, new EngineInput());
     disconnects =
         new DelayLine<>(
             latency,
