@@ -18,6 +18,11 @@ The price of `runtime` is weight: a venue gets the client and consensus JAR file
 of them. `VenueSettings` is there too, with the simulator's `latency` and `books`, because it is the schema
 of `cluster.yaml` and a coordinator validates a change before it logs it.
 
+Three packages were split by job: `consensus` into its API, `raft` and `log`; `participant` into `lock`,
+`voting` and `link`; and `coordinator.throttle` out of `coordinator.session`. That made about 220 declarations
+public. Lock state and recovery share `participant.lock`, because separating them would expose the mutable
+fields of `Lock`.
+
 ## The SDK
 
 The simulator's `VenueEngine` became the SDK's, with the market behind the `Venue` interface. The
@@ -27,6 +32,10 @@ simulator derives those from its expected load.
 The skewable clock stayed with the engine. A clock interface would have had one other implementation, the
 identity. This way a chaos run steps the clock and tightens the throttle of any SDK venue, as it already
 delays any process's fsync, and only where `faultControl` is on.
+
+Five simulation seeds gave the same traces before and after (61,091 lines, ignoring identity hashes). The
+change was not timed. In 60 s of `chaos.yaml` at 500 groups/s with the example as V01, 26,655 of 30,168 groups
+committed through 21 faults, V01 executed 6,897 legs, and the checker found no violation.
 
 ## Certification
 

@@ -1,7 +1,5 @@
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.*;
-import java.util.*;
 import java.util.function.DoubleSupplier;
 
 /**

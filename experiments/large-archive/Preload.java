@@ -1,5 +1,9 @@
-package io.leglock.consensus;
+package io.leglock.consensus.raft;
 
+import io.leglock.consensus.log.LogPosition;
+import io.leglock.consensus.log.Membership;
+import io.leglock.consensus.log.ShardLog;
+import io.leglock.consensus.log.SnapshotImage;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;

@@ -2,6 +2,7 @@ package io.leglock.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.consensus.raft.SimulatedCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,24 @@
 package io.leglock.participant;
 
 import io.leglock.participant.ledger.LedgerWriter;
+import io.leglock.participant.link.Outbox;
+import io.leglock.participant.link.PeerPacer;
+import io.leglock.participant.link.ShardLink;
+import io.leglock.participant.lock.Checkpoint;
+import io.leglock.participant.lock.Learner;
+import io.leglock.participant.lock.Lock;
+import io.leglock.participant.lock.LockTable;
+import io.leglock.participant.lock.LockTimers;
+import io.leglock.participant.lock.OverdueLockQueue;
+import io.leglock.participant.lock.Shard;
+import io.leglock.participant.lock.SyncDelaySampler;
+import io.leglock.participant.lock.VenueAcceptor;
+import io.leglock.participant.lock.VenueContext;
+import io.leglock.participant.lock.WitnessLink;
+import io.leglock.participant.voting.InputBacklog;
+import io.leglock.participant.voting.PendingReserve;
+import io.leglock.participant.voting.ReserveQueue;
+import io.leglock.participant.voting.Voter;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
@@ -211,10 +229,7 @@ public final class Participant implements Actor {
     } else if (message instanceof Accept accept) {
       return acceptor.answerBallot(shard, accept.sequence(), accept.ballot(), accept.value());
     } else if (message instanceof BallotReply reply) {
-      Lock lock = shard.openLocks.get(reply.sequence());
-      if (lock != null && lock.proposer != null) {
-        lock.proposer.onBallotReply(sender, reply, nowNs);
-      }
+      shard.onBallotReply(sender, reply, nowNs);
     } else if (message instanceof IntentRequest request) {
       return acceptor.answerIntentRequest(shard, request);
     } else if (message instanceof IntentReport report) {

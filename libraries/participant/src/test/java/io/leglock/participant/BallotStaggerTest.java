@@ -2,6 +2,7 @@ package io.leglock.participant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.participant.lock.BallotSchedule;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 

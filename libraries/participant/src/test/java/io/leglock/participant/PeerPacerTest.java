@@ -2,6 +2,7 @@ package io.leglock.participant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.participant.link.PeerPacer;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Forgotten;

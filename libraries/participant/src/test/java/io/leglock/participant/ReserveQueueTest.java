@@ -4,6 +4,8 @@ import static io.leglock.participant.ledger.LockEvent.REJECTED;
 import static io.leglock.participant.ledger.LockEvent.RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.participant.voting.BookQueue;
+import io.leglock.participant.voting.ReserveQueue;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.Leg;

@@ -1,8 +1,8 @@
 package io.leglock.sdk;
 
-import io.leglock.participant.OverdueLockQueue;
 import io.leglock.participant.Participant;
 import io.leglock.participant.ParticipantSettings;
+import io.leglock.participant.lock.OverdueLockQueue;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;

@@ -1,7 +1,7 @@
 package io.leglock.coordinator;
 
-import io.leglock.consensus.RaftReplicaHost;
 import io.leglock.consensus.ReplicaHost;
+import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;

@@ -65,13 +65,13 @@ class CertifierTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "commit | participant.Shard | link.getEpoch() | 0",
-        "liquidity | participant.LockTable | nowNs); } liquidity.release(lock.hold, nowNs); | nowNs); }",
-        "reordering | participant.Voter | verdict == Verdict.ABORT | false",
+        "commit | participant.lock.Shard | link.getEpoch() | 0",
+        "liquidity | participant.lock.LockTable | nowNs); } liquidity.release(lock.hold, nowNs); | nowNs); }",
+        "reordering | participant.voting.Voter | verdict == Verdict.ABORT | false",
         "stale-term | sdk.session.SessionLayer | message.term() < termsByShard[shard] | false",
         "throttle | sdk.session.SessionLayer | message.session() < 0 | unpublishedMessageCount > 0",
-        "no-coordinator | participant.Proposal | value = Verdict.ABORT | value = Verdict.COMMIT",
-        "restart | participant.LockTable | lock.acceptor = stored.acceptor; | ;",
+        "no-coordinator | participant.lock.Proposal | value = Verdict.ABORT | value = Verdict.COMMIT",
+        "restart | participant.lock.LockTable | lock.acceptor = stored.acceptor; | ;",
         "empty-disk | participant.Participant | (random.nextLong() ^ hostMicros.getAsLong()) | 7"
       })
   void failsPatchedVenue(String check, String className, String original, String replacement)

@@ -2,7 +2,7 @@ package io.leglock.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leglock.consensus.RaftFuzzer;
+import io.leglock.consensus.raft.RaftFuzzer;
 import io.leglock.storage.log.SegmentFuzzer;
 import io.leglock.transport.FrameFuzzer;
 import java.io.IOException;

@@ -29,7 +29,8 @@ class ConsensusMutantTest {
 
   @Test
   void passesWithAPatchThatChangesNothing() throws IOException {
-    SourcePatch patch = new SourcePatch("consensus.RaftCore", "class RaftCore", "class RaftCore");
+    SourcePatch patch =
+        new SourcePatch("consensus.raft.RaftCore", "class RaftCore", "class RaftCore");
 
     assertThat(findFailedTest(List.of(patch))).isEmpty();
   }
@@ -46,7 +47,8 @@ class ConsensusMutantTest {
   private Optional<String> findFailedTest(List<SourcePatch> patches) throws IOException {
     try (PatchedBuild build = new PatchedBuild(patches, outputDirectory)) {
       return TEST_CLASSES.stream()
-          .flatMap(className -> build.findFailedTest("io.leglock.consensus." + className).stream())
+          .flatMap(
+              className -> build.findFailedTest("io.leglock.consensus.raft." + className).stream())
           .findFirst();
     }
   }

@@ -33,12 +33,12 @@ class ReleaseAtTtlTest {
     List<SourcePatch> patches =
         List.of(
             new SourcePatch(
-                "participant.LockTimers",
+                "participant.lock.LockTimers",
                 "startRecovery(lock, nowNs);",
                 "context.lockTable().finishLock(lock, io.leglock.protocol.group.Verdict.ABORT, nowNs);"),
             // The venue would otherwise stop at the first broken group.
             new SourcePatch(
-                "participant.Learner", "recorded != null && recorded != verdict", "false"),
+                "participant.lock.Learner", "recorded != null && recorded != verdict", "false"),
             new SourcePatch(
                 "coordinator.ShardSettings",
                 "- LOG_MARGIN_NS",

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The buffering and group commit that {@link FileLog} and {@link MemoryLog} share. The actor queues
  * writes, and the subclass decides when, and on which thread, {@link #commitWrites} runs.
  */
-abstract class SegmentedLog implements DurableLog {
+public abstract class SegmentedLog implements DurableLog {
   /** A write, and a frame, takes no more records once it has this size. */
   private static final int BATCH_BYTES = 1 << 20;
 

@@ -1,7 +1,7 @@
 package io.leglock.runtime.control;
 
-import io.leglock.consensus.RaftReplicaHost;
 import io.leglock.consensus.ReplicaHost;
+import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;

@@ -9,7 +9,9 @@ class ClassPreloaderTest {
   @Test
   void listsTheClassesOfOneModule() throws Exception {
     assertThat(ClassPreloader.listModuleClasses(Replica.class))
-        .contains("io.leglock.consensus.Election", "io.leglock.consensus.PeerMessage$TimeoutNow")
+        .contains(
+            "io.leglock.consensus.raft.Election",
+            "io.leglock.consensus.raft.PeerMessage$TimeoutNow")
         .allMatch(name -> name.startsWith("io.leglock.consensus."));
   }
 }

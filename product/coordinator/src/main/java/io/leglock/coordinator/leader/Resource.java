@@ -1,6 +1,6 @@
 package io.leglock.coordinator.leader;
 
-import io.leglock.coordinator.session.Priority;
+import io.leglock.coordinator.throttle.Priority;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a group needs in order to start: its shard, or one of its venues. */

@@ -1,9 +1,9 @@
 package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.ShardContext;
-import io.leglock.coordinator.session.Priority;
-import io.leglock.coordinator.session.StartRateLimit;
 import io.leglock.coordinator.state.ShardState;
+import io.leglock.coordinator.throttle.Priority;
+import io.leglock.coordinator.throttle.StartRateLimit;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.leglock.coordinator.leader;
 
-import io.leglock.coordinator.session.Priority;
+import io.leglock.coordinator.throttle.Priority;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.util.Comparator;
 import java.util.TreeSet;

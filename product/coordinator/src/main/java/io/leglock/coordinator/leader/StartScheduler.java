@@ -2,9 +2,9 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
-import io.leglock.coordinator.session.Priority;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.session.VenueLinks;
+import io.leglock.coordinator.throttle.Priority;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
 import java.util.ArrayList;

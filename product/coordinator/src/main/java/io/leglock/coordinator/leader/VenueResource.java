@@ -1,7 +1,7 @@
 package io.leglock.coordinator.leader;
 
-import io.leglock.coordinator.session.Priority;
 import io.leglock.coordinator.session.VenueLink;
+import io.leglock.coordinator.throttle.Priority;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

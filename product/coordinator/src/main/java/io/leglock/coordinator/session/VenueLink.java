@@ -1,6 +1,10 @@
 package io.leglock.coordinator.session;
 
 import io.leglock.coordinator.LaneContext;
+import io.leglock.coordinator.throttle.AnswerTimes;
+import io.leglock.coordinator.throttle.Priority;
+import io.leglock.coordinator.throttle.SessionBudget;
+import io.leglock.coordinator.throttle.StartRateLimit;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.commit.BallotReply;

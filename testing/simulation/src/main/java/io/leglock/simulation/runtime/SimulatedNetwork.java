@@ -2,7 +2,7 @@ package io.leglock.simulation.runtime;
 
 import static io.leglock.simulation.runtime.Scheduler.MICROSECOND_NS;
 
-import io.leglock.consensus.RaftReplicaHost;
+import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.codec.Decoder;

@@ -1,0 +1,53 @@
+package io.leglock.consensus.raft;
+
+import io.leglock.consensus.log.Membership;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the next single-member change toward the desired membership. */
+final class MembershipPlanner {
+  private MembershipPlanner() {}
+
+  /**
+   * Returns the membership to log at {@code index}, or null if no step is possible now. One learner
+   * at a time is added and then promoted. An undesired voter is removed once it has a replacement.
+   * The leader never removes itself.
+   *
+   * @param isReady tests whether a member is responsive and caught up
+   */
+  static @Nullable Membership planStep(
+      Membership current,
+      List<Integer> desiredNodes,
+      int leaderNode,
+      IntPredicate isReady,
+      long index) {
+    List<Integer> voters = current.voters();
+    List<Integer> learners = current.learners();
+    if (!desiredNodes.containsAll(learners)) {
+      return new Membership(index, voters, List.of());
+    }
+    Integer undesired =
+        voters.stream()
+            .filter(voter -> voter != leaderNode && !desiredNodes.contains(voter))
+            .min(Comparator.comparing(isReady::test))
+            .orElse(null);
+    if (undesired != null && voters.size() > desiredNodes.size()) {
+      Membership smaller =
+          new Membership(
+              index, voters.stream().filter(voter -> !voter.equals(undesired)).toList(), learners);
+      return smaller.hasMajority(isReady) ? smaller : null;
+    }
+    if (!learners.isEmpty()) {
+      return isReady.test(learners.get(0))
+          ? new Membership(index, current.listMembers(), List.of())
+          : null;
+    }
+    return desiredNodes.stream()
+        .filter(node -> !voters.contains(node))
+        .findFirst()
+        .map(node -> new Membership(index, voters, List.of(node)))
+        .orElse(null);
+  }
+}

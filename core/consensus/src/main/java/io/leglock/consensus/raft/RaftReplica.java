@@ -1,0 +1,472 @@
+package io.leglock.consensus.raft;
+
+import io.leglock.consensus.Health;
+import io.leglock.consensus.Replica;
+import io.leglock.consensus.ReplicatedStateMachine;
+import io.leglock.consensus.log.Entry;
+import io.leglock.consensus.log.EntryBuffer;
+import io.leglock.consensus.log.LogPosition;
+import io.leglock.consensus.log.LogSummary;
+import io.leglock.consensus.log.ShardLog;
+import io.leglock.consensus.log.StoredShard;
+import io.leglock.consensus.raft.PeerMessage.Append;
+import io.leglock.consensus.raft.PeerMessage.AppendReply;
+import io.leglock.consensus.raft.PeerMessage.Heartbeat;
+import io.leglock.consensus.raft.PeerMessage.HeartbeatReply;
+import io.leglock.consensus.raft.PeerMessage.Probe;
+import io.leglock.consensus.raft.PeerMessage.ProbeReply;
+import io.leglock.consensus.raft.PeerMessage.SnapshotTransfer;
+import io.leglock.consensus.raft.PeerMessage.TimeoutNow;
+import io.leglock.consensus.raft.PeerMessage.VoteReply;
+import io.leglock.consensus.raft.PeerMessage.VoteRequest;
+import io.leglock.protocol.actor.Actor;
+import io.leglock.protocol.cluster.ShardPlacement;
+import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.cluster.ShardStop;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's replica: routes messages, ticks and polls between its parts. */
+final class RaftReplica implements Replica {
+  private final ConsensusContext context;
+  private final int shard;
+  private final ShardLog log;
+  private final EntryBuffer entries;
+  private final Applier applier;
+  private final ReplyFence fence;
+  private final ReplicaHealth health;
+  private final PeerSender sender;
+  private final RestartProbe probe;
+  private final RaftCore core;
+  private final Election election;
+  private final ProbeExchange exchange;
+  private List<Integer> desiredNodes;
+  private @Nullable Leadership leadership;
+  private @Nullable SnapshotTransfer incomingSnapshot;
+  private boolean isStopped;
+  private boolean isRemoved;
+
+  RaftReplica(
+      ConsensusContext context,
+      int shard,
+      ShardLog log,
+      StoredShard stored,
+      ShardPlacement placement,
+      ReplicatedStateMachine machine) {
+    this.context = context;
+    this.shard = shard;
+    this.log = log;
+    desiredNodes = validateNodes(shard, placement.nodes());
+    entries = new EntryBuffer(stored.getBase());
+
+    applier =
+        new Applier(machine, entries, log, stored, validateNodes(shard, placement.initialNodes()));
+    fence = new ReplyFence(context.random());
+    health = new ReplicaHealth(context);
+    sender = new PeerSender(context, shard, log, fence, health);
+    boolean isLogLost = stored.isLogLost(machine.hasJoined());
+    if (isLogLost) {
+      context.metrics().countEvent("raft_log_lost");
+      log.writeLogLost(true);
+    }
+    probe =
+        new RestartProbe(context.getNode(), ReplyFence.createNonce(context.random()), isLogLost);
+    core =
+        new RaftCore(
+            context.getNode(), stored, applier.getMembership(), entries, new CoreListener());
+    election = new Election(context, core, probe, entries, sender, log, machine);
+    exchange = new ProbeExchange(context, core, probe, entries, sender, stored.getTombstone());
+  }
+
+  @Override
+  public boolean propose(byte[] entry) {
+    Leadership current = getLeadership();
+    return current != null && current.propose(entry);
+  }
+
+  @Override
+  public boolean hasUncommittedEntries() {
+    return entries.getLastIndex() > core.getCommitIndex();
+  }
+
+  @Override
+  public void readLinearizably(Runnable read) {
+    Leadership current = getLeadership();
+    if (current != null) {
+      current.addRead(read);
+    }
+  }
+
+  @Override
+  public int getLeaderNode() {
+    return core.getLeaderNode();
+  }
+
+  @Override
+  public boolean canTransferLeadership(int node) {
+    Leadership current = getLeadership();
+    return current != null && current.canTransfer(node);
+  }
+
+  @Override
+  public void setFitToLead(boolean isFit) {
+    health.setFit(isFit);
+  }
+
+  @Override
+  public Health getHealth(int node) {
+    if (node == context.getNode()) {
+      return health.getReportedHealth();
+    }
+    FollowerLink link = findLink(node);
+    return link == null ? Health.UNFIT : link.getHealth();
+  }
+
+  @Override
+  public void transferLeadership(int node) {
+    Leadership current = getLeadership();
+    if (current != null) {
+      current.startTransfer(node);
+    }
+  }
+
+  @Override
+  public void resignLeadership() {
+    if (core.isLeader()) {
+      election.dropLeader(desiredNodes);
+    }
+  }
+
+  @Override
+  public void setDesiredNodes(List<Integer> nodes) {
+    desiredNodes = validateNodes(shard, nodes);
+  }
+
+  @Override
+  public boolean isRemoved() {
+    return isRemoved;
+  }
+
+  @Override
+  public ShardStatus getStatus() {
+    ShardStatus status =
+        new ShardStatus(
+            shard,
+            context.getNode(),
+            core.getLeaderNode(),
+            core.getTerm(),
+            applier.getAppliedIndex(),
+            core.getCommittedMembership().voters(),
+            findWaitReason(),
+            /* unverifiedVenues= */ List.of(),
+            /* stop= */ null,
+            List.of());
+    Set<Integer> lostNodes =
+        probe.isProbing()
+            ? probe.findUnrecoverableNodes(exchange.summarizeLog(), desiredNodes)
+            : Set.of();
+    return lostNodes.isEmpty()
+        ? status
+        : status.withStop(
+            new ShardStop(ShardStop.Cause.DATA_LOST, WaitReasons.describeLostLogs(lostNodes)));
+  }
+
+  /** Sends the new entries, and the replies whose records are now durable. */
+  void sendOutput() {
+    log.runDurableActions();
+    Leadership current = getLeadership();
+    if (current != null) {
+      current.sendEntries();
+    }
+  }
+
+  int getShard() {
+    return shard;
+  }
+
+  /** Returns what remains on disk of a replica that {@link #isRemoved}. */
+  StoredShard getRemovedState() {
+    return StoredShard.createRemoved(Objects.requireNonNull(exchange.getTombstone()));
+  }
+
+  void onEnvelope(int node, Envelope envelope) {
+    if (isStopped) {
+      return;
+    }
+    if (fence.detectRestart(node, envelope)) {
+      election.onPeerRestart();
+      Leadership current = getLeadership();
+      if (current != null) {
+        current.verifyMatches();
+      }
+    }
+    sender.setRequestChallenge(envelope.challenge());
+    if (envelope.message() instanceof Probe request) {
+      exchange.answerProbe(node, request);
+    } else if (envelope.message() instanceof ProbeReply reply) {
+      onProbeReply(node, reply);
+    } else if (probe.isProbing()) {
+      probe.addTarget(node);
+    } else if (!election.isFromDisconnectedLeader(node)) {
+      onRaftMessage(node, envelope.message(), envelope.challenge());
+      recordHealth(node, envelope.health());
+    }
+  }
+
+  void onDisconnect(int node) {
+    FollowerLink link = findLink(node);
+    if (link != null) {
+      link.onDisconnect();
+    } else if (node == core.getLeaderNode()) {
+      election.onLeaderDisconnect(desiredNodes);
+    }
+  }
+
+  void onTick() {
+    if (isStopped) {
+      return;
+    }
+    Leadership current = getLeadership();
+    long appliedIndex = applier.getAppliedIndex();
+    long unneededIndex = current == null ? appliedIndex : current.findUnneededIndex();
+    entries.trim(
+        unneededIndex - context.settings().retainedEntryCount(),
+        appliedIndex,
+        context.settings().maxRetainedBytes());
+    if (current != null && current.hasQuorumContact()) {
+      election.onLeaderContact();
+      current.onTick(desiredNodes);
+    } else if (current != null) {
+      context.metrics().countEvent("raft_quorum_lost");
+      election.dropLeader(desiredNodes);
+    } else if (core.getLeaderNode() < 0) {
+      exchange.sendProbesIfDue(desiredNodes);
+      evaluateProbe();
+    }
+  }
+
+  /** Makes all calls to the state machine except a checkpoint's, and returns the next deadline. */
+  long poll() {
+    log.runDurableActions();
+    if (isStopped) {
+      return Actor.NO_DEADLINE;
+    }
+    applier.applyEntries(core.getCommitIndex(), core.isLeader() ? core.getTerm() : 0);
+    if (incomingSnapshot != null) {
+      continueInstall(incomingSnapshot);
+    }
+    if (!probe.isRecovered()) {
+      boolean wasLogLost = probe.isLogLost();
+      probe.onLogAdvanced(entries.getLastPosition());
+      if (wasLogLost && probe.isRecovered()) {
+        log.writeLogLost(false);
+      }
+    }
+    Leadership current = getLeadership();
+    if (current != null) {
+      current.poll();
+    }
+    return election.poll(desiredNodes);
+  }
+
+  void beginCheckpoint() {
+    LogSummary tombstone = exchange.getTombstone();
+    if (tombstone != null) {
+      log.writeTombstone(tombstone);
+    }
+    if (!isStopped) {
+      log.writeLogLost(probe.isLogLost());
+      log.writeTerm(core.getTerm(), core.getVotedNode());
+      applier.beginCheckpoint();
+    }
+  }
+
+  boolean tryFinishCheckpoint() {
+    return isStopped || applier.tryFinishCheckpoint();
+  }
+
+  private void onRaftMessage(int node, PeerMessage message, long challenge) {
+    if (message instanceof Append append) {
+      onAppend(node, append);
+    } else if (message instanceof AppendReply reply) {
+      FollowerLink link = acceptReply(node, reply.term());
+      if (link != null) {
+        link.onAppendReply(reply, challenge == fence.getChallenge());
+      }
+    } else if (message instanceof Heartbeat heartbeat) {
+      if (followLeader(node, heartbeat.term())) {
+        core.acceptCommit(heartbeat.committed());
+        boolean isBusy = incomingSnapshot != null || log.hasDeferredActions();
+        sender.send(node, new HeartbeatReply(core.getTerm(), heartbeat.sequence(), isBusy));
+      }
+    } else if (message instanceof HeartbeatReply reply) {
+      FollowerLink link = acceptReply(node, reply.term());
+      if (link != null) {
+        link.onHeartbeatReply(reply);
+      }
+    } else if (message instanceof VoteRequest request) {
+      if (node == core.getLeaderNode() && request.term() > core.getTerm()) {
+        // The leader has stepped down.
+        election.dropLeader(desiredNodes);
+      }
+      election.onVoteRequest(node, request);
+    } else if (message instanceof VoteReply reply) {
+      election.onVoteReply(node, reply, challenge == fence.getChallenge());
+    } else if (message instanceof TimeoutNow request) {
+      election.onTimeoutNow(request);
+    } else if (message instanceof SnapshotTransfer transfer
+        && followLeader(node, transfer.term())) {
+      // If the log has the snapshot's last entry, this commits it and no install is needed.
+      core.acceptCommit(transfer.image().position());
+      incomingSnapshot = transfer;
+    }
+  }
+
+  private void recordHealth(int node, Health reported) {
+    FollowerLink link = findLink(node);
+    if (link != null) {
+      link.setHealth(reported);
+    } else if (node == core.getLeaderNode()) {
+      health.onLeaderHealth(reported);
+    }
+  }
+
+  private void onAppend(int node, Append append) {
+    if (!followLeader(node, append.term())
+        || log.isBacklogged()
+        || (incomingSnapshot != null && incomingSnapshot.term() == append.term())) {
+      return;
+    }
+    boolean isAccepted = core.acceptEntries(append);
+    long index = isAccepted ? append.getLastIndex() : findRetryIndex(append.previous());
+    sender.send(node, new AppendReply(core.getTerm(), isAccepted, index, append.sequence()));
+  }
+
+  /**
+   * Returns the index after which the leader should continue, as the log lacks {@code previous}.
+   */
+  private long findRetryIndex(LogPosition previous) {
+    return previous.index() > entries.getLastIndex()
+        ? entries.getLastIndex()
+        : core.getCommitIndex();
+  }
+
+  /** Follows {@code node}, or tells it that {@code term} has ended and returns false. */
+  private boolean followLeader(int node, int term) {
+    if (!core.followLeader(node, term)) {
+      sender.send(node, new HeartbeatReply(core.getTerm(), 0, true));
+      return false;
+    }
+    election.onLeaderContact();
+    return true;
+  }
+
+  /**
+   * Adopts a higher {@code term}, and returns the link to {@code node} if this replica leads it.
+   */
+  private @Nullable FollowerLink acceptReply(int node, int term) {
+    if (term > core.getTerm()) {
+      core.becomeFollower(term);
+    }
+    return term == core.getTerm() ? findLink(node) : null;
+  }
+
+  private void continueInstall(SnapshotTransfer transfer) {
+    int leaderNode = core.getLeaderNode();
+    LogPosition position = transfer.image().position();
+    if (transfer.term() != core.getTerm()
+        || leaderNode < 0
+        || position.index() <= core.getCommitIndex()) {
+      incomingSnapshot = null;
+    } else if (applier.tryInstallSnapshot(transfer.image(), leaderNode)) {
+      incomingSnapshot = null;
+      core.onSnapshotInstalled(transfer.image());
+      context.metrics().countEvent("raft_snapshot_installed");
+    }
+  }
+
+  private void onProbeReply(int node, ProbeReply reply) {
+    if (reply.nonce() != probe.getNonce()) {
+      return;
+    }
+    probe.addReply(node, reply);
+    evaluateProbe();
+    if (core.getLeaderNode() >= 0 || applier.getAnnouncedTerm() != 0) {
+      return;
+    }
+    // The sender may have the only log that can win, and need what these entries produce to open.
+    core.acceptStoredCommit(reply.summary().term(), reply.storedCommit());
+    LogSummary tombstone = exchange.detectRemoval(reply, desiredNodes);
+    if (tombstone != null) {
+      isStopped = true;
+      log.writeTombstone(tombstone);
+      log.writeReset();
+      log.runWhenDurable(() -> isRemoved = true);
+      context.metrics().countEvent("raft_replica_removed");
+    }
+  }
+
+  private void evaluateProbe() {
+    boolean wasProbing = probe.isProbing();
+    probe.evaluateReplies(exchange.summarizeLog(), desiredNodes);
+    if (wasProbing && !probe.isProbing()) {
+      core.becomeFollower(Math.max(core.getTerm(), probe.getSeenTerm()));
+      election.dropLeader(desiredNodes);
+    }
+  }
+
+  private @Nullable String findWaitReason() {
+    if (probe.isProbing()) {
+      return WaitReasons.describeProbe(
+          probe.findMissingNodes(exchange.summarizeLog(), desiredNodes));
+    } else if (!core.isVoter(context.getNode())) {
+      return WaitReasons.NOT_A_VOTER;
+    } else if (core.getLeaderNode() < 0) {
+      return WaitReasons.describeNoLeader(core.getEffectiveMembership());
+    }
+    return probe.isRecovered() && incomingSnapshot == null ? null : WaitReasons.CATCHING_UP;
+  }
+
+  private @Nullable Leadership getLeadership() {
+    if (leadership != null && !leadership.isCurrent()) {
+      leadership = null;
+    }
+    return leadership;
+  }
+
+  private @Nullable FollowerLink findLink(int node) {
+    Leadership current = getLeadership();
+    return current == null ? null : current.findLink(node);
+  }
+
+  private static List<Integer> validateNodes(int shard, List<Integer> nodes) {
+    if (nodes.isEmpty() || Set.copyOf(nodes).size() != nodes.size()) {
+      throw new IllegalArgumentException(
+          "nodes " + nodes + " of shard " + shard + " must be distinct and not empty");
+    }
+    return List.copyOf(nodes);
+  }
+
+  private final class CoreListener implements RaftCore.Listener {
+    @Override
+    public void onTermChanged(int term, int votedNode) {
+      log.writeTerm(term, votedNode);
+      election.onTermChanged(term);
+    }
+
+    @Override
+    public void onEntryAppended(Entry entry) {
+      log.writeEntry(entry, core.getCommitIndex());
+      if (core.isLeader()) {
+        Leadership current = getLeadership();
+        if (current == null) {
+          current = new Leadership(context, core, entries, sender, log, applier, health);
+          leadership = current;
+        }
+        current.onEntryWritten(entry);
+      }
+    }
+  }
+}

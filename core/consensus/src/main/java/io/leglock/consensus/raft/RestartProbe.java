@@ -1,0 +1,203 @@
+package io.leglock.consensus.raft;
+
+import io.leglock.consensus.log.LogPosition;
+import io.leglock.consensus.log.LogSummary;
+import io.leglock.consensus.log.Membership;
+import io.leglock.consensus.raft.PeerMessage.ProbeReply;
+import io.leglock.consensus.raft.PeerMessage.VoteRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a start safe on a disk that may be old or empty.
+ *
+ * <p>{@code PROBING -> CATCHING_UP -> RECOVERED}, or {@code PROBING -> RECOVERED}. While probing,
+ * the replica neither appends nor votes. Replies from enough other replicas to intersect every
+ * quorum bound the terms in which it may have voted, and give a floor that reaches every committed
+ * entry it may have acknowledged. It then votes only in later terms and for logs that reach the
+ * floor. It is recovered, and may campaign, once its own log does.
+ *
+ * <p>A log that is known to be lost says so until it is recovered. While lost logs may have been
+ * the only ones with a committed entry, no replica that starts gets a floor.
+ */
+final class RestartProbe {
+  private final int node;
+  private final long nonce;
+  private final Map<Integer, ProbeReply> replies = new TreeMap<>();
+  private final Set<Integer> senders = new TreeSet<>();
+  private final boolean startedWithLostLog;
+  private @Nullable LogPosition floor;
+  private int seenTerm;
+  private boolean isRecovered;
+
+  RestartProbe(int node, long nonce, boolean startedWithLostLog) {
+    this.node = node;
+    this.nonce = nonce;
+    this.startedWithLostLog = startedWithLostLog;
+  }
+
+  long getNonce() {
+    return nonce;
+  }
+
+  boolean isProbing() {
+    return floor == null;
+  }
+
+  boolean isRecovered() {
+    return isRecovered;
+  }
+
+  boolean isLogLost() {
+    return startedWithLostLog && !isRecovered;
+  }
+
+  /** Returns the highest term in which this replica may have voted before its start. */
+  int getSeenTerm() {
+    return seenTerm;
+  }
+
+  boolean permitsVote(VoteRequest request) {
+    return floor != null
+        && request.term() > seenTerm
+        && (isRecovered || !request.last().isBefore(floor));
+  }
+
+  /** Adds {@code sender} to the next probe, since it may belong to a membership unknown here. */
+  void addTarget(int sender) {
+    senders.add(sender);
+  }
+
+  /** Returns the nodes to probe now. */
+  Set<Integer> takeTargets(LogSummary own, List<Integer> desiredNodes) {
+    LogSummary latest = findLatest(own);
+    Set<Integer> targets = new TreeSet<>(senders);
+    senders.clear();
+    targets.addAll(desiredNodes);
+    targets.addAll(latest.committed().listMembers());
+    targets.addAll(latest.effective().listMembers());
+    targets.remove(node);
+    return targets;
+  }
+
+  void addReply(int sender, ProbeReply reply) {
+    replies.put(sender, reply);
+  }
+
+  /** Sets the floor if the replies suffice. */
+  void evaluateReplies(LogSummary own, List<Integer> desiredNodes) {
+    if (isRecovered
+        || !findMissingNodes(own, desiredNodes).isEmpty()
+        || !findUnrecoverableNodes(own, desiredNodes).isEmpty()) {
+      return;
+    }
+    LogSummary latest = findLatest(own);
+    // If another disk is the old one, only this replica's own state covers its promises. After a
+    // removal that state is the tombstone, since the log is discarded.
+    LogPosition highest = own.position();
+    if (floor == null) {
+      seenTerm = own.term();
+    }
+    for (Map.Entry<Integer, ProbeReply> reply : replies.entrySet()) {
+      LogSummary summary = reply.getValue().summary();
+      if (floor == null) {
+        seenTerm = Math.max(seenTerm, summary.term());
+      }
+      // A learner counts in no quorum and cannot be elected, so nobody may have to reach its log.
+      boolean isVoter =
+          latest.committed().voters().contains(reply.getKey())
+              || latest.effective().voters().contains(reply.getKey());
+      if (isVoter && highest.isBefore(summary.position())) {
+        highest = summary.position();
+      }
+    }
+    // Each sufficient set of replies gives a safe floor. The lowest one stays reachable when the
+    // only copy of an uncommitted entry is lost.
+    if (floor == null || highest.isBefore(floor)) {
+      floor = highest;
+    }
+  }
+
+  void onLogAdvanced(LogPosition last) {
+    isRecovered |= floor != null && !last.isBefore(floor);
+  }
+
+  /** Returns the silent nodes of which a reply is still needed, or none if the replies suffice. */
+  Set<Integer> findMissingNodes(LogSummary own, List<Integer> desiredNodes) {
+    LogSummary latest = findLatest(own);
+    Set<Integer> missingNodes = new TreeSet<>();
+    for (Membership membership : List.of(latest.committed(), latest.effective())) {
+      if (!hasMajority(membership)) {
+        // Replies from all other voters always suffice, so that all can restart at once.
+        missingNodes.addAll(membership.voters());
+      }
+      if (membership.voters().size() <= 2 || latest.position().equals(LogPosition.ORIGIN)) {
+        // The other voters are no majority, or have no log, so the group may have moved on without
+        // them.
+        missingNodes.addAll(membership.learners());
+        missingNodes.addAll(desiredNodes);
+      }
+    }
+    missingNodes.remove(node);
+    missingNodes.removeAll(replies.keySet());
+    return missingNodes;
+  }
+
+  /** Returns the nodes with lost logs if no other log is sure to have all committed entries. */
+  Set<Integer> findUnrecoverableNodes(LogSummary own, List<Integer> desiredNodes) {
+    if (!findMissingNodes(own, desiredNodes).isEmpty()) {
+      return Set.of();
+    }
+    Set<Integer> lostNodes = new TreeSet<>(isLogLost() ? Set.of(node) : Set.of());
+    for (Map.Entry<Integer, ProbeReply> reply : replies.entrySet()) {
+      if (reply.getValue().isLogLost()) {
+        lostNodes.add(reply.getKey());
+      }
+    }
+    LogSummary latest = findLatest(own);
+    for (Membership membership : List.of(latest.committed(), latest.effective())) {
+      long lostCount = membership.voters().stream().filter(lostNodes::contains).count();
+      if (2 * lostCount > membership.voters().size()) {
+        return lostNodes;
+      }
+    }
+    return latest.position().equals(LogPosition.ORIGIN) ? lostNodes : Set.of();
+  }
+
+  /** Returns whether a majority replied, not counting replies that may come from old disks. */
+  private boolean hasMajority(Membership membership) {
+    int replyCount = 0;
+    int unrecoveredCount = 0;
+    for (int voter : membership.voters()) {
+      ProbeReply reply = replies.get(voter);
+      if (reply != null) {
+        replyCount++;
+        unrecoveredCount += reply.isRecovered() ? 0 : 1;
+      }
+    }
+    // A minority of the disks may be old, and this replica's is assumed to be one of them.
+    int otherOldDiskCount = Math.max(0, (membership.voters().size() - 1) / 2 - 1);
+    return replyCount - Math.min(unrecoveredCount, otherOldDiskCount) >= membership.getMajority();
+  }
+
+  /**
+   * Returns the most advanced log. If a membership after its own had committed, one of any majority
+   * of its voters would have reported a more advanced log.
+   */
+  private LogSummary findLatest(LogSummary own) {
+    LogSummary latest = own;
+    for (ProbeReply reply : replies.values()) {
+      LogSummary summary = reply.summary();
+      if (latest.position().isBefore(summary.position())
+          || (latest.position().equals(summary.position())
+              && latest.committed().index() < summary.committed().index())) {
+        latest = summary;
+      }
+    }
+    return latest;
+  }
+}

@@ -1,0 +1,39 @@
+package io.leglock.consensus.raft;
+
+import io.leglock.consensus.log.Membership;
+import io.leglock.protocol.group.NameFormat;
+import java.util.Collection;
+import java.util.stream.Collectors;
+
+/** The texts of {@code ShardStatus.waitReason}. */
+final class WaitReasons {
+  static final String CATCHING_UP = "catching up with the leader; no action is needed";
+  static final String NOT_A_VOTER =
+      "not a voter; the leader adds or removes this replica as the placement says, so no action is needed while the shard has a leader";
+
+  private WaitReasons() {}
+
+  static String describeProbe(Collection<Integer> missingNodes) {
+    return "waiting for the log positions of "
+        + formatNodes(missingNodes)
+        + ", because this replica's disk may be old or empty; start or reconnect them. Start a node whose disk is lost under the same name with an empty data directory, but only if a majority of the shard's disks are current";
+  }
+
+  static String describeLostLogs(Collection<Integer> lostNodes) {
+    return "the log was damaged or missing on "
+        + formatNodes(lostNodes)
+        + ", and no other replica is sure to have every committed entry";
+  }
+
+  static String describeNoLeader(Membership membership) {
+    return "no leader; an election needs "
+        + membership.getMajority()
+        + " of "
+        + formatNodes(membership.voters())
+        + ", one of them with the latest log; start or reconnect those that are down";
+  }
+
+  private static String formatNodes(Collection<Integer> nodes) {
+    return nodes.stream().map(NameFormat.COORDINATOR::format).collect(Collectors.joining(", "));
+  }
+}

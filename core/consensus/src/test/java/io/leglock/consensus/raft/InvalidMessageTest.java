@@ -1,0 +1,43 @@
+package io.leglock.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leglock.consensus.Health;
+import io.leglock.consensus.log.Entry;
+import io.leglock.consensus.log.LogPosition;
+import io.leglock.consensus.raft.PeerMessage.Append;
+import io.leglock.protocol.cluster.ShardStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class InvalidMessageTest {
+  private final SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+  private final List<Integer> nodes = cluster.listNodesLeaderFirst();
+
+  @Test
+  void truncatedPayloadIsCountedAndIgnored() {
+    deliverPayload(new byte[] {1, 2, 3});
+    cluster.awaitConvergence();
+
+    assertThat(cluster.getEventCount("raft_message_rejected")).isOne();
+  }
+
+  @Test
+  void entryAfterAGapStopsTheNode() {
+    cluster.setLoadedShardCount(0);
+    cluster.runFor(200);
+    ShardStatus status = cluster.getStatus(nodes.get(1));
+    LogPosition last = new LogPosition(status.term(), status.appliedIndex());
+    Entry entryAfterGap = new Entry(last.term(), last.index() + 2, null, null);
+    Append append = new Append(last.term(), last, List.of(entryAfterGap), last.index(), 1);
+    byte[] payload = new Envelope(0, 0, Health.BEST, append).encodePayload();
+
+    assertThatThrownBy(() -> deliverPayload(payload))
+        .hasMessageStartingWith("entry index " + entryAfterGap.index() + " is outside");
+  }
+
+  private void deliverPayload(byte[] payload) {
+    cluster.deliverPayload(nodes.get(0), nodes.get(1), payload);
+  }
+}

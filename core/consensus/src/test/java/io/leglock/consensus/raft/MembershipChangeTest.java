@@ -1,0 +1,99 @@
+package io.leglock.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leglock.consensus.Replica;
+import io.leglock.consensus.log.Entry;
+import io.leglock.consensus.log.Membership;
+import io.leglock.consensus.log.ShardLog;
+import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.storage.log.MemoryLog;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipChangeTest {
+  private static final List<Integer> INITIAL_NODES = List.of(0, 1, 2);
+  private static final List<Integer> OTHER_NODES = List.of(3, 4, 5);
+
+  private final SimulatedCluster cluster = SimulatedCluster.startShard(6, 3);
+
+  @Test
+  void removedReplicaIsNotStoredAndCanBeAddedBack() {
+    moveShard(OTHER_NODES);
+    cluster.getNode(0).kill();
+    cluster.getNode(0).start();
+    assertThat(cluster.getNode(0).listStoredShards()).isEmpty();
+
+    moveShard(INITIAL_NODES);
+  }
+
+  @Test
+  void deadLeaderIsReplacedByAnotherNode() {
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    cluster.getNode(nodes.get(0)).kill();
+
+    moveShard(List.of(3, nodes.get(1), nodes.get(2)));
+  }
+
+  @Test
+  void newMembersRestartAtOnceWithoutTheInitialNodes() {
+    moveShard(OTHER_NODES);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNode(3).eraseDisk();
+    OTHER_NODES.forEach(node -> cluster.getNode(node).start());
+    cluster.awaitConvergence();
+
+    assertThat(cluster.getStatus(3).votingNodes()).hasSameElementsAs(OTHER_NODES);
+  }
+
+  @Test
+  void initialNodesThatAreAddedBackDoNotBootstrapASecondGroup() {
+    moveShard(OTHER_NODES);
+    cluster.isolateNodes(INITIAL_NODES);
+    cluster.setDesiredNodes(0, INITIAL_NODES);
+    cluster.runFor(3000);
+
+    assertThat(INITIAL_NODES).allMatch(node -> cluster.getStatus(node).leaderNode() < 0);
+    cluster.healPartition();
+    cluster.awaitConvergence();
+  }
+
+  /** Section 4.2.2 of Ongaro's thesis. */
+  @Test
+  void leaderThatCommitsItsOwnRemovalHandsOver() {
+    moveShard(List.of(0, 1));
+    cluster.setLoadedShardCount(0);
+    cluster.runFor(100);
+    ShardStatus status = cluster.getStatus(0);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    Membership removal = new Membership(status.appliedIndex() + 1, List.of(1), List.of());
+    MemoryLog log = cluster.getNode(0).getDisk().log();
+    new ShardLog(log, 0).writeEntry(new Entry(status.term(), removal.index(), null, removal), 0);
+    log.flush();
+    log.completeSync();
+
+    cluster.setDesiredNodes(0, List.of(1));
+    cluster.startAll();
+    cluster.awaitNewLeader();
+    assertThat(cluster.getStatus(0).leaderNode()).isZero();
+    assertThat(cluster.getStatus(0).votingNodes()).containsExactly(1);
+
+    cluster.setLoadedShardCount(1);
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void rejectsDuplicateDesiredNodes() {
+    Replica replica = cluster.getNode(0).getMember(0).replica();
+
+    assertThatThrownBy(() -> replica.setDesiredNodes(List.of(1, 1)))
+        .hasMessageContaining("nodes [1, 1] of shard 0");
+  }
+
+  private void moveShard(List<Integer> nodes) {
+    cluster.setDesiredNodes(0, nodes);
+    cluster.awaitConvergence();
+    assertThat(cluster.getStatus(nodes.get(0)).votingNodes()).hasSameElementsAs(nodes);
+  }
+}

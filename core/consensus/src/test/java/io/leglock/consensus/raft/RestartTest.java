@@ -1,0 +1,234 @@
+package io.leglock.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.consensus.log.LogPosition;
+import io.leglock.consensus.log.LogSummary;
+import io.leglock.consensus.log.Membership;
+import io.leglock.consensus.raft.PeerMessage.ProbeReply;
+import io.leglock.consensus.raft.PeerMessage.VoteRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestartTest {
+  @Test
+  void shardWaitsWhenOneReplicaLagsTheLeaderIsDeadAndTheOtherHasAnOldDisk() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    SimulatedNode restarted = cluster.getNode(nodes.get(1));
+    SimulatedNode.Disk oldDisk = restarted.getDisk().copy();
+    cluster.isolateNodes(List.of(nodes.get(2)));
+    cluster.runFor(500);
+    cluster.getNode(nodes.get(0)).kill();
+    restarted.kill();
+    restarted.replaceDisk(oldDisk);
+    restarted.start();
+    cluster.healPartition();
+
+    assertNoProgress(cluster);
+    assertThat(cluster.getStatus(nodes.get(1)).waitReason())
+        .contains("log positions of C" + nodes.get(0) + ", because", "start or reconnect");
+    cluster.startAll();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void probedReplicaDoesNotVoteForALogBelowThePositionsItSaw() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    cluster.isolateNodes(List.of(nodes.get(2)));
+    cluster.runFor(500);
+    cluster.setFilter(
+        (sender, receiver, message) -> sender == nodes.get(0) && !(message instanceof ProbeReply));
+    restartWithEmptyDisk(cluster.getNode(nodes.get(1)));
+
+    assertNoProgress(cluster);
+    assertThat(cluster.getEventCount("raft_vote_fenced")).isPositive();
+    cluster.healPartition();
+    cluster.awaitConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void minorityOfLostLogsRecoversWhenAllReplicasRestart(int nodeCount) {
+    SimulatedCluster cluster = SimulatedCluster.startShard(nodeCount, nodeCount);
+    // Later rounds recover only if catching up has durably cleared the earlier losses.
+    for (int round = 0; round < 3; round++) {
+      for (int node = 0; node < nodeCount; node++) {
+        cluster.getNode(node).kill();
+      }
+      for (int node = round; node < round + nodeCount / 2; node++) {
+        restartWithLostLog(cluster.getNode(node));
+      }
+      cluster.startAll();
+      cluster.awaitConvergence();
+      cluster.runFor(500);
+    }
+  }
+
+  @Test
+  void majorityOfLostLogsStopsTheShardAlsoAfterRestarts() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    cluster.isolateNodes(List.of(nodes.get(2)));
+    cluster.runFor(500);
+    nodes.subList(0, 2).forEach(node -> restartWithLostLog(cluster.getNode(node)));
+    cluster.healPartition();
+    assertNoProgress(cluster);
+
+    nodes.forEach(node -> cluster.getNode(node).kill());
+    // Only the new logs still record the loss.
+    nodes.subList(0, 2).forEach(node -> cluster.getNode(node).getDisk().durableCounts()[0] = 0);
+    cluster.startAll();
+    assertNoProgress(cluster);
+    assertThat(nodes).allMatch(node -> cluster.getStatus(node).stop() != null);
+  }
+
+  @Test
+  void lostLogAmongEmptyDisksDoesNotStartANewShard() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    restartWithLostLog(cluster.getNode(0));
+    restartWithEmptyDisk(cluster.getNode(1));
+    restartWithEmptyDisk(cluster.getNode(2));
+    assertNoProgress(cluster);
+    assertThat(cluster.getStatus(1).waitReason()).contains("DATA_LOST", "missing on C0");
+  }
+
+  private static void restartWithLostLog(SimulatedNode node) {
+    node.kill();
+    node.eraseDisk();
+    node.getDisk().durableCounts()[0] = 1;
+    node.start();
+  }
+
+  @Test
+  void twoEmptyDisksOfFiveDoNotCountEachOthersReplies() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(5, 5);
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    cluster.isolateNodes(nodes.subList(3, 5));
+    cluster.runFor(500);
+    cluster.getNode(nodes.get(0)).kill();
+    nodes.subList(1, 3).forEach(node -> restartWithEmptyDisk(cluster.getNode(node)));
+    cluster.healPartition();
+
+    assertNoProgress(cluster);
+    cluster.startAll();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void leaderDiscardsAnAcknowledgementThatItsSenderForgot() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(5, 5);
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    int leader = nodes.get(0);
+    cluster.isolateNodes(nodes.subList(0, 2));
+    cluster.runFor(40);
+    int committedCount = cluster.getHistory(0).getSize();
+    cluster.isolateNodes(List.of(leader));
+    restartWithEmptyDisk(cluster.getNode(nodes.get(1)));
+    cluster.runFor(10);
+
+    // Only the leader and one follower can now store the new entries.
+    cluster.setFilter(
+        (sender, receiver, message) ->
+            (sender == leader || receiver == leader)
+                && sender != nodes.get(2)
+                && receiver != nodes.get(2));
+    cluster.runFor(60);
+
+    assertThat(cluster.getHistory(0).getSize()).isEqualTo(committedCount);
+    cluster.healPartition();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void fiveReplicasTolerateARestartWhileOneIsDead() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(5, 5);
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    cluster.getNode(nodes.get(1)).kill();
+    restartWithEmptyDisk(cluster.getNode(nodes.get(0)));
+    cluster.awaitConvergence();
+
+    assertThat(cluster.getStatus(nodes.get(0)).waitReason()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void allReplicasRestartAtOnceWithAMinorityOfEmptyDisks(int replicaCount) {
+    SimulatedCluster cluster = SimulatedCluster.startShard(replicaCount, replicaCount);
+    cluster.runFor(8000);
+    int committedCount = cluster.getHistory(0).getSize();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().subList(0, replicaCount / 2).forEach(SimulatedNode::eraseDisk);
+    cluster.startAll();
+    cluster.awaitConvergence();
+
+    assertThat(cluster.getNodes())
+        .allMatch(node -> node.getMember(0).machine().getAppliedCount() > committedCount);
+  }
+
+  @Test
+  void replicaCastsNoVoteInATermThatItSaw() {
+    Membership members = Membership.createInitial(List.of(0, 1, 2));
+    LogPosition position = new LogPosition(6, 40);
+    RestartProbe probe = new RestartProbe(0, 1, false);
+    probe.addReply(
+        1,
+        new ProbeReply(
+            1,
+            new LogSummary(7, position, members, members),
+            true,
+            false,
+            null,
+            LogPosition.ORIGIN));
+    probe.addReply(
+        2,
+        new ProbeReply(
+            1,
+            new LogSummary(6, position, members, members),
+            true,
+            false,
+            null,
+            LogPosition.ORIGIN));
+    probe.evaluateReplies(
+        new LogSummary(0, LogPosition.ORIGIN, members, members), members.voters());
+
+    assertThat(probe.permitsVote(new VoteRequest(7, position, false))).isFalse();
+    assertThat(probe.permitsVote(new VoteRequest(8, position, false))).isTrue();
+  }
+
+  @Test
+  void replicaThatIsAddedBackDoesNotVoteForALogBelowItsTombstone() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(4, 3);
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    cluster.isolateNodes(List.of(nodes.get(2)));
+    cluster.setDesiredNodes(0, List.of(nodes.get(0), nodes.get(2), 3));
+    cluster.runUntil("the removal", () -> cluster.getNode(nodes.get(1)).getMember(0) == null);
+    cluster.getNode(3).kill();
+    restartWithEmptyDisk(cluster.getNode(nodes.get(0)));
+    cluster.healPartition();
+    cluster.setDesiredNodes(0, nodes);
+
+    assertNoProgress(cluster);
+    cluster.startAll();
+    cluster.awaitConvergence();
+  }
+
+  private static void restartWithEmptyDisk(SimulatedNode node) {
+    node.losePower();
+    node.eraseDisk();
+    node.start();
+  }
+
+  private static void assertNoProgress(SimulatedCluster cluster) {
+    cluster.runFor(10);
+    int committedCount = cluster.getHistory(0).getSize();
+    int leadershipCount = cluster.getHistory(0).getLeadershipCount();
+    cluster.runFor(5000);
+
+    assertThat(cluster.getHistory(0).getSize()).isEqualTo(committedCount);
+    assertThat(cluster.getHistory(0).getLeadershipCount()).isEqualTo(leadershipCount);
+  }
+}

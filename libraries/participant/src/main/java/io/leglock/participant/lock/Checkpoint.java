@@ -1,0 +1,173 @@
+package io.leglock.participant.lock;
+
+import io.leglock.participant.ledger.EntryType;
+import io.leglock.participant.ledger.LedgerDecoder;
+import io.leglock.participant.ledger.LedgerVisitor;
+import io.leglock.participant.ledger.LedgerWriter;
+import io.leglock.participant.ledger.LockEvent;
+import io.leglock.participant.ledger.LockTerms;
+import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.paxos.Acceptor;
+import io.leglock.storage.log.DurableLog;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Writes a venue's live state at the start of each ledger segment, and rebuilds it from the last
+ * segment. Earlier segments are kept for export alone.
+ */
+public final class Checkpoint implements LedgerVisitor {
+  private static final long MAX_VERDICT_BYTES = 4L << 20;
+
+  /** A lock as the ledger has it. */
+  public static final class OpenLock {
+    final LockTerms terms;
+    LockEvent state = LockEvent.RESERVED;
+    Acceptor acceptor = Acceptor.INITIAL;
+
+    private OpenLock(LockTerms terms) {
+      this.terms = terms;
+    }
+  }
+
+  /** One shard's groups as the ledger has them. */
+  public record StoredGroups(
+      Long2ObjectHashMap<OpenLock> openLocks, FinishedGroups finishedGroups) {}
+
+  private final int venue;
+  private final StoredGroups[] shards;
+  private boolean found;
+
+  private Checkpoint(int venue, int shardCount) {
+    this.venue = venue;
+    this.shards = new StoredGroups[shardCount];
+    clearShards();
+  }
+
+  /**
+   * Returns whether a checkpoint should wait for the next watermarks. A replay onto an empty disk
+   * holds a verdict for the whole history until then, and each checkpoint would rewrite them all.
+   */
+  public static boolean isOversized(List<Shard> shards) {
+    long verdictBytes = 0;
+    for (Shard shard : shards) {
+      verdictBytes += shard.finishedGroups.getSizeBytes();
+    }
+    return verdictBytes > MAX_VERDICT_BYTES;
+  }
+
+  public static void writeState(List<Shard> shards, LedgerWriter ledger) {
+    for (Shard shard : shards) {
+      ledger.appendWatermark(
+          shard.index,
+          shard.finishedGroups.getWatermark(),
+          shard.finishedGroups.listUnsettledSequences());
+      shard.finishedGroups.forEachWord(
+          (firstSequence, word) -> ledger.appendVerdictWord(shard.index, firstSequence, word));
+      for (long sequence : shard.finishedGroups.listAbortIntents()) {
+        ledger.appendKey(EntryType.ABORT_INTENT, shard.index, sequence);
+      }
+      for (Lock lock : shard.openLocks.values()) {
+        ledger.appendEncodedTerms(
+            EntryType.OPEN_LOCK, shard.index, lock.sequence, lock.encodedTerms);
+        if (lock.state == LockEvent.IN_DOUBT) {
+          ledger.appendKey(EntryType.OPEN_LOCK_IN_DOUBT, shard.index, lock.sequence);
+        }
+        if (!lock.acceptor.equals(Acceptor.INITIAL)) {
+          ledger.appendAcceptor(shard.index, lock.sequence, lock.acceptor);
+        }
+      }
+    }
+  }
+
+  /** Returns the state of each shard at the end of {@code log}. */
+  public static List<StoredGroups> readState(DurableLog log, int venue, int shardCount) {
+    Checkpoint checkpoint = new Checkpoint(venue, shardCount);
+    List<Long> segments = log.listSegments();
+    // A crash can leave a new segment empty, before its checkpoint is durable.
+    for (int index = segments.size() - 1; index >= 0 && !checkpoint.found; index--) {
+      log.readSegment(segments.get(index), new LedgerDecoder(checkpoint)::readRecord);
+    }
+    return List.of(checkpoint.shards);
+  }
+
+  @Override
+  public void onCheckpoint(int ledgerVenue) {
+    if (ledgerVenue != venue) {
+      throw new MalformedDataException(
+          "ledger belongs to venue %s: expected %s"
+              .formatted(NameFormat.VENUE.format(ledgerVenue), NameFormat.VENUE.format(venue)));
+    }
+    found = true;
+    clearShards();
+  }
+
+  @Override
+  public void onTerms(EntryType type, int shard, long sequence, LockTerms terms) {
+    switch (type) {
+      case RESERVED, OPEN_LOCK -> getShard(shard).openLocks().put(sequence, new OpenLock(terms));
+      default -> onKey(type, shard, sequence);
+    }
+  }
+
+  @Override
+  public void onKey(EntryType type, int shard, long sequence) {
+    switch (type) {
+      case IN_DOUBT, OPEN_LOCK_IN_DOUBT -> getLock(shard, sequence).state = LockEvent.IN_DOUBT;
+      case EXECUTED, RESTORED_EXECUTION -> finishGroup(shard, sequence, Verdict.COMMIT);
+      case REJECTED, RELEASED, EXPIRED -> finishGroup(shard, sequence, Verdict.ABORT);
+      case TOMBSTONE -> {
+        if (getShard(shard).openLocks().remove(sequence) == null) {
+          finishGroup(shard, sequence, Verdict.ABORT);
+        }
+      }
+      case ABORT_INTENT -> getShard(shard).finishedGroups().addAbortIntent(sequence);
+      default -> throw new IllegalStateException("unexpected ledger entry type " + type);
+    }
+  }
+
+  @Override
+  public void onAcceptor(int shard, long sequence, Acceptor acceptor) {
+    getLock(shard, sequence).acceptor = acceptor;
+  }
+
+  @Override
+  public void onWatermark(int shard, long watermark, List<Long> unsettledSequences) {
+    getShard(shard).finishedGroups().advanceWatermark(watermark, unsettledSequences);
+  }
+
+  @Override
+  public void onVerdictWord(int shard, long firstSequence, long word) {
+    getShard(shard).finishedGroups().addWord(firstSequence, word);
+  }
+
+  private void clearShards() {
+    Arrays.setAll(
+        shards, unused -> new StoredGroups(new Long2ObjectHashMap<>(), new FinishedGroups()));
+  }
+
+  private void finishGroup(int shard, long sequence, Verdict verdict) {
+    getShard(shard).openLocks().remove(sequence);
+    getShard(shard).finishedGroups().addVerdict(sequence, verdict);
+  }
+
+  private StoredGroups getShard(int shard) {
+    if (shard >= shards.length) {
+      throw new MalformedDataException(
+          "ledger has shard " + shard + ", but the cluster's shard count is " + shards.length);
+    }
+    return shards[shard];
+  }
+
+  private OpenLock getLock(int shard, long sequence) {
+    OpenLock lock = getShard(shard).openLocks().get(sequence);
+    if (lock == null) {
+      throw new MalformedDataException(
+          "ledger has no open lock for shard " + shard + ", sequence " + sequence);
+    }
+    return lock;
+  }
+}

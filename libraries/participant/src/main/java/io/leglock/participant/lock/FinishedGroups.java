@@ -1,0 +1,128 @@
+package io.leglock.participant.lock;
+
+import io.leglock.protocol.group.Verdict;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
+import org.agrona.collections.LongLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdicts of one shard's groups at or above its watermark, two bits each. Pages are allocated
+ * on demand, because the watermark of an empty disk is far below the shard's sequence numbers.
+ *
+ * <p>Below the watermark, only the unsettled groups are kept: those that executed here but that
+ * another venue has not acknowledged. So a dead peer does not make this state grow.
+ *
+ * <p>The abort intents that this venue stores as a witness are forgotten by the same rule. Their
+ * groups have no leg here, so no node asks for their verdicts.
+ */
+public final class FinishedGroups {
+  private static final int GROUPS_PER_WORD = 32;
+  private static final int WORDS_PER_PAGE = 128;
+  private static final int GROUPS_PER_PAGE = GROUPS_PER_WORD * WORDS_PER_PAGE;
+  private static final long COMMIT_BIT = 1;
+  private static final long ABORT_BIT = 2;
+
+  private final Long2ObjectHashMap<long[]> pages = new Long2ObjectHashMap<>();
+  private final LongHashSet unsettledSequences = new LongHashSet();
+  private final LongHashSet abortIntents = new LongHashSet();
+  private long watermark;
+  private long nextVerdictSequence;
+
+  /** Returns the sequence number after the last finished or forgotten group. */
+  long getNextSequence() {
+    return Math.max(watermark, nextVerdictSequence);
+  }
+
+  long getWatermark() {
+    return watermark;
+  }
+
+  long getSizeBytes() {
+    return (long) pages.size() * WORDS_PER_PAGE * Long.BYTES;
+  }
+
+  List<Long> listUnsettledSequences() {
+    return List.copyOf(unsettledSequences);
+  }
+
+  List<Long> listAbortIntents() {
+    return List.copyOf(abortIntents);
+  }
+
+  boolean hasAbortIntent(long sequence) {
+    return abortIntents.contains(sequence);
+  }
+
+  void addAbortIntent(long sequence) {
+    abortIntents.add(sequence);
+  }
+
+  public boolean isForgotten(long sequence) {
+    return sequence < watermark && !unsettledSequences.contains(sequence);
+  }
+
+  /** Returns the verdict, or null if the group is unfinished or forgotten. */
+  public @Nullable Verdict findVerdict(long sequence) {
+    if (sequence < watermark) {
+      return isForgotten(sequence) ? null : Verdict.COMMIT;
+    }
+    long[] page = pages.get(sequence / GROUPS_PER_PAGE);
+    if (page == null) {
+      return null;
+    }
+    long bits = page[getWordIndex(sequence)] >>> getBitOffset(sequence);
+    if ((bits & COMMIT_BIT) != 0) {
+      return Verdict.COMMIT;
+    }
+    return (bits & ABORT_BIT) != 0 ? Verdict.ABORT : null;
+  }
+
+  void addVerdict(long sequence, Verdict verdict) {
+    addWord(
+        sequence, (verdict == Verdict.COMMIT ? COMMIT_BIT : ABORT_BIT) << getBitOffset(sequence));
+  }
+
+  /** Merges {@code word} into the word that contains {@code sequence}. */
+  void addWord(long sequence, long word) {
+    long[] page =
+        pages.computeIfAbsent(sequence / GROUPS_PER_PAGE, unused -> new long[WORDS_PER_PAGE]);
+    page[getWordIndex(sequence)] |= word;
+    int groupCount = GROUPS_PER_WORD - Long.numberOfLeadingZeros(word) / 2;
+    nextVerdictSequence =
+        Math.max(nextVerdictSequence, sequence - sequence % GROUPS_PER_WORD + groupCount);
+  }
+
+  void advanceWatermark(long newWatermark, List<Long> newUnsettledSequences) {
+    long firstPage = newWatermark / GROUPS_PER_PAGE;
+    if (firstPage > watermark / GROUPS_PER_PAGE) {
+      pages.keySet().removeIf(page -> page < firstPage);
+    }
+    watermark = newWatermark;
+    unsettledSequences.clear();
+    unsettledSequences.addAll(newUnsettledSequences);
+    abortIntents.removeIf(this::isForgotten);
+  }
+
+  /** Passes the first sequence number and the bits of each word that holds a live verdict. */
+  void forEachWord(LongLongConsumer consumer) {
+    pages.forEachLong(
+        (pageIndex, page) -> {
+          for (int index = 0; index < WORDS_PER_PAGE; index++) {
+            long firstSequence = (pageIndex * WORDS_PER_PAGE + index) * GROUPS_PER_WORD;
+            if (page[index] != 0 && firstSequence + GROUPS_PER_WORD > watermark) {
+              consumer.accept(firstSequence, page[index]);
+            }
+          }
+        });
+  }
+
+  private static int getWordIndex(long sequence) {
+    return (int) (sequence % GROUPS_PER_PAGE) / GROUPS_PER_WORD;
+  }
+
+  private static int getBitOffset(long sequence) {
+    return 2 * (int) (sequence % GROUPS_PER_WORD);
+  }
+}

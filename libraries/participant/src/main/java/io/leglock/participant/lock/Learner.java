@@ -1,0 +1,136 @@
+package io.leglock.participant.lock;
+
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.session.Logon;
+import io.leglock.protocol.message.session.ReplayPage;
+import io.leglock.protocol.metrics.Metrics;
+import java.util.Objects;
+
+/**
+ * Adopts the outcomes that other nodes report. Two different outcomes for a group stop the node.
+ */
+public final class Learner {
+  private final LockTable lockTable;
+  private final Metrics metrics;
+
+  public Learner(LockTable lockTable, Metrics metrics) {
+    this.lockTable = lockTable;
+    this.metrics = metrics;
+  }
+
+  /** Checks that a COMMIT for a group with no lock is explained by a yes vote on a lost disk. */
+  static void requireLostVote(Shard shard, long sequence) {
+    if (!shard.replay.precedesRestart(sequence)) {
+      throw new IllegalStateException(
+          "COMMIT for shard "
+              + shard.index
+              + ", sequence "
+              + sequence
+              + " has no yes vote from this venue");
+    }
+  }
+
+  public GroupMessage answerRelease(Shard shard, long sequence, long nowNs) {
+    adoptVerdict(shard, sequence, Verdict.ABORT, nowNs);
+    return Objects.requireNonNull(shard.findOutcomeMessage(sequence));
+  }
+
+  public GroupMessage answerExecution(Shard shard, Execution execution, long nowNs) {
+    adoptExecution(shard, execution, nowNs);
+    return Objects.requireNonNull(shard.findOutcomeMessage(execution.sequence()));
+  }
+
+  /**
+   * Adopts {@code verdict}. COMMIT for a lock that the ledger has lost is ignored: recording it
+   * would acknowledge the group, and the shard would never send the fills.
+   */
+  public void adoptVerdict(Shard shard, long sequence, Verdict verdict, long nowNs) {
+    if (tryApplyToKnownGroup(shard, sequence, verdict, nowNs)) {
+      return;
+    }
+    if (verdict == Verdict.ABORT) {
+      lockTable.addTombstone(shard, sequence);
+    } else {
+      requireLostVote(shard, sequence);
+      metrics.countEvent("commit_without_fills");
+    }
+  }
+
+  public void onReplayPage(Shard shard, Address sender, ReplayPage page, long nowNs) {
+    if (shard.replay.isExpected(page)) {
+      for (Execution execution : page.executions()) {
+        adoptExecution(shard, execution, nowNs);
+      }
+      if (!page.droppedEpochDays().isEmpty()) {
+        for (Lock lock : shard.openLocks.values()) {
+          lock.isTradeDateDropped |=
+              page.droppedEpochDays().contains(lockTable.decodeTerms(lock).order().id().epochDay());
+        }
+      }
+      shard.replay.advancePast(sender, page, nowNs);
+    }
+  }
+
+  /**
+   * FORGOTTEN means aborted, or executed at every venue. Before the replay is complete, that may
+   * refer to an execution that this venue's disk has lost. The same holds for a dropped trade date,
+   * which no replay covers.
+   */
+  public void onForgotten(Shard shard, long sequence, long nowNs) {
+    Lock lock = shard.openLocks.get(sequence);
+    if (lock == null) {
+      return;
+    }
+    if (lock.isTradeDateDropped) {
+      lockTable.discardLock(lock, nowNs);
+      return;
+    }
+    if (shard.replay.isComplete()) {
+      metrics.countEvent("lock_released_by_forgotten");
+      finishLock(lock, Verdict.ABORT, nowNs);
+    } else {
+      metrics.countEvent("forgotten_during_replay");
+    }
+  }
+
+  /** A watermark is FORGOTTEN for every group below it, except the unsettled ones. */
+  public void onWatermark(Shard shard, Logon logon, long nowNs) {
+    if (shard.replay.isComplete()) {
+      lockTable.advanceWatermark(shard, logon.watermark(), logon.unsettledSequences(), nowNs);
+    }
+  }
+
+  private void adoptExecution(Shard shard, Execution execution, long nowNs) {
+    if (!tryApplyToKnownGroup(shard, execution.sequence(), Verdict.COMMIT, nowNs)) {
+      requireLostVote(shard, execution.sequence());
+      lockTable.restoreExecution(shard, execution, nowNs);
+    }
+  }
+
+  /** Returns false if the group is neither open, finished nor forgotten here. */
+  private boolean tryApplyToKnownGroup(Shard shard, long sequence, Verdict verdict, long nowNs) {
+    Lock lock = shard.openLocks.get(sequence);
+    if (lock != null) {
+      finishLock(lock, verdict, nowNs);
+      return true;
+    }
+    Verdict recorded = shard.finishedGroups.findVerdict(sequence);
+    if (recorded != null && recorded != verdict) {
+      throw new IllegalStateException(
+          "received %s for shard %d, sequence %d, but the ledger has %s"
+              .formatted(verdict, shard.index, sequence, recorded));
+    }
+    return recorded != null || shard.finishedGroups.isForgotten(sequence);
+  }
+
+  private void finishLock(Lock lock, Verdict verdict, long nowNs) {
+    Proposer proposer = lock.proposer;
+    lockTable.finishLock(lock, verdict, nowNs);
+    if (proposer != null) {
+      proposer.onOutcomeAdopted(verdict);
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.leglock.participant.lock;
+
+import io.leglock.participant.Liquidity;
+import io.leglock.participant.ledger.EntryType;
+import io.leglock.participant.ledger.LedgerWriter;
+import io.leglock.participant.ledger.LockEvent;
+import io.leglock.participant.ledger.LockTerms;
+import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.protocol.paxos.Acceptor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Makes every change to a venue's durable state: in memory, in the books and in the ledger
+ * together. Its callers decide when a change is allowed.
+ */
+public final class LockTable {
+  /** Limits the fsyncs that heartbeats cause at a venue with no other writes. */
+  private static final long WATERMARK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Liquidity liquidity;
+  private final LedgerWriter ledger;
+  private final Metrics metrics;
+  private final LockMetrics lockMetrics;
+  private final int maxOpenLocks;
+  private int openLockCount;
+
+  public LockTable(Liquidity liquidity, LedgerWriter ledger, int maxOpenLocks, Metrics metrics) {
+    this.liquidity = liquidity;
+    this.ledger = ledger;
+    this.maxOpenLocks = maxOpenLocks;
+    this.metrics = metrics;
+    this.lockMetrics = new LockMetrics(metrics);
+    lockMetrics.openLocks.set(0);
+  }
+
+  public boolean hasCapacity() {
+    return openLockCount < maxOpenLocks && ledger.hasSpaceForNewLocks();
+  }
+
+  public byte[] encodeTerms(LockTerms terms) {
+    return ledger.encodeTerms(terms);
+  }
+
+  LockTerms decodeTerms(Lock lock) {
+    return ledger.decodeTerms(lock.encodedTerms);
+  }
+
+  public void addReservedLock(Lock lock, long nowNs) {
+    ledger.recordTime(nowNs);
+    ledger.appendEncodedTerms(
+        EntryType.RESERVED, lock.shard.index, lock.sequence, lock.encodedTerms);
+    registerLock(lock);
+  }
+
+  /** Recreates a lock that the ledger already has. */
+  public Lock restoreLock(Shard shard, long sequence, Checkpoint.OpenLock stored, long nowNs) {
+    Liquidity.Hold hold = liquidity.restore(stored.terms.order(), stored.terms.fills(), nowNs);
+    Lock lock = new Lock(shard, sequence, encodeTerms(stored.terms), hold, nowNs);
+    lock.state = stored.state;
+    lock.acceptor = stored.acceptor;
+    registerLock(lock);
+    metrics.countEvent("lock_restored");
+    return lock;
+  }
+
+  void markInDoubt(Lock lock, long nowNs) {
+    changeState(lock, LockEvent.IN_DOUBT, EntryType.IN_DOUBT, nowNs);
+  }
+
+  void updateAcceptor(Lock lock, Acceptor acceptor) {
+    if (!acceptor.equals(lock.acceptor)) {
+      lock.acceptor = acceptor;
+      ledger.appendAcceptor(lock.shard.index, lock.sequence, acceptor);
+    }
+  }
+
+  /** Executes or releases {@code lock}. {@code verdict} must be the group's chosen value. */
+  void finishLock(Lock lock, Verdict verdict, long nowNs) {
+    unregisterLock(lock);
+    lock.shard.finishedGroups.addVerdict(lock.sequence, verdict);
+    if (verdict == Verdict.COMMIT) {
+      changeState(lock, LockEvent.EXECUTED, EntryType.EXECUTED, nowNs);
+      liquidity.execute(lock.hold, nowNs);
+      if (nowNs > lock.expiryNs) {
+        lockMetrics.recordLateExecution(nowNs - lock.expiryNs);
+      }
+      return;
+    }
+    if (lock.state == LockEvent.IN_DOUBT) {
+      changeState(lock, LockEvent.EXPIRED, EntryType.EXPIRED, nowNs);
+    } else {
+      changeState(lock, LockEvent.RELEASED, EntryType.RELEASED, nowNs);
+    }
+    liquidity.release(lock.hold, nowNs);
+  }
+
+  /** Records a no vote as ABORT, so that a repeated RESERVE cannot get a yes. */
+  public void addRejection(Shard shard, Reserve reserve, long nowNs) {
+    LockTerms terms = new LockTerms(reserve.order(), List.of(), reserve.venues());
+    ledger.recordTime(nowNs);
+    ledger.appendTerms(EntryType.REJECTED, shard.index, reserve.sequence(), terms);
+    shard.finishedGroups.addVerdict(reserve.sequence(), Verdict.ABORT);
+  }
+
+  void addTombstone(Shard shard, long sequence) {
+    ledger.appendKey(EntryType.TOMBSTONE, shard.index, sequence);
+    shard.finishedGroups.addVerdict(sequence, Verdict.ABORT);
+    metrics.countEvent("tombstone_written");
+  }
+
+  void addAbortIntent(Shard shard, long sequence) {
+    ledger.appendKey(EntryType.ABORT_INTENT, shard.index, sequence);
+    shard.finishedGroups.addAbortIntent(sequence);
+  }
+
+  /** Records a trade whose lock the ledger has lost. */
+  void restoreExecution(Shard shard, Execution execution, long nowNs) {
+    LockTerms terms = new LockTerms(execution.order(), execution.fills(), List.of());
+    ledger.recordTime(nowNs);
+    ledger.appendTerms(EntryType.RESTORED_EXECUTION, shard.index, execution.sequence(), terms);
+    shard.finishedGroups.addVerdict(execution.sequence(), Verdict.COMMIT);
+    metrics.countEvent("execution_restored");
+  }
+
+  /**
+   * Forgets the groups below {@code watermark}. The shard's replay must be complete: every
+   * committed group below the watermark has then executed here, so a lock that is still open has
+   * aborted, unless its trade date is dropped.
+   */
+  void advanceWatermark(Shard shard, long watermark, List<Long> unsettledSequences, long nowNs) {
+    if (watermark <= shard.finishedGroups.getWatermark() || nowNs < shard.nextWatermarkNs) {
+      return;
+    }
+    shard.nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
+    for (Lock lock : new ArrayList<>(shard.openLocks.values())) {
+      if (lock.sequence < watermark && lock.isTradeDateDropped) {
+        discardLock(lock, nowNs);
+      } else if (lock.sequence < watermark) {
+        metrics.countEvent("lock_released_by_watermark");
+        finishLock(lock, Verdict.ABORT, nowNs);
+      }
+    }
+    shard.finishedGroups.advanceWatermark(watermark, unsettledSequences);
+    ledger.appendWatermark(shard.index, watermark, unsettledSequences);
+  }
+
+  /**
+   * Frees a lock whose outcome no node stores any more. The group is then like one whose lock this
+   * venue's disk has lost.
+   */
+  void discardLock(Lock lock, long nowNs) {
+    unregisterLock(lock);
+    changeState(lock, LockEvent.DISCARDED, EntryType.TOMBSTONE, nowNs);
+    liquidity.release(lock.hold, nowNs);
+    metrics.countEvent("lock_of_dropped_date_discarded");
+  }
+
+  private void unregisterLock(Lock lock) {
+    if (lock.shard.openLocks.remove(lock.sequence) == null) {
+      throw new IllegalStateException(
+          "lock of " + decodeTerms(lock).order().id() + " is already " + lock.state);
+    }
+    lockMetrics.openLocks.lazySet(--openLockCount);
+    lock.proposer = null;
+  }
+
+  private void registerLock(Lock lock) {
+    lock.shard.openLocks.put(lock.sequence, lock);
+    lock.shard.nextLockSequence = Math.max(lock.shard.nextLockSequence, lock.sequence + 1);
+    lockMetrics.openLocks.lazySet(++openLockCount);
+  }
+
+  private void changeState(Lock lock, LockEvent state, EntryType entryType, long nowNs) {
+    lock.state = state;
+    ledger.recordTime(nowNs);
+    ledger.appendKey(entryType, lock.shard.index, lock.sequence);
+  }
+}

@@ -1,0 +1,73 @@
+package io.leglock.participant.lock;
+
+import io.leglock.participant.link.Replay;
+import io.leglock.participant.link.ShardLink;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.commit.BallotReply;
+import io.leglock.protocol.message.commit.Forgotten;
+import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.session.ShardProgress;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a venue knows about one coordinator shard and its groups. */
+public final class Shard {
+  public final int index;
+  public final ShardLink link;
+  public final Replay replay;
+  public final Long2ObjectHashMap<Lock> openLocks = new Long2ObjectHashMap<>();
+  public final FinishedGroups finishedGroups;
+
+  /** The earliest time at which the next watermark is applied. */
+  long nextWatermarkNs;
+
+  /** Above the sequence number of every lock that this process has held. */
+  long nextLockSequence;
+
+  public Shard(int index, ShardLink link, FinishedGroups finishedGroups, long incarnation) {
+    this.index = index;
+    this.link = link;
+    this.finishedGroups = finishedGroups;
+    this.replay = new Replay(index, incarnation, finishedGroups.getWatermark(), link);
+  }
+
+  public ShardProgress getProgress(List<Long> undecidedSequences) {
+    long watermark = finishedGroups.getWatermark();
+    for (long sequence : undecidedSequences) {
+      if (finishedGroups.findVerdict(sequence) == Verdict.COMMIT) {
+        watermark = Math.max(watermark, sequence + 1);
+      }
+    }
+    return new ShardProgress(
+        Math.max(nextLockSequence, finishedGroups.getNextSequence()), watermark);
+  }
+
+  public void onBallotReply(Address sender, BallotReply reply, long nowNs) {
+    Lock lock = openLocks.get(reply.sequence());
+    if (lock != null && lock.proposer != null) {
+      lock.proposer.onBallotReply(sender, reply, nowNs);
+    }
+  }
+
+  /** Returns the message that states the group's outcome, or null if this venue knows none. */
+  @Nullable GroupMessage findOutcomeMessage(long sequence) {
+    if (finishedGroups.isForgotten(sequence)) {
+      // Never ABORT: the group may have committed.
+      return createForgotten(sequence);
+    }
+    Verdict verdict = finishedGroups.findVerdict(sequence);
+    return verdict == null ? null : createResolved(sequence, verdict);
+  }
+
+  /** Separate, so that its first call deoptimizes no hot method; see journal/jvm-options.md. */
+  private GroupMessage createForgotten(long sequence) {
+    return new Forgotten(index, sequence);
+  }
+
+  public Resolved createResolved(long sequence, Verdict verdict) {
+    return new Resolved(index, sequence, verdict, link.getEpoch());
+  }
+}

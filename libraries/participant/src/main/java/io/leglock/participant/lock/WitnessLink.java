@@ -1,0 +1,73 @@
+package io.leglock.participant.lock;
+
+import io.leglock.participant.link.Outbox;
+import io.leglock.participant.link.PeerPacer;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.commit.IntentReport;
+import io.leglock.protocol.message.commit.IntentRequest;
+import io.leglock.protocol.metrics.Metrics;
+import io.leglock.protocol.paxos.Witnesses;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recovers the groups that have no other venue. Such a venue runs no ballot: it would be a quorum
+ * alone, and its ABORT would be lost with its disk. It declares an abort intent instead, and
+ * releases the lock once its witness or the shard has stored that. See journal/witness.md.
+ */
+public final class WitnessLink {
+  private final @Nullable Address witness;
+  private final LockTable lockTable;
+  private final Outbox outbox;
+  private final PeerPacer peerPacer;
+  private final Metrics metrics;
+
+  public WitnessLink(
+      int witness, LockTable lockTable, Outbox outbox, PeerPacer peerPacer, Metrics metrics) {
+    this.witness = witness == Witnesses.NONE ? null : Address.ofVenue(witness);
+    this.lockTable = lockTable;
+    this.outbox = outbox;
+    this.peerPacer = peerPacer;
+    this.metrics = metrics;
+  }
+
+  /** Sends the requests whose answers end {@code lock}. The caller repeats it until they do. */
+  void requestOutcome(Lock lock, boolean isRetry) {
+    Shard shard = lock.shard;
+    if (lock.precedesRestart()) {
+      // An earlier process may have executed the group, so this one declares no intent.
+      shard.link.send(lock.createInquiry(), isRetry);
+      queryIntent(shard, lock.sequence);
+      return;
+    }
+    lock.hasAbortIntent = true;
+    shard.link.send(new IntentReport(shard.index, lock.sequence, true), isRetry);
+    if (witness != null && !(isRetry && peerPacer.isBacklogged(witness))) {
+      outbox.send(witness, new IntentRequest(shard.index, lock.sequence, true));
+    }
+  }
+
+  /** Finds out for the shard whether an earlier process may have released the group. */
+  void queryIntent(Shard shard, long sequence) {
+    if (witness == null) {
+      shard.link.send(new IntentReport(shard.index, sequence, false), /* isRetry= */ true);
+    } else if (!peerPacer.isBacklogged(witness)) {
+      outbox.send(witness, new IntentRequest(shard.index, sequence, false));
+    }
+  }
+
+  /**
+   * Only the process that declared an intent releases on it. A delayed intent can arrive between
+   * two queries, so after a restart reports may differ, and the first in the shard's log wins.
+   */
+  public void onReport(Shard shard, IntentReport report, long nowNs) {
+    Lock lock = shard.openLocks.get(report.sequence());
+    if (lock != null && lock.hasAbortIntent && report.hasAbortIntent()) {
+      metrics.countEvent("lock_released_by_witness");
+      lockTable.finishLock(lock, Verdict.ABORT, nowNs);
+    } else if (shard.findOutcomeMessage(report.sequence()) == null) {
+      metrics.countEvent(report.hasAbortIntent() ? "intent_recovered" : "intent_absent");
+      shard.link.send(report, /* isRetry= */ true);
+    }
+  }
+}

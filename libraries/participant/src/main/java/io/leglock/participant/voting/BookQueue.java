@@ -1,0 +1,72 @@
+package io.leglock.participant.voting;
+
+import io.leglock.protocol.group.IndexedLeg;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The RESERVEs that wait for one side of one symbol, and the order in which they get freed lots.
+ *
+ * <p>In arrival order, freed lots accumulate for a large order while later ones wait behind it.
+ * That serves every order only while the book can meet its demand. Otherwise the smallest orders go
+ * first, which fails the fewest groups.
+ *
+ * <pre>
+ * arrival order  -> smallest first  when a wait times out
+ * smallest first -> arrival order   after {@link #SMALLEST_FIRST_NS}, so large orders get a turn
+ * </pre>
+ */
+public final class BookQueue {
+  public static final long SMALLEST_FIRST_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /**
+   * A waiting RESERVE.
+   *
+   * @param lots the total of its legs on this book
+   * @param lockedLeg the leg that found its lots locked, or null if no lock was tried yet
+   */
+  record Entry(PendingReserve pending, long lots, @Nullable IndexedLeg lockedLeg) {}
+
+  private static final Comparator<Entry> BY_ARRIVAL =
+      Comparator.comparingLong(entry -> entry.pending().arrivalNs());
+  private static final Comparator<Entry> BY_LOTS = Comparator.comparingLong(Entry::lots);
+
+  private List<Entry> entries = new ArrayList<>();
+  private long smallestFirstUntilNs = Long.MIN_VALUE;
+  private long lastWaitNs;
+
+  void addEntry(Entry entry, long nowNs) {
+    entries.add(entry);
+    lastWaitNs = nowNs;
+  }
+
+  /** Empties the queue, and returns its entries in the order of service. */
+  List<Entry> takeEntries(long nowNs) {
+    List<Entry> takenEntries = entries;
+    entries = new ArrayList<>(takenEntries.size());
+    takenEntries.sort(nowNs < smallestFirstUntilNs ? BY_LOTS : BY_ARRIVAL);
+    return takenEntries;
+  }
+
+  /** Only a wait that began in arrival order shows that this order of service fails. */
+  void recordTimeout(Entry entry, long nowNs) {
+    if (entry.pending().arrivalNs() >= smallestFirstUntilNs) {
+      smallestFirstUntilNs = nowNs + SMALLEST_FIRST_NS;
+    }
+  }
+
+  boolean blocksNewOrders(long nowNs) {
+    return !entries.isEmpty() && nowNs >= smallestFirstUntilNs;
+  }
+
+  boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  boolean isIdle(long nowNs) {
+    return entries.isEmpty() && nowNs - lastWaitNs > SMALLEST_FIRST_NS;
+  }
+}

@@ -1,0 +1,25 @@
+package io.leglock.participant.voting;
+
+import io.leglock.participant.lock.Shard;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.message.commit.Reserve;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A RESERVE with no answer yet. It is not in the ledger: a crash loses it as the network could.
+ *
+ * @param ageNs a lower bound on the time from its sending to {@code arrivalNs}
+ */
+public record PendingReserve(
+    Shard shard, Address sender, Reserve reserve, long arrivalNs, long ageNs) {
+  /** The part of the TTL that a wait leaves for the round trip of the RESERVE and its vote. */
+  private static final int ROUND_TRIP_PERCENT = 40;
+
+  /** A waiting order can block later ones, so a long TTL must not lengthen the wait. */
+  private static final int MAX_WAIT_MS = 30;
+
+  long getWaitDeadlineNs() {
+    int waitMs = reserve.leaseLeftMs() - reserve.ttlMs() * ROUND_TRIP_PERCENT / 100;
+    return arrivalNs + TimeUnit.MILLISECONDS.toNanos(Math.min(waitMs, MAX_WAIT_MS));
+  }
+}

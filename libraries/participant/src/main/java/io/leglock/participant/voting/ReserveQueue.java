@@ -1,0 +1,183 @@
+package io.leglock.participant.voting;
+
+import io.leglock.participant.Liquidity;
+import io.leglock.participant.link.Outbox;
+import io.leglock.participant.lock.VenueContext;
+import io.leglock.protocol.actor.Actor;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.IndexedLeg;
+import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.Vote;
+import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a RESERVE wait briefly for liquidity that other groups hold, in the {@link BookQueue} of the
+ * book that lacks it.
+ *
+ * <p>A waiting RESERVE holds nothing at this venue and gets its vote by a deadline, so groups that
+ * wait for each other at two venues cannot deadlock. See journal/hot-venue.md for the measurements.
+ */
+public final class ReserveQueue {
+  /** Bounds the work of one retry pass. A RESERVE that finds the queue full does not wait. */
+  public static final int CAPACITY = 1_024;
+
+  private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Holds only the books with a recent wait. */
+  private final Int2ObjectHashMap<BookQueue> queuesByBook = new Int2ObjectHashMap<>();
+
+  private final Voter voter;
+  private final Liquidity liquidity;
+  private final Outbox outbox;
+  private final AtomicLong waitCounter;
+  private int waitingCount;
+  private long nextRetryNs;
+
+  public ReserveQueue(VenueContext context, Voter voter, Liquidity liquidity) {
+    this.voter = voter;
+    this.liquidity = liquidity;
+    this.outbox = context.outbox();
+    this.waitCounter = context.metrics().getCounter("reserve_waits");
+  }
+
+  public void onReserve(PendingReserve pending, long nowNs) {
+    retryReserves(nowNs);
+    if (tryAnswerWithoutLocking(pending)) {
+      return;
+    }
+    if (waitingCount >= CAPACITY || isWaitOver(pending)) {
+      voteWithoutWait(pending, nowNs);
+    } else if ((waitingCount > 0 && tryWaitBehindOthers(pending, nowNs))
+        || waitOrVote(pending, /* lockedLeg= */ null, nowNs)) {
+      waitCounter.incrementAndGet();
+    }
+  }
+
+  /** Retries the waiting RESERVEs if that is due, and returns the next deadline. */
+  public long poll(long nowNs) {
+    retryReserves(nowNs);
+    return waitingCount == 0 ? Actor.NO_DEADLINE : nextRetryNs;
+  }
+
+  private void retryReserves(long nowNs) {
+    if (nowNs < nextRetryNs) {
+      return;
+    }
+    nextRetryNs = nowNs + RETRY_INTERVAL_NS;
+    if (queuesByBook.isEmpty()) {
+      return;
+    }
+    queuesByBook.values().removeIf(queue -> queue.isIdle(nowNs));
+    // A copy, because a retry can move its RESERVE to a new queue.
+    for (BookQueue queue : new ArrayList<>(queuesByBook.values())) {
+      if (!queue.isEmpty()) {
+        retryBook(queue, nowNs);
+      }
+    }
+  }
+
+  /** Serves {@code queue} up to the first entry that does not fit, and ends the overdue waits. */
+  private void retryBook(BookQueue queue, long nowNs) {
+    for (BookQueue.Entry entry : queue.takeEntries(nowNs)) {
+      boolean isLastTry = isWaitOver(entry.pending());
+      if (!queue.isEmpty() && !isLastTry) {
+        queue.addEntry(entry, nowNs);
+        continue;
+      }
+      waitingCount--;
+      if (tryAnswerWithoutLocking(entry.pending())) {
+        continue;
+      }
+      if (!isLastTry) {
+        waitOrVote(entry.pending(), entry.lockedLeg(), nowNs);
+      } else if (voteWithoutWait(entry.pending(), nowNs).refusal() != null) {
+        queue.recordTimeout(entry, nowNs);
+      }
+    }
+  }
+
+  private boolean isWaitOver(PendingReserve pending) {
+    return nextRetryNs > pending.getWaitDeadlineNs();
+  }
+
+  private boolean tryAnswerWithoutLocking(PendingReserve pending) {
+    GroupMessage answer = voter.findAnswer(pending);
+    if (answer != null) {
+      outbox.send(pending.sender(), answer);
+    }
+    return answer != null;
+  }
+
+  private boolean tryWaitBehindOthers(PendingReserve pending, long nowNs) {
+    for (IndexedLeg leg : pending.reserve().order().legs()) {
+      BookQueue queue = queuesByBook.get(toBookKey(leg));
+      if (queue != null && queue.blocksNewOrders(nowNs)) {
+        startWait(pending, toBookKey(leg), /* lockedLeg= */ null, nowNs);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Tries to lock, and returns whether {@code pending} waits instead of getting its vote.
+   *
+   * <p>Once the lots that {@code lockedLeg} awaits have traded, the book lacks them until makers
+   * replace them. Any other leg that lacks lots may never fill, so it must not block its book.
+   */
+  private boolean waitOrVote(PendingReserve pending, @Nullable IndexedLeg lockedLeg, long nowNs) {
+    Liquidity.LockResult result = liquidity.lock(pending.reserve().order(), nowNs);
+    if (result instanceof Liquidity.Refusal refusal) {
+      AbortCode code = refusal.reason().code();
+      IndexedLeg leg = findLeg(pending.reserve(), refusal.reason().legIndex());
+      if (code == AbortCode.LIQUIDITY_LOCKED
+          || (code == AbortCode.NO_LIQUIDITY && leg.equals(lockedLeg))) {
+        startWait(pending, toBookKey(leg), leg, nowNs);
+        return true;
+      }
+    }
+    sendVote(pending, result, nowNs);
+    return false;
+  }
+
+  private Vote voteWithoutWait(PendingReserve pending, long nowNs) {
+    return sendVote(pending, liquidity.lock(pending.reserve().order(), nowNs), nowNs);
+  }
+
+  private Vote sendVote(PendingReserve pending, Liquidity.LockResult result, long nowNs) {
+    Vote vote = voter.castFirstVote(pending.shard(), pending.reserve(), result, nowNs);
+    outbox.send(pending.sender(), vote);
+    return vote;
+  }
+
+  private void startWait(
+      PendingReserve pending, int bookKey, @Nullable IndexedLeg lockedLeg, long nowNs) {
+    long lots = 0;
+    for (IndexedLeg leg : pending.reserve().order().legs()) {
+      lots += toBookKey(leg) == bookKey ? leg.leg().quantity() : 0;
+    }
+    waitingCount++;
+    queuesByBook
+        .computeIfAbsent(bookKey, unused -> new BookQueue())
+        .addEntry(new BookQueue.Entry(pending, lots, lockedLeg), nowNs);
+  }
+
+  /** Returns the leg with {@code legIndex}, or the first leg if the books named none. */
+  private static IndexedLeg findLeg(Reserve reserve, int legIndex) {
+    for (IndexedLeg leg : reserve.order().legs()) {
+      if (leg.index() == legIndex) {
+        return leg;
+      }
+    }
+    return reserve.order().legs().get(0);
+  }
+
+  private static int toBookKey(IndexedLeg leg) {
+    return Liquidity.toSideIndex(leg.leg().symbol(), leg.leg().side());
+  }
+}

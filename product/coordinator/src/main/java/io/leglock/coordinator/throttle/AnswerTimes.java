@@ -1,0 +1,62 @@
+package io.leglock.coordinator.throttle;
+
+/**
+ * Tells from the send times of answered RESERVEs and heartbeats whether a venue answers within the
+ * lease, and whether its messages overtake each other.
+ */
+public final class AnswerTimes {
+  /** Fewer messages than this can all be late by chance. */
+  private static final int MIN_LATE_MESSAGE_COUNT = 4;
+
+  private static final int LEASE_TO_REORDERING_RATIO = 5;
+
+  private final long leaseNs;
+
+  /** A message counts as overtaken only by one that was sent at least this much later. */
+  private final long reorderingNs;
+
+  private int sentSinceTimelyAnswerCount;
+  private long lateFromNs = Long.MAX_VALUE;
+  private long lastReserveSentNs;
+  private long latestAnsweredSentNs = Long.MIN_VALUE;
+  private boolean hasReordered;
+
+  public AnswerTimes(long leaseNs) {
+    this.leaseNs = leaseNs;
+    this.reorderingNs = leaseNs / LEASE_TO_REORDERING_RATIO;
+  }
+
+  public void onReserveSent(long nowNs) {
+    lastReserveSentNs = nowNs;
+    onSent(nowNs);
+  }
+
+  public void onSent(long nowNs) {
+    if (++sentSinceTimelyAnswerCount == MIN_LATE_MESSAGE_COUNT) {
+      lateFromNs = nowNs + leaseNs;
+    }
+  }
+
+  public void onAnswered(long sentNs, long nowNs) {
+    if (nowNs - sentNs < leaseNs) {
+      sentSinceTimelyAnswerCount = 0;
+      lateFromNs = Long.MAX_VALUE;
+      hasReordered |= sentNs + reorderingNs <= latestAnsweredSentNs;
+      latestAnsweredSentNs = Math.max(latestAnsweredSentNs, sentNs);
+    }
+  }
+
+  /** Returns whether every answer has missed the lease from before {@code timeNs} until now. */
+  public boolean isLateSince(long timeNs) {
+    return lateFromNs < timeNs;
+  }
+
+  /**
+   * Returns whether a second copy could overtake the unanswered RESERVE of {@code sentNs}, because
+   * a later message has. With no later RESERVE to show that, any earlier reordering suffices.
+   */
+  public boolean canOvertake(long sentNs) {
+    return sentNs + reorderingNs <= latestAnsweredSentNs
+        || (hasReordered && sentNs + reorderingNs > lastReserveSentNs);
+  }
+}
