@@ -1,5 +1,7 @@
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.*;
+import java.util.*;
 import java.util.function.DoubleSupplier;
 
 /**

@@ -1,9 +1,18 @@
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
+import io.leglock.protocol.access.*;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.*;
+import io.leglock.protocol.codec.*;
+import io.leglock.protocol.group.*;
+import io.leglock.protocol.message.*;
+import io.leglock.protocol.message.client.*;
+import io.leglock.protocol.message.commit.*;
+import io.leglock.protocol.message.session.*;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.log.MemoryLog;
+import java.util.*;
 import java.util.function.DoubleSupplier;
 
 /**
