@@ -21,6 +21,8 @@ paths:
         "400": {$ref: "#/components/responses/Problem", description: Invalid. Names the leg and field.}
         "401": {$ref: "#/components/responses/Problem", description: The token is missing or unknown.}
         "403": {$ref: "#/components/responses/Problem", description: The token lacks the account.}
+        "409": {$ref: "#/components/responses/Problem", description: The trade date is closed. Started nothing.}
+        "410": {$ref: "#/components/responses/Problem", description: The trade date is dropped. Started nothing.}
         "413": {$ref: "#/components/responses/Problem", description: The body exceeds 64 KiB.}
         "422": {$ref: "#/components/responses/Problem", description: The ID has different legs.}
         "429": {$ref: "#/components/responses/Problem", description: Over a limit. Started nothing.}
@@ -32,6 +34,7 @@ paths:
       parameters:
         - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
         - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/TradeDate"
       responses:
         "200": {$ref: "#/components/responses/GroupStatus"}
         default: {$ref: "#/components/responses/Problem"}
@@ -42,6 +45,7 @@ paths:
       parameters:
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
         - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/TradeDate"
       responses:
         "200": {$ref: "#/components/responses/GroupStatus"}
         "404": {$ref: "#/components/responses/Problem", description: Not begun yet. This is not final.}
@@ -51,6 +55,8 @@ paths:
       operationId: readOutcomes
       summary: Read the next page of outcomes of the token's accounts
       parameters:
+        - $ref: "#/components/parameters/TradeDate"
+        - {name: since, in: query, description: The earliest decidedAt., schema: {type: string, format: date-time}}
         - {name: cursor, in: query, description: From the previous page., schema: {type: string}}
         - $ref: "#/components/parameters/OptionalAccount"
       responses:
@@ -124,10 +130,13 @@ components:
     bearerToken: {type: http, scheme: bearer}
   parameters:
     Account: {name: account, in: query, required: true, schema: {type: string}, example: A0007}
+    TradeDate: {name: tradeDate, in: query, schema: {type: string, format: date}}
     OptionalAccount: {name: account, in: query, description: Omit it for all., schema: {type: string}}
   responses:
     GroupStatus:
       description: The group. COMMITTED and ABORTED are final.
+      headers:
+        Idempotent-Replayed: {description: Present if an earlier request started the group., schema: {type: boolean}}
       content:
         application/json:
           schema: {$ref: "#/components/schemas/GroupStatus"}
@@ -183,6 +192,7 @@ components:
         id: {$ref: "#/components/schemas/Id"}
         account: {type: string, examples: [A0007]}
         maxNetCost: {type: string, description: "The most that the fills may cost, with sells negative."}
+        tradeDate: {type: string, format: date, description: Part of the ID. Send it with every retry and read.}
         timeoutMs:
           description: How long the group may wait before it starts.
           type: integer
@@ -204,6 +214,9 @@ components:
         reason: {type: [string, "null"], examples: [NO_LIQUIDITY on leg 1 at V03]}
         reasonCode: {type: string, examples: [NO_LIQUIDITY]}
         reasonLegIndex: {type: integer}
+        tradeDate: {type: string, format: date}
+        decidedAt: {type: string, format: date-time}
+        submittedBy: {type: string, description: The name of the token that started the group.}
         maxNetCost: {type: string}
         netCost: {type: string, description: Present if a group with maxNetCost committed.}
         legs:
@@ -214,4 +227,6 @@ components:
               - type: object
                 required: [fills]
                 properties:
+                  filledQuantity: {type: number}
+                  averagePrice: {type: string, description: Absent without a fill.}
                   fills: {type: array, items: {$ref: "#/components/schemas/Fill"}}
