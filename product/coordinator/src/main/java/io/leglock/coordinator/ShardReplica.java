@@ -273,7 +273,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   long getOutcomeCount() {
-    return state.getOutcomeCount();
+    return archive.getSize();
   }
 
   ShardStatus runMaintenance(boolean isWarmingUp) {

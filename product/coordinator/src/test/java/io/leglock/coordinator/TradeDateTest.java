@@ -151,6 +151,7 @@ class TradeDateTest {
   }
 
   private void voteNo() {
+    long storedCount = script.shard.getOutcomeCount();
     for (int venue = 0; venue < 2; venue++) {
       script.receiveFrom(
           venue,
@@ -160,7 +161,7 @@ class TradeDateTest {
     nextSequence++;
     script.commitLog();
     assertThat(script.takeMessages(CLIENT)).allMatch(SubmitReply.class::isInstance);
-    assertThat(script.shard.getOutcomeCount()).isEqualTo(nextSequence);
+    assertThat(script.shard.getOutcomeCount()).isEqualTo(storedCount + 1);
     script.discardMessages();
   }
 

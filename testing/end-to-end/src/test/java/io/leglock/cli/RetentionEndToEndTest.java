@@ -3,7 +3,6 @@ package io.leglock.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leglock.harness.benchmark.FixInitiator;
 import io.leglock.operations.Polling;
 import io.leglock.protocol.group.Group;
@@ -140,7 +139,7 @@ class RetentionEndToEndTest extends TradingFixture {
           .allMatch(line -> line.contains("\"tradeDate\":\"2027-01-04\""))
           .filteredOn(line -> line.contains("EXECUTED"))
           .hasSize(20);
-      Path history = writeHistory(CliCluster.JSON.readTree(content), keptOutcome);
+      Path history = writeHistory(content + keptOutcome);
       Path current =
           Files.writeString(
               scratch.resolve("current.jsonl"),
@@ -177,20 +176,13 @@ class RetentionEndToEndTest extends TradingFixture {
     cluster.runCommand("cluster up");
   }
 
-  private Path writeHistory(JsonNode... outcomes) throws IOException {
-    long nowMicros = System.currentTimeMillis() * 1_000;
+  private Path writeHistory(String outcomeLines) throws IOException {
+    String prefix =
+        "{\"kind\":\"SUBMIT\",\"sentMicros\":1,\"answeredMicros\":%d,"
+            .formatted(System.currentTimeMillis() * 1_000);
     return Files.write(
         scratch.resolve("history.jsonl"),
-        Stream.of(outcomes)
-            .map(
-                outcome ->
-                    outcome
-                        .<ObjectNode>deepCopy()
-                        .put("kind", "SUBMIT")
-                        .put("sentMicros", 1)
-                        .put("answeredMicros", nowMicros)
-                        .toString())
-            .toList());
+        outcomeLines.lines().map(line -> prefix + line.substring(1)).toList());
   }
 
   private String findFile(String suffix) {
