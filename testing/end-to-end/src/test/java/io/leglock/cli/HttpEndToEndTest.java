@@ -65,7 +65,9 @@ class HttpEndToEndTest {
         400,
         "legs[1].limitPrice 99.755");
     assertProblem(
-        submitGroup(adminToken, group.replace(": 10,", ": 0,")), 400, "legs[0].quantity is 0");
+        submitGroup(adminToken, group.replace(": 10,", ": 0,")),
+        400,
+        "legs[0].quantity 0 is outside 1 to 1000000000");
     assertProblem(
         cluster.sendUntilAnswered("C0", adminToken, "/v1/groups/bad?account=A0007", null), 404, "");
   }

@@ -150,7 +150,7 @@ class OrderBooksPropertyTest {
       int symbol = random.nextInt(SYMBOL_COUNT);
       int deltaTicks = random.nextBoolean() ? 1 : -1;
       books.moveMid(symbol, deltaTicks);
-      for (Side takerSide : Side.values()) {
+      for (Side takerSide : List.of(Side.BUY, Side.SELL)) {
         NaiveBookSide side = getSide(symbol, takerSide);
         side.midTicks = Math.max(9_995, Math.min(side.midTicks + deltaTicks, 10_005));
         side.requoteLots();
