@@ -221,7 +221,7 @@ class ReportTest {
             "230 ms")
         .doesNotContain("<img", "NaN", "undefined");
     assertThat(page.split("<title>1. kill C1</title>", -1))
-        .as("the fault is marked on 4 plots")
-        .hasSize(5);
+        .as("the fault is marked on its own chart and on 4 plots")
+        .hasSize(6);
   }
 }
