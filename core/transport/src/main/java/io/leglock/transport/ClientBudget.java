@@ -21,10 +21,10 @@ final class ClientBudget {
   static final long INPUT_NS_PER_ITERATION = TimeUnit.MILLISECONDS.toNanos(1);
 
   /**
-   * Admission cannot refuse what it has not read. So a lasting backlog gets most of each iteration,
-   * and the longer iterations make a leader start fewer groups.
+   * Admission cannot refuse what it has not read. So in a lasting backlog each byte earns this much
+   * time, which is about what a refusal costs. Retries that read the archive earn little.
    */
-  private static final long BACKLOG_INPUT_NS_PER_ITERATION = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long BACKLOG_NS_PER_BYTE = 45;
 
   private static final int MAX_BURST_ITERATIONS = 4;
 
@@ -36,10 +36,7 @@ final class ClientBudget {
   /** Renews the input budget, and spends it first on the tokens that waited longest. */
   void startIteration() {
     backloggedIterationCount = hasDeferredInput() ? backloggedIterationCount + 1 : 0;
-    remainingInputNs =
-        backloggedIterationCount > MAX_BURST_ITERATIONS
-            ? BACKLOG_INPUT_NS_PER_ITERATION
-            : INPUT_NS_PER_ITERATION;
+    remainingInputNs = INPUT_NS_PER_ITERATION;
     remainingInputBytes = INPUT_BYTES_PER_ITERATION;
     while (hasInputBudget() && hasDeferredInput()) {
       String tokenName = deferredByTokenName.keySet().iterator().next();
@@ -63,6 +60,9 @@ final class ClientBudget {
 
   void chargeInput(int byteCount, long durationNs) {
     remainingInputNs -= durationNs;
+    if (backloggedIterationCount > MAX_BURST_ITERATIONS) {
+      remainingInputNs += byteCount * BACKLOG_NS_PER_BYTE;
+    }
     remainingInputBytes -= byteCount;
   }
 

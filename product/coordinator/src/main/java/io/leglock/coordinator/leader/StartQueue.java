@@ -101,10 +101,12 @@ final class StartQueue {
 
   /** Returns the error for a group that may not wait here, or whose timeout passed here. */
   Refusal getRefusal() {
+    if (priority == Priority.FLOODING_ACCOUNT) {
+      Refusal shortage = resource.findShortage(priority);
+      return shortage == null || shortage.code() == ErrorCode.OVERLOADED ? FAIR_SHARE : shortage;
+    }
     updateShortage();
-    return priority == Priority.FLOODING_ACCOUNT && lastShortage.code() == ErrorCode.OVERLOADED
-        ? FAIR_SHARE
-        : lastShortage;
+    return lastShortage;
   }
 
   private void updateShortage() {
