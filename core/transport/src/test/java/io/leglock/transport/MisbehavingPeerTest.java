@@ -212,8 +212,11 @@ class MisbehavingPeerTest {
     }
     waitUntil(() -> totalCount.get() == clientCount * (framesPerClient * messagesPerFrame + 1));
 
-    int maxFramesPerPoll = ClientBudget.INPUT_BYTES_PER_ITERATION / frame.length + 1;
-    assertThat(maxBatchSize).hasValueLessThanOrEqualTo(maxFramesPerPoll * messagesPerFrame);
+    // An iteration can start in the middle of a frame, and its last frame can exceed the budget.
+    int messageBytes = frame.length / messagesPerFrame;
+    assertThat(maxBatchSize)
+        .hasValueLessThanOrEqualTo(
+            ClientBudget.INPUT_BYTES_PER_ITERATION / messageBytes + messagesPerFrame);
     for (RawPeer client : clients) {
       client.close();
     }

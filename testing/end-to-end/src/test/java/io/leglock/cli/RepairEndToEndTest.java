@@ -34,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Damage on every node of one cluster loses no outcome, and never turns its kill switch off. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RepairEndToEndTest {
-  private static final int NODE_COUNT = 3;
+  private static final int COORDINATOR_COUNT = 3;
   private static final int SHARD_COUNT = 3;
   private static final int GROUP_COUNT = 120;
   private static final int HEADER_BYTES = 512;
@@ -78,7 +78,7 @@ class RepairEndToEndTest {
   @Order(1)
   void repairsAnotherShardOnEachNodeOnOpening() throws IOException {
     cluster.runCommand("cluster down");
-    for (int node = 0; node < NODE_COUNT; node++) {
+    for (int node = 0; node < COORDINATOR_COUNT; node++) {
       flipBit(getGroupFile(node, node), HEADER_BYTES + 100);
     }
     cluster.runCommand("cluster up");
@@ -88,7 +88,7 @@ class RepairEndToEndTest {
   @Test
   @Order(2)
   void servesAFeedOverSilentDamageInEveryReplica() throws IOException {
-    for (int node = 0; node < NODE_COUNT; node++) {
+    for (int node = 0; node < COORDINATOR_COUNT; node++) {
       for (int shard = 0; shard < SHARD_COUNT; shard++) {
         flipBit(getGroupFile(node, shard), HEADER_BYTES + 100 + 200 * node);
       }
@@ -120,7 +120,7 @@ class RepairEndToEndTest {
   @Order(4)
   void stopsOnlyTheShardsBeyondRepairAlsoAfterARestart() throws IOException {
     cluster.runCommand("cluster down");
-    for (int node = 0; node < NODE_COUNT; node++) {
+    for (int node = 0; node < COORDINATOR_COUNT; node++) {
       damageLog(node, 1);
       flipBit(getGroupFile(node, 2), HEADER_BYTES + 5);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leglock.operations.Polling;
 import io.leglock.operations.PortAllocator;
 import java.io.IOException;
@@ -106,9 +107,12 @@ class UpgradeEndToEndTest {
   }
 
   private JsonNode readGroup(CliCluster cluster, String id) throws IOException {
-    return cluster
-        .sendUntilAnswered("C0", readToken(), "/v1/groups/" + id + "?account=A0007", null)
-        .body();
+    JsonNode outcome =
+        cluster
+            .sendUntilAnswered("C0", readToken(), "/v1/groups/" + id + "?account=A0007", null)
+            .body();
+    removeFillTotals(outcome);
+    return outcome;
   }
 
   private static String formatGroup(String account) {
@@ -131,7 +135,16 @@ class UpgradeEndToEndTest {
   private static List<JsonNode> parseLines(String text) throws IOException {
     try (MappingIterator<JsonNode> lines =
         CliCluster.JSON.readerFor(JsonNode.class).readValues(text)) {
-      return lines.readAll();
+      List<JsonNode> nodes = lines.readAll();
+      nodes.forEach(UpgradeEndToEndTest::removeFillTotals);
+      return nodes;
+    }
+  }
+
+  /** Removes the fields that are computed from the fills, which release 0.1.0 did not print. */
+  private static void removeFillTotals(JsonNode outcome) {
+    for (JsonNode leg : outcome.path("legs")) {
+      ((ObjectNode) leg).remove(List.of("filledQuantity", "averagePrice"));
     }
   }
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Figure numbers refer to the extended Raft paper, and section numbers to Ongaro's thesis. */
 class RaftCoreTest {
-  private static final byte[] DATA = {1};
+  private static final byte[] PAYLOAD = {1};
 
   @Test
   void figure7LeaderGetsNoVoteFromLaterLogsAndOverwritesEveryConflict() {
@@ -116,7 +116,7 @@ class RaftCoreTest {
   void followerRejectsTheLeaderOfAnEarlierTerm() {
     ScriptedGroup group = startGroup(3, 3);
     group.runElection(1, 2, 2);
-    group.getCore(0).replicate(DATA);
+    group.getCore(0).replicate(PAYLOAD);
 
     assertThat(group.deliverAppend(0, 2, group.createAppend(0, 1, 2))).isFalse();
   }
@@ -124,9 +124,9 @@ class RaftCoreTest {
   @Test
   void delayedAppendRemovesNoEntry() {
     ScriptedGroup group = startGroup(5, 5);
-    group.getCore(0).replicate(DATA);
+    group.getCore(0).replicate(PAYLOAD);
     Append delayed = group.createAppend(0, 1, 2);
-    group.getCore(0).replicate(DATA);
+    group.getCore(0).replicate(PAYLOAD);
     group.replicateLog(0, 1);
 
     assertThat(group.deliverAppend(0, 1, delayed)).isTrue();
@@ -136,7 +136,7 @@ class RaftCoreTest {
   @Test
   void followerCommitsOnlyEntriesThatMatchTheLeader() {
     ScriptedGroup group = startGroup(3, 3);
-    group.getCore(0).replicate(DATA);
+    group.getCore(0).replicate(PAYLOAD);
     group.runElection(1, 2, 2);
     group.replicateLog(1, 2);
 
@@ -150,8 +150,8 @@ class RaftCoreTest {
   @Test
   void reelectedLeaderCountsNoMatchOfItsEarlierTerm() {
     ScriptedGroup group = startGroup(5, 5);
-    group.getCore(0).replicate(DATA);
-    group.getCore(0).replicate(DATA);
+    group.getCore(0).replicate(PAYLOAD);
+    group.getCore(0).replicate(PAYLOAD);
     group.replicateLog(0, 1);
     group.runElection(2, 2, 3, 4);
     group.replicateLog(2, 0);
@@ -250,8 +250,8 @@ class RaftCoreTest {
     group
         .getCore(3)
         .onSnapshotInstalled(
-            new SnapshotImage(position, group.getCore(0).getCommittedMembership(), DATA));
-    group.getCore(0).replicate(DATA);
+            new SnapshotImage(position, group.getCore(0).getCommittedMembership(), PAYLOAD));
+    group.getCore(0).replicate(PAYLOAD);
 
     assertThat(group.deliverAppend(0, 3, group.createAppend(0, 0, 3))).isTrue();
     assertThat(group.getLog(3).getLastIndex()).isEqualTo(toIndex(3));

@@ -69,7 +69,7 @@ class ClusterConfigTest {
   void hasSafeDefaults() {
     assertThat(config.faultControl()).isFalse();
     assertThat(config.usesTls()).isFalse();
-    assertThat(parseConfig(TEXT.replace("localhost", "node1.example")).usesTls()).isTrue();
+    assertThat(parseConfig(TEXT.replace("localhost", "coordinator.example")).usesTls()).isTrue();
     assertThat(parseConfig(TEXT.replace("localhost", "127.0.0.1.example")).usesTls()).isTrue();
   }
 

@@ -2,7 +2,7 @@ package io.leglock.runtime.control;
 
 import static io.leglock.runtime.TestConfigs.parseConfig;
 import static io.leglock.runtime.control.SimulatedConfigCluster.ADMIN_TOKEN;
-import static io.leglock.runtime.control.SimulatedConfigCluster.NODE_COUNT;
+import static io.leglock.runtime.control.SimulatedConfigCluster.COORDINATOR_COUNT;
 import static io.leglock.runtime.control.SimulatedConfigCluster.SEED_CONFIG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,7 +37,7 @@ class ConfigReplicationTest {
       cluster = new SimulatedConfigCluster(seed);
       Map<Long, ClusterConfig> configsByRevision = new HashMap<>();
       TreeMap<Long, Long> revisionsByCompletionNs = new TreeMap<>(Map.of(0L, 0L));
-      int restoredNode = seed % NODE_COUNT;
+      int restoredNode = seed % COORDINATOR_COUNT;
       cluster.advanceTime(2_000);
       Disk backup = cluster.nodes[restoredNode].copyDisk();
       for (int step = 0; step < 12_000; step++) {
@@ -162,7 +162,7 @@ class ConfigReplicationTest {
 
   private void injectRandomEvent(int restoredNode, Disk backup) {
     int choice = cluster.random.nextInt(1_500);
-    int node = cluster.random.nextInt(NODE_COUNT);
+    int node = cluster.random.nextInt(COORDINATOR_COUNT);
     if (choice < 3) {
       Arrays.setAll(cluster.sides, unused -> cluster.random.nextInt(3) / 2);
     } else if (choice < 5) {

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /** The config actors of five nodes with three shards, on a seeded network and clock. */
 final class SimulatedConfigCluster {
-  static final int NODE_COUNT = 5;
+  static final int COORDINATOR_COUNT = 5;
   static final String ADMIN_TOKEN = "secret";
   static final ClusterConfig SEED_CONFIG =
       parseConfig(
@@ -38,7 +38,7 @@ final class SimulatedConfigCluster {
            tokens: [{name: operator, sha256: %s, accounts: [all], admin: true}]}
           """
               .formatted(
-                  IntStream.range(0, NODE_COUNT)
+                  IntStream.range(0, COORDINATOR_COUNT)
                       .mapToObj("{name: C%1$d, host: host%1$d, port: 1, httpPort: 2}"::formatted)
                       .collect(Collectors.joining(", ")),
                   AccessPolicy.hashToken(ADMIN_TOKEN)));
@@ -97,10 +97,10 @@ final class SimulatedConfigCluster {
     }
   }
 
-  final Node[] nodes = new Node[NODE_COUNT];
+  final Node[] nodes = new Node[COORDINATOR_COUNT];
 
   /** Only nodes with equal values reach each other. */
-  final int[] sides = new int[NODE_COUNT];
+  final int[] sides = new int[COORDINATOR_COUNT];
 
   /** What the nodes have sent to venues and clients. */
   final List<Message> externalMessages = new ArrayList<>();
@@ -111,7 +111,8 @@ final class SimulatedConfigCluster {
 
   SimulatedConfigCluster(long seed) {
     random = new Random(seed);
-    IntStream.range(0, NODE_COUNT).forEach(node -> startNode(node, Disk.ofFile(SEED_CONFIG)));
+    IntStream.range(0, COORDINATOR_COUNT)
+        .forEach(node -> startNode(node, Disk.ofFile(SEED_CONFIG)));
   }
 
   void startNode(int node, Disk disk) {
