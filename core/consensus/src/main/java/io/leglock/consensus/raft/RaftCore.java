@@ -187,12 +187,17 @@ final class RaftCore {
     votes.removeIfInt(voter -> voter != localNode);
   }
 
+  /** Returns whether a node other than {@code leader} is known to lead {@code leaderTerm}. */
+  boolean hasOtherLeader(int leader, int leaderTerm) {
+    return leaderTerm == term && leaderNode != NO_NODE && leaderNode != leader;
+  }
+
   /** Follows {@code leader}, or returns false if {@code leaderTerm} has ended. */
   boolean followLeader(int leader, int leaderTerm) {
     if (leaderTerm < term) {
       return false;
     }
-    if (leaderTerm == term && leaderNode != NO_NODE && leaderNode != leader) {
+    if (hasOtherLeader(leader, leaderTerm)) {
       throw new IllegalStateException(
           "nodes " + leaderNode + " and " + leader + " both lead term " + term);
     }

@@ -48,6 +48,9 @@ final class RaftReplica implements Replica {
   private boolean isStopped;
   private boolean isRemoved;
 
+  /** Describes two leaders of one term. The replica is then silent until its node restarts. */
+  private @Nullable String leaderConflict;
+
   RaftReplica(
       ConsensusContext context,
       int shard,
@@ -163,14 +166,10 @@ final class RaftReplica implements Replica {
             /* unverifiedVenues= */ List.of(),
             /* stop= */ null,
             List.of());
-    Set<Integer> lostNodes =
-        probe.isProbing()
-            ? probe.findUnrecoverableNodes(exchange.summarizeLog(), desiredNodes)
-            : Set.of();
-    return lostNodes.isEmpty()
+    String dataLoss = findDataLoss();
+    return dataLoss == null
         ? status
-        : status.withStop(
-            new ShardStop(ShardStop.Cause.DATA_LOST, WaitReasons.describeLostLogs(lostNodes)));
+        : status.withStop(new ShardStop(ShardStop.Cause.DATA_LOST, dataLoss));
   }
 
   /** Sends the new entries, and the replies whose records are now durable. */
@@ -192,7 +191,7 @@ final class RaftReplica implements Replica {
   }
 
   void onEnvelope(int node, Envelope envelope) {
-    if (isStopped) {
+    if (isStopped || leaderConflict != null) {
       return;
     }
     if (fence.detectRestart(node, envelope)) {
@@ -225,7 +224,7 @@ final class RaftReplica implements Replica {
   }
 
   void onTick() {
-    if (isStopped) {
+    if (isStopped || leaderConflict != null) {
       return;
     }
     Leadership current = getLeadership();
@@ -268,7 +267,7 @@ final class RaftReplica implements Replica {
     if (current != null) {
       current.poll();
     }
-    return election.poll(desiredNodes);
+    return leaderConflict == null ? election.poll(desiredNodes) : Actor.NO_DEADLINE;
   }
 
   void beginCheckpoint() {
@@ -353,8 +352,13 @@ final class RaftReplica implements Replica {
         : core.getCommitIndex();
   }
 
-  /** Follows {@code node}, or tells it that {@code term} has ended and returns false. */
+  /** Follows {@code node}, or returns false if {@code term} has ended or has another leader. */
   private boolean followLeader(int node, int term) {
+    if (core.hasOtherLeader(node, term)) {
+      leaderConflict = WaitReasons.describeTwoLeaders(core.getLeaderNode(), node, term);
+      core.becomeFollower(term);
+      return false;
+    }
     if (!core.followLeader(node, term)) {
       sender.send(node, new HeartbeatReply(core.getTerm(), 0, true));
       return false;
@@ -415,6 +419,15 @@ final class RaftReplica implements Replica {
       core.becomeFollower(Math.max(core.getTerm(), probe.getSeenTerm()));
       election.dropLeader(desiredNodes);
     }
+  }
+
+  private @Nullable String findDataLoss() {
+    if (leaderConflict != null || probe.isRecovered() || core.getLeaderNode() >= 0) {
+      return leaderConflict;
+    }
+    // A reply can show the loss after earlier replies, from old disks, have given a floor.
+    Set<Integer> lostNodes = probe.findUnrecoverableNodes(exchange.summarizeLog(), desiredNodes);
+    return lostNodes.isEmpty() ? null : WaitReasons.describeLostLogs(lostNodes);
   }
 
   private @Nullable String findWaitReason() {

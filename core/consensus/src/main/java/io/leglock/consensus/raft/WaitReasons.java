@@ -25,6 +25,11 @@ final class WaitReasons {
         + ", and no other replica is sure to have every committed entry";
   }
 
+  static String describeTwoLeaders(int leader, int otherLeader, int term) {
+    return "%s and %s both lead term %d, so a majority of the disks were restored or emptied"
+        .formatted(NameFormat.COORDINATOR.format(leader), NameFormat.COORDINATOR.format(otherLeader), term);
+  }
+
   static String describeNoLeader(Membership membership) {
     return "no leader; an election needs "
         + membership.getMajority()

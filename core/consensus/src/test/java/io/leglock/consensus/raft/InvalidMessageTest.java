@@ -1,5 +1,6 @@
 package io.leglock.consensus.raft;
 
+import io.leglock.consensus.raft.PeerMessage.Heartbeat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +36,20 @@ class InvalidMessageTest {
 
     assertThatThrownBy(() -> deliverPayload(payload))
         .hasMessageStartingWith("entry index " + entryAfterGap.index() + " is outside");
+  }
+
+  @Test
+  void secondLeaderOfATermStopsTheReplicaWithAReason() {
+    int term = cluster.getStatus(nodes.get(0)).term();
+    Heartbeat heartbeat = new Heartbeat(term, LogPosition.ORIGIN, 1);
+    byte[] payload = new Envelope(0, 0, Health.BEST, heartbeat).encodePayload();
+    nodes.subList(0, 2).forEach(node -> cluster.deliverPayload(nodes.get(2), node, payload));
+    cluster.runFor(2000);
+
+    assertThat(nodes).allMatch(node -> cluster.getStatus(node).leaderNode() < 0);
+    for (int node : nodes.subList(0, 2)) {
+      assertThat(cluster.getStatus(node).waitReason()).contains("DATA_LOST", "both lead term " + term);
+    }
   }
 
   private void deliverPayload(byte[] payload) {

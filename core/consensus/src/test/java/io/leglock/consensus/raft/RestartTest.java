@@ -96,6 +96,22 @@ class RestartTest {
     assertThat(cluster.getStatus(1).waitReason()).contains("DATA_LOST", "missing on C0");
   }
 
+  @Test
+  void replicaReportsALossThatItLearnsOfAfterItsProbe() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    int follower = nodes.get(2);
+    cluster.setFilter(
+        (sender, receiver, message) -> receiver == follower && !(message instanceof ProbeReply));
+    restartWithLostLog(cluster.getNode(follower));
+    cluster.runFor(500);
+    assertThat(cluster.getStatus(follower).waitReason()).startsWith("no leader");
+
+    nodes.subList(0, 2).forEach(node -> restartWithLostLog(cluster.getNode(node)));
+    assertNoProgress(cluster);
+    assertThat(cluster.getStatus(follower).waitReason()).contains("DATA_LOST");
+  }
+
   private static void restartWithLostLog(SimulatedNode node) {
     node.kill();
     node.eraseDisk();
