@@ -1,5 +1,6 @@
 package io.leglock.coordinator;
 
+import java.util.concurrent.TimeUnit;
 import static io.leglock.coordinator.ScriptedShard.CLIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -92,14 +93,32 @@ class TradeDateTest {
   @Test
   void refusesADateBeyondTheLimitUntilOneIsDropped() {
     for (int day = 0; day < 1_000; day++) {
+      setClock(DATE.plusDays(day));
       abortGroup("a", DATE.plusDays(day));
     }
+    setClock(DATE);
     script.submitGroup(createGroup("a", DATE.minusDays(1)));
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.DISK_FULL);
 
     changeDate(State.CLOSED, 0);
     changeDate(State.DROPPED, 1);
     abortGroup("a", DATE.minusDays(1));
+  }
+
+  @Test
+  void distantDatesCannotBlockTheDatesNearToday() {
+    setClock(DATE);
+    for (int day = 0; day < 500; day++) {
+      abortGroup("a", DATE.plusDays(100 + day));
+    }
+    script.electLeader().discardMessages();
+
+    script.submitGroup(createGroup("a", DATE.plusDays(8)));
+    script.submitGroup(createGroup("a", DATE.minusDays(8)));
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.DISK_FULL, ErrorCode.DISK_FULL);
+    for (int day : List.of(-7, 0, 7, 100)) {
+      abortGroup("b", DATE.plusDays(day));
+    }
   }
 
   @Test
@@ -133,6 +152,10 @@ class TradeDateTest {
 
   private static Group createGroup(String id, LocalDate date) {
     return ScriptedShard.createGroup(7, id).withTradeDate(date);
+  }
+
+  private void setClock(LocalDate date) {
+    script.unixTimeMs = TimeUnit.DAYS.toMillis(date.toEpochDay());
   }
 
   private void submitNeedingOutcome(String id) {

@@ -1,5 +1,6 @@
 package io.leglock.coordinator.leader;
 
+import java.util.concurrent.TimeUnit;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.Command;
@@ -18,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class TradeDateAdmission {
   /** Bounds the files of a shard, since clients choose the dates. */
-  static final int MAX_STORED_DATES = 1_000;
+  private static final int MAX_STORED_DATES = 1_000;
+
+  /** The part of that limit that only dates near the leader's clock can use. */
+  private static final int RESERVED_DATE_COUNT = 500;
+
+  private static final int MAX_NEAR_DISTANCE_DAYS = 7;
 
   private final ShardContext context;
   private final CommandLog log;
@@ -94,13 +100,21 @@ final class TradeDateAdmission {
           "tradeDate " + id.tradeDate() + " is being closed",
           "TRADE_DATE_CLOSING");
     }
-    if (storedEpochDays.size() >= MAX_STORED_DATES && !storedEpochDays.contains(epochDay)) {
-      return new Refusal(
-          ErrorCode.DISK_FULL,
-          "tradeDate %s is new, and the shard stores %d dates: an operator must drop one"
-              .formatted(id.tradeDate(), MAX_STORED_DATES),
-          "TRADE_DATE_LIMIT");
+    return storedEpochDays.contains(epochDay) ? null : checkNewDate(id);
+  }
+
+  /** Only one date a day becomes near, so no client can exhaust the reserve that others need. */
+  private @Nullable Refusal checkNewDate(GroupId id) {
+    long currentEpochDay = TimeUnit.MILLISECONDS.toDays(context.lane().getUnixTimeMs());
+    boolean isNear = Math.abs(id.epochDay() - currentEpochDay) <= MAX_NEAR_DISTANCE_DAYS;
+    if (storedEpochDays.size() < MAX_STORED_DATES - (isNear ? 0 : RESERVED_DATE_COUNT)) {
+      return null;
     }
-    return null;
+    String distance = isNear ? "" : " and over " + MAX_NEAR_DISTANCE_DAYS + " days from today";
+    return new Refusal(
+        ErrorCode.DISK_FULL,
+        "tradeDate %s is new%s, and the shard stores %d dates: an operator must drop some"
+            .formatted(id.tradeDate(), distance, storedEpochDays.size()),
+        "TRADE_DATE_LIMIT");
   }
 }
