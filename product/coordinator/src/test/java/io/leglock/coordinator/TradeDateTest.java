@@ -1,6 +1,5 @@
 package io.leglock.coordinator;
 
-import java.util.concurrent.TimeUnit;
 import static io.leglock.coordinator.ScriptedShard.CLIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +23,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

@@ -27,7 +27,10 @@ final class WaitReasons {
 
   static String describeTwoLeaders(int leader, int otherLeader, int term) {
     return "%s and %s both lead term %d, so a majority of the disks were restored or emptied"
-        .formatted(NameFormat.COORDINATOR.format(leader), NameFormat.COORDINATOR.format(otherLeader), term);
+        .formatted(
+            NameFormat.COORDINATOR.format(leader),
+            NameFormat.COORDINATOR.format(otherLeader),
+            term);
   }
 
   static String describeNoLeader(Membership membership) {

@@ -1,6 +1,5 @@
 package io.leglock.consensus.raft;
 
-import io.leglock.consensus.raft.PeerMessage.Heartbeat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.leglock.consensus.Health;
 import io.leglock.consensus.log.Entry;
 import io.leglock.consensus.log.LogPosition;
 import io.leglock.consensus.raft.PeerMessage.Append;
+import io.leglock.consensus.raft.PeerMessage.Heartbeat;
 import io.leglock.protocol.cluster.ShardStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,7 +48,8 @@ class InvalidMessageTest {
 
     assertThat(nodes).allMatch(node -> cluster.getStatus(node).leaderNode() < 0);
     for (int node : nodes.subList(0, 2)) {
-      assertThat(cluster.getStatus(node).waitReason()).contains("DATA_LOST", "both lead term " + term);
+      assertThat(cluster.getStatus(node).waitReason())
+          .contains("DATA_LOST", "both lead term " + term);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.leglock.coordinator.leader;
 
-import java.util.concurrent.TimeUnit;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.Command;
@@ -10,6 +9,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.TradeDateReply;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;

@@ -18,7 +18,7 @@ import java.util.Set;
 final class StartedGroupRules {
   /** These refusals precede the lookup of the ID. */
   private static final Set<String> ERRORS_WITHOUT_LOOKUP =
-      Set.of("INVALID", "UNAUTHENTICATED", "FORBIDDEN", "TRADE_DATE_DROPPED");
+      Set.of("INVALID", "UNAUTHENTICATED", "FORBIDDEN");
 
   private final LockDeadlines deadlines;
   private final FaultPeriods faults;
@@ -79,6 +79,7 @@ final class StartedGroupRules {
         && isSentAfterStart(group, request)
         && request.legs().equals(legs)
         && !ERRORS_WITHOUT_LOOKUP.contains(request.reason())
+        && !(request.key().tradeDate() != null && request.reason().equals("TRADE_DATE_DROPPED"))
         && !faults.affectsShard(shard, request.sentMicros(), request.answeredMicros())) {
       findings.add(
           Rule.RESUBMISSION_REFUSED,

@@ -89,10 +89,14 @@ public final class History {
             group.key != null
                 && (group.outcome == null
                     || (group.outcome.isCommitted()
-                        && !mayBeDropped(group)
-                        && !group.venues.stream()
-                            .allMatch(
-                                venue -> group.ledgerStates.get(venue) == LockEvent.EXECUTED))));
+                        && !group.venues.stream().allMatch(venue -> hasExecuted(group, venue)))));
+  }
+
+  /** No shard restores the execution of a dropped trade date to a replaced disk. */
+  private boolean hasExecuted(GroupHistory group, int venue) {
+    return mayBeDropped(group)
+        ? group.executingVenues.contains(venue)
+        : group.ledgerStates.get(venue) == LockEvent.EXECUTED;
   }
 
   boolean mayBeDropped(GroupHistory group) {
