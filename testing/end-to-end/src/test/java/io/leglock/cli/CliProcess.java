@@ -1,4 +1,5 @@
 package io.leglock.cli;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.runtime.ServerRunner;
 import java.io.BufferedReader;
@@ -63,5 +64,10 @@ final class CliProcess {
 
   private static String readText(BufferedReader reader) {
     return reader.lines().collect(Collectors.joining("\n"));
+  }
+
+  static void sendSignal(String signal, long pid) {
+    ProcessBuilder kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid);
+    assertThat(runProcess(kill).exitCode()).isZero();
   }
 }

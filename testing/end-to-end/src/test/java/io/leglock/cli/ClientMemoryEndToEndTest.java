@@ -56,29 +56,39 @@ class ClientMemoryEndToEndTest {
                 + token
                 + "\r\nContent-Length: 64000\r\n\r\n";
         sendWithoutReading(
-            address,
-            64,
+openChannels(address, 64),
             200,
             head + "%-64000s".formatted(GROUP.replace("BUY", "x".repeat(60_000))));
-        sendWithoutReading(address, 1_500, 1, head + " ".repeat(63_999));
+        sendWithoutReading(openChannels(address, 1_500), 1, head + " ".repeat(63_999));
         waitUntilCommitted(gateway, address, cluster.directory.readAdminToken());
-        assertThat(logFile).content().doesNotContain("OutOfMemoryError");
+        // After a pause, one iteration of each event loop reads all of its connections.
+        List<SocketChannel> accepted = openChannels(address, 3_000);
+        waitUntilCommitted(gateway, address, cluster.directory.readAdminToken());
+        CliProcess.sendSignal("STOP", gateway.pid());
+        sendWithoutReading(accepted, 1, head + " ".repeat(63_999));
+        CliProcess.sendSignal("CONT", gateway.pid());
+        waitUntilCommitted(gateway, address, cluster.directory.readAdminToken());
       } finally {
         gateway.destroyForcibly().onExit().join();
         CloseHelper.closeAll(channels);
+        assertThat(logFile).content().doesNotContain("OutOfMemoryError");
       }
     }
   }
 
-  /** Writes {@code text} repeatedly to each new connection, until none accepts a byte for 1 s. */
-  private void sendWithoutReading(
-      InetSocketAddress address, int connectionCount, int repeatCount, String text)
+  private List<SocketChannel> openChannels(InetSocketAddress address, int count) throws IOException {
+    for (int index = 0; index < count; index++) {
+      channels.add(SocketChannel.open(address));
+    }
+    return List.copyOf(channels.subList(channels.size() - count, channels.size()));
+  }
+
+  /** Writes {@code text} repeatedly to each of {@code targets}, until none accepts a byte for 1 s. */
+  private static void sendWithoutReading(List<SocketChannel> targets, int repeatCount, String text)
       throws IOException {
     byte[] requests = text.repeat(repeatCount).getBytes(UTF_8);
     try (Selector selector = Selector.open()) {
-      for (int index = 0; index < connectionCount; index++) {
-        SocketChannel channel = SocketChannel.open(address);
-        channels.add(channel);
+      for (SocketChannel channel : targets) {
         channel
             .configureBlocking(false)
             .register(selector, SelectionKey.OP_WRITE, ByteBuffer.wrap(requests));

@@ -74,14 +74,14 @@ class KillSwitchEndToEndTest {
 
   @Test
   void deleteAtAPausedGatewayDoesNotUndoALaterOn() throws Exception {
-    String pid = cluster.fetchStatus().at("/processes/2/pid").asText();
-    sendSignal("STOP", pid);
+    long pid = cluster.fetchStatus().at("/processes/2/pid").asLong();
+    CliProcess.sendSignal("STOP", pid);
     try (Socket earlierOff = sendText("C2", formatRequest("DELETE", PATH, ""))) {
       cluster.runCommand("kill-switch on");
-      sendSignal("CONT", pid);
+      CliProcess.sendSignal("CONT", pid);
       assertThat(readToEnd(earlierOff)).contains("CONFLICT");
     } finally {
-      sendSignal("CONT", pid);
+      CliProcess.sendSignal("CONT", pid);
     }
     assertHalted("paused");
   }
@@ -122,13 +122,6 @@ class KillSwitchEndToEndTest {
 
   private static void assertHalted(String id) throws IOException {
     assertThat(exchangeText(formatSubmission(id))).contains("HALTED");
-  }
-
-  private static void sendSignal(String signal, String pid) {
-    assertThat(
-            CliProcess.runProcess(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid))
-                .exitCode())
-        .isZero();
   }
 
   private static String formatSubmission(String id) {
