@@ -1,21 +1,24 @@
 package io.leglock.client;
+import io.leglock.protocol.message.client.Halt;
 
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.HaltRequest;
 
-/** Sets one shard's kill switch. Every attempt carries the time of the original call. */
+/** Reads or sets one shard's kill switch. Every attempt carries the time of the original call. */
 final class KillSwitchRequest extends ClusterRequest {
   private static final int MAX_CLOCK_RESAMPLES = 4;
 
+  private final HaltRequest.Action action;
   private int conflictCount;
 
-  KillSwitchRequest(int shard, int account, boolean halted, long issuedNs, long resultDeadlineNs) {
+  KillSwitchRequest(int shard, HaltRequest.Action action, Halt halt, long issuedNs, long resultDeadlineNs) {
     super(
         shard,
         (attemptId, link) ->
             new HaltRequest(
-                attemptId, shard, account, halted, link.clock.toNodeDeadlineNs(issuedNs)),
+                attemptId, shard, action, halt, link.clock.toNodeDeadlineNs(issuedNs)),
         resultDeadlineNs);
+this.action = action;
   }
 
   /** A loose bound on the leader's clock can date an "off" before the "on" that preceded it. */
@@ -32,6 +35,6 @@ final class KillSwitchRequest extends ClusterRequest {
 
   @Override
   boolean hasSideEffects() {
-    return true;
+return action != HaltRequest.Action.READ;
   }
 }

@@ -1,5 +1,3 @@
-package io.leglock.client;
-
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.cluster.TradeDateChange;
@@ -13,6 +11,8 @@ import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
@@ -33,6 +33,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
+package io.leglock.client;
 /**
  * A thread-safe, asynchronous client of one cluster. It connects in the background, pipelines
  * requests, routes them to shard leaders and retries them under the same group ID.
@@ -189,19 +190,48 @@ public final class LeglockClient implements AutoCloseable {
               ErrorCode.INVALID,
               "the request's age " + age + " is outside 0 to " + ClientSettings.MAX_TIMEOUT));
     }
-    if (account < ALL_ACCOUNTS || account == Integer.MAX_VALUE) {
-      return CompletableFuture.failedFuture(
-          new RequestFailedException(
-              ErrorCode.INVALID, "account " + account + " is not an account index"));
-    }
-    return getTopology()
+    return halted
+        ? haltTrading(account).thenAccept(halt -> {})
+        : sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs).thenAccept(halts -> {});
+  }
+
+  /** Like {@code setHalted(account, true)}, and returns the argument for {@link #liftHalt}. */
+  public CompletableFuture<Halt> haltTrading(int account) {
+    return sendHaltRequest(HaltRequest.Action.ON, new Halt(account, 0), 0)
         .thenCompose(
-            topology ->
-                askAllShards(
-                    topology,
-                    (shard, deadlineNs) ->
-                        new KillSwitchRequest(shard, account, halted, issuedNs, deadlineNs)))
-        .thenAccept(replies -> {});
+            halts -> {
+              Halt halt = halts.findLatest(account).orElse(new Halt(account, 0));
+              // Once every shard has this ID, each gives a later halt a higher one.
+              return halts.isOnEveryShard(halt)
+                  ? CompletableFuture.completedFuture(halt)
+                  : sendHaltRequest(HaltRequest.Action.ON_WITH_ID, halt, 0).thenApply(unused -> halt);
+            });
+  }
+
+  /** Reads the kill switches that are on at any shard. It needs an admin token. */
+  public CompletableFuture<List<Halt>> listHalts() {
+    return readHalts().thenApply(ShardHalts::listLatest);
+  }
+
+  /**
+   * Turns the switch of {@code halt} off, or fails with CONFLICT if it is on with another ID. Repeating
+   * the call, from any process and at any time, never undoes a later halt.
+   */
+  public CompletableFuture<Void> liftHalt(Halt halt) {
+    return readHalts()
+        .thenCompose(
+            halts -> {
+              Halt latest = halts.findLatest(halt.account()).orElse(null);
+              if (latest == null) {
+                return CompletableFuture.completedFuture(halts);
+              } else if (!latest.equals(halt)) {
+                throw new RequestFailedException(
+                    ErrorCode.CONFLICT,
+                    "the kill switch stays on: its haltId is %d, not %d".formatted(latest.haltId(), halt.haltId()));
+              }
+              return sendHaltRequest(HaltRequest.Action.OFF_BY_ID, halt, 0);
+            })
+        .thenAccept(halts -> {});
   }
 
   /** Reads the state and the outcome count of every trade date. */
@@ -284,6 +314,25 @@ public final class LeglockClient implements AutoCloseable {
                         ClusterRequest.forTradeDates(
                             shard, changeByShard.apply(shard), deadlineNs)))
         .thenApply(TradeDateList::new);
+  }
+
+  private CompletableFuture<ShardHalts> readHalts() {
+    return sendHaltRequest(HaltRequest.Action.READ, new Halt(ALL_ACCOUNTS, 0), 0);
+  }
+
+  private CompletableFuture<ShardHalts> sendHaltRequest(HaltRequest.Action action, Halt halt, long issuedNs) {
+    if (halt.account() < ALL_ACCOUNTS || halt.account() == Integer.MAX_VALUE) {
+      return CompletableFuture.failedFuture(
+          new RequestFailedException(
+              ErrorCode.INVALID, "account " + halt.account() + " is not an account index"));
+    }
+    return getTopology()
+        .thenCompose(
+            topology ->
+                askAllShards(
+                    topology,
+                    (shard, deadlineNs) -> new KillSwitchRequest(shard, action, halt, issuedNs, deadlineNs)))
+        .thenApply(ShardHalts::new);
   }
 
   private boolean acquireGroupPermit(long timeoutNs) {

@@ -1,4 +1,5 @@
 package io.leglock.client;
+import io.leglock.protocol.message.client.Halt;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
@@ -50,6 +51,7 @@ import java.util.concurrent.Semaphore;
  */
 public final class FakeCoordinator implements Actor, AutoCloseable {
   public static final String TOKEN = "token";
+  public static final long HALT_ID = 5;
   static final String HELD_ID = "hold";
   private static final int SHARD_COUNT = 3;
   private static final int FEED_PAGE_SIZE = 4;
@@ -135,7 +137,8 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
     }
     if (request instanceof HaltRequest halt) {
       haltRequests.add(halt);
-      return new HaltReply(requestId);
+      int account = halt.halt().account();
+      return new HaltReply(requestId, List.of(new Halt(account, HALT_ID)));
     }
     if (request instanceof StatusQuery query && groups.containsKey(query.id())) {
       FinalGroup finalGroup = finalGroups.get(query.id());

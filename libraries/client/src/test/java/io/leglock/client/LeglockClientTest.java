@@ -1,4 +1,5 @@
 package io.leglock.client;
+import io.leglock.protocol.message.client.HaltRequest;
 
 import static io.leglock.client.ClientFixture.COMMIT;
 import static io.leglock.client.ClientFixture.createGroup;
@@ -64,7 +65,7 @@ class LeglockClientTest {
           .isEqualTo(ErrorCode.OVERLOADED);
       client.setHalted(LeglockClient.ALL_ACCOUNTS, true).get();
       assertThat(coordinator.haltRequests)
-          .allMatch(halt -> halt.halted() && halt.account() == LeglockClient.ALL_ACCOUNTS);
+          .allMatch(halt -> halt.action() == HaltRequest.Action.ON && halt.halt().account() == LeglockClient.ALL_ACCOUNTS);
       // An attempt that times out is retried under the sequence number of its request.
       Map<Long, Integer> shardsBySequence = new HashMap<>();
       coordinator.haltRequests.forEach(

@@ -1,4 +1,5 @@
 package io.leglock.coordinator;
+import io.leglock.protocol.message.client.Halt;
 
 import static io.leglock.coordinator.ScriptedShard.CLIENT;
 import static io.leglock.coordinator.ScriptedShard.createGroup;
@@ -152,29 +153,47 @@ class AdmissionTest {
   @Test
   void earlierOffNeverUndoesLaterOnEvenAfterALeaderChange() {
     ScriptedShard script = new ScriptedShard().electLeader();
-    HaltRequest earlierOff = new HaltRequest(1, 0, 1, false, script.lane.getNowNs());
-    script.shard.setHalted(script.createRequester(), new HaltRequest(2, 0, 1, true, 0));
+    HaltRequest earlierOff = new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), script.lane.getNowNs());
+    script.shard.setHalted(script.createRequester(), new HaltRequest(2, 0, HaltRequest.Action.ON, new Halt(1, 0), 0));
     script.shard.setHalted(script.createRequester(), earlierOff);
     script.submitGroup(createGroup(1, "before-apply"));
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT, ErrorCode.HALTED);
     script.commitLog();
-    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(2));
+    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(2, List.of(new Halt(1, 1))));
 
     script.electLeader();
     script.shard.setHalted(script.createRequester(), earlierOff);
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT);
     script.shard.setHalted(
-        script.createRequester(), new HaltRequest(3, 0, 1, false, script.lane.getNowNs() + 1));
+        script.createRequester(), new HaltRequest(3, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), script.lane.getNowNs() + 1));
     script.commitLog();
-    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(3));
+    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(3, List.of()));
+  }
+
+  @Test
+  void offByIdLeavesLaterHaltDespiteDelayedOnAndLeaderChange() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    HaltRequest earlierOn = new HaltRequest(1, 0, HaltRequest.Action.ON_WITH_ID, new Halt(1, 7), 0);
+    HaltRequest earlierOff = new HaltRequest(2, 0, HaltRequest.Action.OFF_BY_ID, new Halt(1, 7), Long.MAX_VALUE);
+    script.shard.setHalted(script.createRequester(), earlierOn);
+    script.shard.setHalted(script.createRequester(), earlierOff);
+    script.commitLog();
+    assertThat(script.takeMessages(CLIENT)).endsWith(new HaltReply(2, List.of()));
+
+    script.electLeader();
+    script.shard.setHalted(script.createRequester(), new HaltRequest(3, 0, HaltRequest.Action.ON, new Halt(1, 0), 0));
+    script.shard.setHalted(script.createRequester(), earlierOn);
+    script.shard.setHalted(script.createRequester(), earlierOff);
+    script.submitGroup(createGroup(1, "a"));
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT, ErrorCode.HALTED);
   }
 
   @Test
   void killSwitchSurvivesALeaderChange() {
     ScriptedShard script = new ScriptedShard().electLeader();
-    script.shard.setHalted(script.createRequester(), new HaltRequest(1, 0, 1, true, 0));
+    script.shard.setHalted(script.createRequester(), new HaltRequest(1, 0, HaltRequest.Action.ON, new Halt(1, 0), 0));
     script.commitLog();
-    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(1));
+    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(1, List.of(new Halt(1, 1))));
 
     script.electLeader();
     script.submitGroup(createGroup(1, "a"));

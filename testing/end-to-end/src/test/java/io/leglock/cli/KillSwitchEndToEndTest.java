@@ -74,9 +74,10 @@ class KillSwitchEndToEndTest {
 
   @Test
   void deleteAtAPausedGatewayDoesNotUndoALaterOn() throws Exception {
+    String delete = formatDelete(putHalt());
     long pid = cluster.fetchStatus().at("/processes/2/pid").asLong();
     CliProcess.sendSignal("STOP", pid);
-    try (Socket earlierOff = sendText("C2", formatRequest("DELETE", PATH, ""))) {
+    try (Socket earlierOff = sendText("C2", delete)) {
       cluster.runCommand("kill-switch on");
       CliProcess.sendSignal("CONT", pid);
       assertThat(readToEnd(earlierOff)).contains("CONFLICT");
@@ -87,15 +88,19 @@ class KillSwitchEndToEndTest {
   }
 
   @Test
-  void callerRetryWithIssuedAtDoesNotUndoALaterOn() throws IOException {
-    String put = formatRequest("PUT", PATH, "");
-    assertThat(exchangeText(put)).startsWith("HTTP/1.1 200");
-    String delete = formatRequest("DELETE", PATH + "?issuedAt=" + Instant.now(), "");
-    assertThat(exchangeText(put)).startsWith("HTTP/1.1 200");
+  void resentDeleteDoesNotUndoALaterOn() throws IOException {
+    String delete = formatDelete(putHalt());
+    assertThat(exchangeText(delete)).startsWith("HTTP/1.1 200");
+    assertThat(exchangeText(delete)).startsWith("HTTP/1.1 200");
+    long haltId = putHalt();
     assertThat(exchangeText(delete)).contains("CONFLICT");
-    assertThat(exchangeText(formatRequest("DELETE", PATH + "?issuedAt=noon", "")))
-        .contains("INVALID", "noon");
+    assertThat(exchangeText(formatDelete(haltId + 1))).contains("CONFLICT");
+    assertThat(exchangeText(formatRequest("DELETE", PATH, ""))).contains("INVALID", "haltId is missing");
+    assertThat(exchangeText(formatRequest("DELETE", PATH + "?haltId=noon", ""))).contains("INVALID", "noon");
     assertHalted("retried");
+    assertThat(exchangeText(formatRequest("GET", PATH, "")))
+        .contains("[{\"account\":null,\"halted\":true,\"haltId\":" + haltId + "}]");
+    assertThat(exchangeText(formatDelete(haltId) + formatRequest("GET", PATH, ""))).contains("{\"halts\":[]}");
   }
 
   @Test
@@ -118,6 +123,16 @@ class KillSwitchEndToEndTest {
       Files.writeString(configFile, validText);
     }
     assertHalted("typo");
+  }
+
+  private static long putHalt() throws IOException {
+    String response = exchangeText(formatRequest("PUT", PATH, ""));
+    assertThat(response).startsWith("HTTP/1.1 200");
+    return CliCluster.JSON.readTree(response.substring(response.indexOf('{'))).get("haltId").asLong();
+  }
+
+  private static String formatDelete(long haltId) {
+    return formatRequest("DELETE", PATH + "?haltId=" + haltId, "");
   }
 
   private static void assertHalted(String id) throws IOException {

@@ -12,15 +12,11 @@ public final class ApiRequest {
   public final QueryStringDecoder uri;
   public final byte[] body;
 
-  /** The earliest {@link System#nanoTime} at which the request can have reached the socket. */
-  public final long arrivalNs;
-
-  ApiRequest(Grant grant, String token, QueryStringDecoder uri, byte[] body, long arrivalNs) {
+  ApiRequest(Grant grant, String token, QueryStringDecoder uri, byte[] body) {
     this.grant = grant;
     this.token = token;
     this.uri = uri;
     this.body = body;
-    this.arrivalNs = arrivalNs;
   }
 
   /** Rejects other parameters: a misspelled {@code account} must not halt every account. */

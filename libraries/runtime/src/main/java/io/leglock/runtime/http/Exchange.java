@@ -26,7 +26,6 @@ final class Exchange {
   private final int fixedBytes;
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
   private final boolean headOnly;
-  private final long arrivalNs;
   private final RequestRouter router;
   private final AccessPolicy matchedPolicy;
   private RequestRouter.Match match;
@@ -35,8 +34,7 @@ final class Exchange {
   private boolean complete;
   private @Nullable CompletableFuture<ApiResponse> response;
 
-  Exchange(HttpRequest head, RequestRouter router, long arrivalNs) {
-    this.arrivalNs = arrivalNs;
+  Exchange(HttpRequest head, RequestRouter router) {
     fixedBytes = BASE_BYTES + BYTES_PER_URI_CHARACTER * head.uri().length();
     headOnly = head.method().equals(HttpMethod.HEAD);
     this.router = router;
@@ -100,7 +98,7 @@ final class Exchange {
   void startHandler(Runnable onAnswered) {
     if (complete && response == null) {
       response =
-          router.refreshMatch(match, matchedPolicy).startHandler(body.toByteArray(), arrivalNs);
+          router.refreshMatch(match, matchedPolicy).startHandler(body.toByteArray());
       body = new ByteArrayOutputStream(0);
       var unused = response.thenRun(onAnswered);
     }

@@ -31,11 +31,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_PIPELINED_REQUESTS = 1_024;
   private static final int MAX_PIPELINED_BYTES = 4 << 20;
 
-  /** A connection that is read and idle for this long has no input left from a pause. */
-  private static final long DRAIN_TIME_NS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  private static final long NOT_PAUSED = Long.MAX_VALUE;
-
   private final Queue<Exchange> exchanges = new ArrayDeque<>();
   private final AtomicBoolean writeScheduled = new AtomicBoolean();
   private final SocketChannel channel;
@@ -43,7 +38,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final ClientQuotas.ConnectionUsage usage;
   private final RequestRouter router;
   private final Metrics metrics;
-  private final InputDelay inputDelay;
   private final long idleTimeoutNs;
 
   /** The last of {@code exchanges}, while its request is incomplete. */
@@ -56,7 +50,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Exchange lastBarrier;
 
   private long exchangeBytes;
-  private long firstPauseNs = NOT_PAUSED;
   private boolean discardingInput;
   private boolean inputEnded;
   private ChannelFuture lastWrite;
@@ -68,14 +61,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       ClientQuotas.ConnectionUsage usage,
       RequestRouter router,
       Metrics metrics,
-      InputDelay inputDelay,
       Duration idleTimeout) {
     this.channel = channel;
     this.decoder = decoder;
     this.usage = usage;
     this.router = router;
     this.metrics = metrics;
-    this.inputDelay = inputDelay;
     this.idleTimeoutNs = idleTimeout.toNanos();
     this.lastWrite = channel.newSucceededFuture();
   }
@@ -96,7 +87,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     if (part instanceof HttpRequest head && !discardingInput) {
-      partialExchange = new Exchange(head, router, estimateArrivalNs());
+      partialExchange = new Exchange(head, router);
       exchanges.add(partialExchange);
       exchangeBytes += partialExchange.getHeldBytes();
       String tokenName = partialExchange.findTokenName();
@@ -212,19 +203,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         exchanges.size() < MAX_PIPELINED_REQUESTS
             && sequentialRequestCount <= 1
             && !(awaitsResponse && holdsTooMuch);
-    if (!hasCapacity) {
-      firstPauseNs = Math.min(firstPauseNs, System.nanoTime());
-    }
     channel.config().setAutoRead(hasCapacity);
-  }
-
-  /** Counts the time that a request may have waited in the socket, in a stall or a pause. */
-  private long estimateArrivalNs() {
-    long arrivalNs = System.nanoTime() - inputDelay.getMaxDelayNs();
-    if (exchanges.isEmpty() && arrivalNs - lastProgressNs > DRAIN_TIME_NS) {
-      firstPauseNs = NOT_PAUSED;
-    }
-    return Math.min(arrivalNs, firstPauseNs);
   }
 
   /** Part of a request is not progress, so one timer covers idle, slow and non-reading clients. */

@@ -83,7 +83,6 @@ public final class HttpServer implements AutoCloseable {
                       usage,
                       router,
                       node.metrics(),
-                      inputDelay,
                       settings.idleTimeout()));
         });
   }

@@ -26,11 +26,11 @@ final class RequestRouter {
     }
 
     /** Starts the handler. The result always completes normally. */
-    CompletableFuture<ApiResponse> startHandler(byte[] body, long arrivalNs) {
+    CompletableFuture<ApiResponse> startHandler(byte[] body) {
       CompletableFuture<ApiResponse> response;
       try {
         response =
-            route.handler().handleRequest(new ApiRequest(grant, token, uri, body, arrivalNs));
+            route.handler().handleRequest(new ApiRequest(grant, token, uri, body));
       } catch (RuntimeException e) {
         response = CompletableFuture.failedFuture(e);
       }

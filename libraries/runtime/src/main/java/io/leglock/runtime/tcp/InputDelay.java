@@ -37,12 +37,6 @@ public final class InputDelay {
     return stallNs == 0 ? timeout : Duration.ofNanos(Math.max(0, timeout.toNanos() - stallNs));
   }
 
-  /** Returns the longest that input can have waited in a detected stall, or 0 without one. */
-  public long getMaxDelayNs() {
-    long stallNs = measureStallNs();
-    return stallNs == 0 ? 0 : stallNs + INTERVAL_NS;
-  }
-
   /** Every loop counts, since one accepts for all. */
   private long measureStallNs() {
     long nowNs = System.nanoTime();

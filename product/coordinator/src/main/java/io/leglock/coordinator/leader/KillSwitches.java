@@ -1,4 +1,5 @@
 package io.leglock.coordinator.leader;
+import io.leglock.protocol.message.client.Halt;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
@@ -11,49 +12,69 @@ import io.leglock.protocol.message.client.HaltRequest;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * A leader's view of the kill switches, as of the end of its log. It orders an "off" by when it was
- * issued, not by when it arrives, so a delayed or retried one cannot undo a later "on".
+ * A leader's view of the kill switches, as of the end of its log. An "off" identifies the halt that
+ * it lifts, so a delayed or retried one cannot undo a later "on".
  */
 final class KillSwitches {
   private final LaneContext lane;
+  private final ShardState state;
   private final CommandLog log;
+  private final Int2ObjectHashMap<ActiveHalt> haltByAccount = new Int2ObjectHashMap<>();
+  private long lastHaltId;
 
-  /** For each switch that is on, an upper bound on when it was last turned on. */
-  private final Int2ObjectHashMap<Long> haltedNsByAccount = new Int2ObjectHashMap<>();
+  /** {@code haltedNs} is an upper bound on when the switch was last turned on. */
+  private record ActiveHalt(long haltId, long haltedNs) {
+    boolean isLiftedBy(HaltRequest request) {
+      return request.action() == HaltRequest.Action.OFF_BY_ID
+          ? haltId <= request.halt().haltId()
+          : haltedNs < request.issuedNs();
+    }
+  }
 
   KillSwitches(ShardContext context, CommandLog log) {
     this.lane = context.lane();
+    this.state = context.state();
     this.log = log;
-    Long lastHaltNs = context.state().timestampLastHalt(lane.getNowNs());
-    context
-        .state()
-        .listHaltedAccounts()
-        .forEach(account -> haltedNsByAccount.put(account, lastHaltNs));
+    lastHaltId = state.getLastHaltId();
+    long lastHaltNs = state.timestampLastHalt(lane.getNowNs());
+    for (Halt halt : state.listHalts()) {
+      haltByAccount.put(halt.account(), new ActiveHalt(halt.haltId(), lastHaltNs));
+    }
   }
 
   boolean isHalted(int account) {
-    return haltedNsByAccount.containsKey(ShardState.ALL_ACCOUNTS)
-        || haltedNsByAccount.containsKey(account);
+    return haltByAccount.containsKey(ShardState.ALL_ACCOUNTS) || haltByAccount.containsKey(account);
   }
 
-  /** Logs a change of a switch, and replies once it is applied. */
+  /** Logs any change of a switch, and replies once it is applied. */
   void setHalted(Requester requester, HaltRequest request) {
     if (!log.hasCallbackCapacity()) {
       requester.sendError(ErrorCode.OVERLOADED, "the shard's log is full");
       return;
     }
-    Long haltedNs = haltedNsByAccount.get(request.account());
-    if (request.halted()) {
-      haltedNsByAccount.put(request.account(), Long.valueOf(lane.getNowNs()));
-    } else if (haltedNs == null || haltedNs < request.issuedNs()) {
-      haltedNsByAccount.remove(request.account());
-    } else {
-      requester.sendError(
-          ErrorCode.CONFLICT,
-          "the kill switch stays on: since this request was issued, the switch was turned on or the shard's leader restarted");
-      return;
+    int account = request.halt().account();
+    ActiveHalt active = haltByAccount.get(account);
+    switch (request.action()) {
+      case READ -> {}
+      case ON -> addHalt(account, lastHaltId + 1);
+      case ON_WITH_ID -> addHalt(account, Math.max(request.halt().haltId(), active == null ? 0 : active.haltId()));
+      case OFF_BY_ID, OFF_BY_TIME -> {
+        if (active != null && !active.isLiftedBy(request)) {
+          requester.sendError(
+              ErrorCode.CONFLICT,
+              "the kill switch stays on, with haltId %d, which may be later than this request".formatted(active.haltId()));
+          return;
+        }
+        haltByAccount.remove(account);
+        log.append(new Command.SetHalted(account, false, 0));
+      }
     }
-    log.append(new Command.SetHalted(request.account(), request.halted()));
-    log.runAfterApply(() -> requester.sendReply(new HaltReply(request.requestId())));
+    log.runAfterApply(() -> requester.sendReply(new HaltReply(request.requestId(), state.listHalts())));
+  }
+
+  private void addHalt(int account, long haltId) {
+    lastHaltId = Math.max(lastHaltId, haltId);
+    haltByAccount.put(account, new ActiveHalt(haltId, lane.getNowNs()));
+    log.append(new Command.SetHalted(account, true, haltId));
   }
 }

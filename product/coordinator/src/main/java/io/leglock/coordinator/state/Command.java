@@ -43,7 +43,8 @@ public sealed interface Command extends Encodable {
       case Settle.CODE -> new Settle(in.readLong());
       case JoinBallot.CODE ->
           new JoinBallot(in.readLong(), Ballot.decode(in), in.readNullable(Verdict::decode));
-      case SetHalted.CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean());
+      case SetHalted.VERSION_1_CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean(), 0);
+      case SetHalted.CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean(), in.readLong());
       case SetStop.CODE -> new SetStop(in.readNullable(ShardStop::decode));
       case StartTerm.CODE -> new StartTerm(in.readList(ShardProgress::decode));
       case VerifyVenue.CODE -> new VerifyVenue(in.readInt());
@@ -197,17 +198,18 @@ public sealed interface Command extends Encodable {
   }
 
   /** Sets the kill switch of {@code account}, or of {@link ShardState#ALL_ACCOUNTS}. */
-  record SetHalted(int account, boolean halted) implements Command {
-    private static final int CODE = 6;
+  record SetHalted(int account, boolean halted, long haltId) implements Command {
+    private static final int VERSION_1_CODE = 6;
+    private static final int CODE = 12;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.setHalted(account, halted);
+      state.setHalted(account, halted, haltId);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.writeInt(CODE).writeOptionalIndex(account).writeBoolean(halted);
+      out.writeInt(CODE).writeOptionalIndex(account).writeBoolean(halted).writeLong(haltId);
     }
   }
 

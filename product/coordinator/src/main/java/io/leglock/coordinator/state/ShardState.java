@@ -1,5 +1,3 @@
-package io.leglock.coordinator.state;
-
 import io.leglock.coordinator.state.OpenGroup.Phase;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.TradeDateChange;
@@ -16,6 +14,7 @@ import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
@@ -26,9 +25,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
+package io.leglock.coordinator.state;
 /**
  * What every replica of a shard derives from the log: the open groups and the archived outcomes.
  */
@@ -44,7 +45,8 @@ public final class ShardState {
   private final Metrics metrics;
   private final GroupPrefetcher prefetcher = new GroupPrefetcher();
   private SequenceMap<OpenGroup> openGroups = new SequenceMap<>();
-  private final IntHashSet haltedAccounts = new IntHashSet();
+  private final SortedMap<Integer, Halt> haltByAccount = new TreeMap<>();
+  private long lastHaltId;
   private @Nullable Long lastHaltNs;
   private long[] replayEndByVenue = new long[0];
   private long nextSequence;
@@ -144,12 +146,13 @@ public final class ShardState {
     }
   }
 
-  void setHalted(int account, boolean halted) {
+  void setHalted(int account, boolean halted, long haltId) {
     if (halted) {
-      haltedAccounts.add(account);
+      haltByAccount.put(account, new Halt(account, haltId));
+lastHaltId = Math.max(lastHaltId, haltId);
       lastHaltNs = null;
     } else {
-      haltedAccounts.remove(account);
+      haltByAccount.remove(account);
     }
   }
 
@@ -263,9 +266,12 @@ public final class ShardState {
     return nextSequence;
   }
 
-  /** Returns the accounts whose own switch is on, and {@link #ALL_ACCOUNTS} if that one is. */
-  public List<Integer> listHaltedAccounts() {
-    return List.copyOf(haltedAccounts);
+  public List<Halt> listHalts() {
+    return List.copyOf(haltByAccount.values());
+  }
+
+  public long getLastHaltId() {
+    return lastHaltId;
   }
 
   /**
@@ -280,15 +286,15 @@ public final class ShardState {
   }
 
   public int getKillSwitchCount() {
-    return haltedAccounts.size();
+    return haltByAccount.size();
   }
 
   /** Encodes everything except the archive, of which the snapshot stores only the sizes. */
   public byte[] encodeSnapshot() {
     Encoder out = new Encoder().write(SNAPSHOT_FORMAT).writeLong(outcomeCount).write(tradeDates);
     out.writeLong(maxDecidedAtMs).writeLong(nextSequence);
-    out.writeLong(maxPendingCount).writeList(listOpenGroups()).writeInt(haltedAccounts.size());
-    haltedAccounts.stream().sorted().forEach(out::writeOptionalIndex);
+    out.writeLong(maxPendingCount).writeList(listOpenGroups());
+    out.writeList(listHalts()).writeLong(lastHaltId);
     out.writeInt(replayEndByVenue.length);
     Arrays.stream(replayEndByVenue).forEach(out::writeLong);
     return out.writeNullable(stop).write(venueBounds).toByteArray();
@@ -326,9 +332,11 @@ public final class ShardState {
     openGroups = new SequenceMap<>();
     in.readList(group -> OpenGroup.decode(group, version))
         .forEach(open -> openGroups.put(open.getSequence(), open));
-    haltedAccounts.clear();
+    haltByAccount.clear();
     lastHaltNs = null;
-    haltedAccounts.addAll(in.readList(Decoder::readOptionalIndex));
+    in.readList(halt -> version >= 3 ? Halt.decode(halt) : new Halt(halt.readOptionalIndex(), 0))
+.forEach(halt -> haltByAccount.put(halt.account(), halt));
+lastHaltId = version >= 3 ? in.readLong() : 0;
     replayEndByVenue = in.readList(Decoder::readLong).stream().mapToLong(Long::longValue).toArray();
     stop = version >= 3 ? in.readNullable(ShardStop::decode) : null;
     venueBounds = version >= 3 ? VenueBounds.decode(in) : new VenueBounds();

@@ -1,4 +1,5 @@
 package io.leglock.coordinator.state;
+import io.leglock.protocol.message.client.Halt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -61,7 +62,7 @@ class ShardStateTest {
         createBegin("b", 1, 2),
         new Command.DecideCommit(0, FILLS),
         new Command.JoinBallot(0, new Ballot(1, 1, -5), Verdict.COMMIT),
-        new Command.SetHalted(ShardState.ALL_ACCOUNTS, true));
+        new Command.SetHalted(ShardState.ALL_ACCOUNTS, true, 3));
     byte[] snapshot = state.encodeSnapshot();
     Command outcome = new Command.RecordOutcome(0, null);
     applyCommands(1, outcome);
@@ -70,7 +71,8 @@ class ShardStateTest {
     restored.restoreSnapshot(snapshot);
     restored.applyBatch(new CommandBatch(1, TIME_MS, List.of(outcome)));
     assertThat(archive.getSize()).isOne();
-    assertThat(restored.listHaltedAccounts()).containsExactly(ShardState.ALL_ACCOUNTS);
+    assertThat(restored.listHalts()).containsExactly(new Halt(ShardState.ALL_ACCOUNTS, 3));
+assertThat(restored.getLastHaltId()).isEqualTo(3);
     assertThat(restored.encodeSnapshot()).isEqualTo(state.encodeSnapshot());
   }
 

@@ -1,5 +1,4 @@
-package io.leglock.gateway.http;
-
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.FeedBatch;
 import io.leglock.client.GroupResult;
@@ -13,6 +12,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.http.ApiRequest;
@@ -22,6 +22,7 @@ import io.leglock.runtime.http.Route;
 import io.leglock.runtime.http.Route.Access;
 import io.leglock.runtime.tcp.InputDelay;
 import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -36,6 +37,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
+package io.leglock.gateway.http;
 /**
  * Submission, status, the outcome feed and the kill switch. The client's own token covers every
  * account, so each handler checks the caller's grant.
@@ -77,13 +79,9 @@ final class TradingRoutes {
         new Route(HttpMethod.GET, GROUPS_PATH + "/{id}", Access.TOKEN, this::readStatusByPath),
         new Route(HttpMethod.GET, GROUPS_PATH, Access.TOKEN, this::readStatusByQuery),
         new Route(HttpMethod.GET, "/v1/outcomes", Access.TOKEN, this::readFeed),
-        new Route(
-            HttpMethod.PUT, KILL_SWITCH_PATH, Access.ADMIN, request -> setHalted(request, true)),
-        new Route(
-            HttpMethod.DELETE,
-            KILL_SWITCH_PATH,
-            Access.ADMIN,
-            request -> setHalted(request, false)));
+        new Route(HttpMethod.GET, KILL_SWITCH_PATH, Access.ADMIN, this::listHalts),
+        new Route(HttpMethod.PUT, KILL_SWITCH_PATH, Access.ADMIN, this::haltTrading),
+        new Route(HttpMethod.DELETE, KILL_SWITCH_PATH, Access.ADMIN, this::liftHalt));
   }
 
   private CompletableFuture<ApiResponse> submitGroup(ApiRequest request) {
@@ -152,44 +150,56 @@ final class TradingRoutes {
                 .thenApplyAsync(batch -> encodeFeed(batch, isVisible), workers));
   }
 
-  private CompletableFuture<ApiResponse> setHalted(ApiRequest request, boolean halted) {
-    request.validateParameters("account", "issuedAt");
+  private CompletableFuture<ApiResponse> listHalts(ApiRequest request) {
+    request.validateParameters();
+    return client.listHalts().thenApply(halts -> ApiResponse.ofJson(out -> writeHalts(out, halts)));
+  }
+
+  private CompletableFuture<ApiResponse> haltTrading(ApiRequest request) {
+    request.validateParameters("account");
+    return client.haltTrading(parseSwitchAccount(request))
+        .thenApply(halt -> ApiResponse.ofJson(out -> writeHalt(out, halt, true)));
+  }
+
+  /** A resent request has the same bytes as a new one, so only {@code haltId} can order it. */
+  private CompletableFuture<ApiResponse> liftHalt(ApiRequest request) {
+    request.validateParameters("account", "haltId");
+    int account = parseSwitchAccount(request);
+    String haltId = request.findParameter("haltId").orElse("");
+    if (!haltId.matches("[0-9]{1,18}")) {
+      throw ProblemException.ofInvalid(
+          "query parameter haltId is %s: expected the number that PUT or GET %s returned"
+              .formatted(haltId.isEmpty() ? "missing" : '"' + haltId + '"', KILL_SWITCH_PATH));
+    }
+    Halt halt = new Halt(account, Long.parseLong(haltId));
+    return client.liftHalt(halt).thenApply(unused -> ApiResponse.ofJson(out -> writeHalt(out, halt, false)));
+  }
+
+  private int parseSwitchAccount(ApiRequest request) {
     if (request.body.length > 0) {
       throw ProblemException.ofInvalid("the body is not empty: pass account as a query parameter");
     }
-    int account = parseOptionalAccount(request);
-    ApiResponse response =
-        ApiResponse.ofJson(
-            out -> {
-              out.writeStartObject();
-              out.writeStringField(
-                  "account",
-                  account == LeglockClient.ALL_ACCOUNTS
-                      ? null
-                      : policy.getMarkets().formatAccount(account));
-              out.writeBooleanField("halted", halted);
-              out.writeEndObject();
-            });
-    return client
-        .setHalted(account, halted, halted ? Duration.ZERO : computeAge(request))
-        .thenApply(unused -> response);
+    return parseOptionalAccount(request);
   }
 
-  /**
-   * {@code issuedAt} can only make a request older, so a fast clock at the caller weakens nothing.
-   */
-  private static Duration computeAge(ApiRequest request) {
-    Instant now = Instant.now();
-    Duration age = Duration.ofNanos(System.nanoTime() - request.arrivalNs);
-    try {
-      Instant issuedAt = request.findParameter("issuedAt").map(Instant::parse).orElse(now);
-      return Collections.max(List.of(age, Duration.between(issuedAt, now)));
-    } catch (DateTimeParseException e) {
-      throw ProblemException.ofInvalid(
-          "issuedAt \""
-              + e.getParsedString()
-              + "\" is invalid: expected a time such as 2027-01-08T15:04:05.123Z");
+  private void writeHalts(JsonGenerator out, List<Halt> halts) throws IOException {
+    out.writeStartObject();
+    out.writeArrayFieldStart("halts");
+    for (Halt halt : halts) {
+      writeHalt(out, halt, true);
     }
+    out.writeEndArray();
+    out.writeEndObject();
+  }
+
+  private void writeHalt(JsonGenerator out, Halt halt, boolean halted) throws IOException {
+    out.writeStartObject();
+    out.writeStringField(
+        "account",
+        halt.account() == LeglockClient.ALL_ACCOUNTS ? null : policy.getMarkets().formatAccount(halt.account()));
+    out.writeBooleanField("halted", halted);
+    out.writeNumberField("haltId", halt.haltId());
+    out.writeEndObject();
   }
 
   private static @Nullable LocalDate parseOptionalTradeDate(ApiRequest request) {

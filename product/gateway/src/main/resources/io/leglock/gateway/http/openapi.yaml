@@ -73,6 +73,20 @@ paths:
                   groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/kill-switch:
+    get:
+      operationId: listHalts
+      summary: List the kill switches that are on (admin token)
+      responses:
+        "200":
+          description: The switches that are on at any shard.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [halts]
+                properties:
+                  halts: {type: array, items: {$ref: "#/components/schemas/Halt"}}
+        default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: haltTrading
       summary: Refuse new groups while open ones finish (admin token)
@@ -82,13 +96,14 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: resumeTrading
-      summary: Turn a kill switch off, unless it was turned on after this request was issued (admin token)
+      summary: Turn a kill switch off, unless it is on with another haltId (admin token)
       parameters:
         - {$ref: "#/components/parameters/OptionalAccount"}
-        - name: issuedAt
+        - name: haltId
           in: query
-          description: When the first attempt was sent. Every retry repeats the value.
-          schema: {type: string, format: date-time}
+          required: true
+          description: The halt to lift, as PUT or GET returned it.
+          schema: {type: integer, format: int64, minimum: 0}
       responses:
         "200": {$ref: "#/components/responses/KillSwitch"}
         default: {$ref: "#/components/responses/Problem"}
@@ -144,12 +159,7 @@ components:
       description: Every shard has durably applied the change.
       content:
         application/json:
-          schema:
-            type: object
-            required: [account, halted]
-            properties:
-              account: {type: [string, "null"]}
-              halted: {type: boolean}
+          schema: {$ref: "#/components/schemas/Halt"}
     Problem:
       description: An error.
       headers:
@@ -167,6 +177,13 @@ components:
               detail: {type: string}
               retryAfterMs: {type: integer}
   schemas:
+    Halt:
+      type: object
+      required: [account, halted, haltId]
+      properties:
+        account: {type: [string, "null"]}
+        halted: {type: boolean}
+        haltId: {type: integer, format: int64}
     Id: {type: string, pattern: "^[ -~]{1,64}$", description: Unique within the account.}
     Price: {type: string, description: An exact multiple of the tick size., examples: ["100.25"]}
     Leg:

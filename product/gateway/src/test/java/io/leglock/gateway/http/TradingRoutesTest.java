@@ -1,9 +1,8 @@
-package io.leglock.gateway.http;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.leglock.client.FakeCoordinator;
 import io.leglock.protocol.message.client.HaltRequest;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+package io.leglock.gateway.http;
 class TradingRoutesTest extends GatewayFixture {
   @Test
   void submitsAndReadsAGroupWhoseIdNeedsEscaping() throws IOException {
@@ -121,10 +121,10 @@ class TradingRoutesTest extends GatewayFixture {
     assertProblem(sendRequest("PUT", "/v1/kill-switch", ADMIN, "account=A0007"), 400, "body");
     assertThat(sendRequest("PUT", "/v1/kill-switch?account=A0007", ADMIN, "").statusCode())
         .isEqualTo(200);
-    assertThat(sendRequest("DELETE", "/v1/kill-switch", ADMIN, "").statusCode()).isEqualTo(200);
+    assertThat(sendRequest("DELETE", "/v1/kill-switch?haltId=" + FakeCoordinator.HALT_ID, ADMIN, "").statusCode()).isEqualTo(200);
     assertThat(coordinator.haltRequests)
-        .extracting(HaltRequest::account, HaltRequest::halted)
-        .containsOnly(tuple(7, true), tuple(-1, false));
+        .extracting(request -> request.halt().account(), HaltRequest::action)
+        .containsOnly(tuple(7, HaltRequest.Action.ON), tuple(-1, HaltRequest.Action.READ), tuple(-1, HaltRequest.Action.OFF_BY_ID));
   }
 
   private static void assertProblem(HttpResponse<String> response, int status, String expectedText)

@@ -1,12 +1,12 @@
 package io.leglock.protocol.message.client;
+import java.util.List;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.MessageType;
 
-/** The kill switch change is durable and applied. */
-public record HaltReply(long requestId) implements ClientReply {
-
+/** The request is durable and applied, after which {@code halts} are the shard's switches that are on. */
+public record HaltReply(long requestId, List<Halt> halts) implements ClientReply {
   @Override
   public MessageType getType() {
     return MessageType.HALT_REPLY;
@@ -14,10 +14,10 @@ public record HaltReply(long requestId) implements ClientReply {
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId);
+    out.writeLong(requestId).writeList(halts);
   }
 
   public static HaltReply decode(Decoder in) {
-    return new HaltReply(in.readLong());
+    return new HaltReply(in.readLong(), in.readList(Halt::decode));
   }
 }

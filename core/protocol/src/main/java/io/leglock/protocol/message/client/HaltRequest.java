@@ -5,14 +5,24 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.MessageType;
 
 /**
- * Sets one shard's replicated kill switch for {@code account}, or the separate switch for all
- * accounts if it is -1.
+ * Reads one shard's replicated kill switches, or sets that of {@code halt.account()}.
  *
- * @param issuedNs a lower bound, on the receiver's clock, on when the caller asked for the change.
- *     A switch that was turned on since then stays on.
+ * @param issuedNs a lower bound, on the receiver's clock, on when the caller asked
  */
-public record HaltRequest(long requestId, int shard, int account, boolean halted, long issuedNs)
+public record HaltRequest(long requestId, int shard, Action action, Halt halt, long issuedNs)
     implements ClientRequest {
+  /** What to do. Each "off" says which halt it lifts, and leaves a later one in force. */
+  public enum Action {
+    READ,
+    /** Turns the switch on, with a new ID. */
+    ON,
+    /** Turns the switch on, with at least the ID of {@code halt}, which another shard assigned. */
+    ON_WITH_ID,
+    /** Lifts a halt whose ID is at most that of {@code halt}. */
+    OFF_BY_ID,
+    /** Lifts a halt from before {@code issuedNs}. */
+    OFF_BY_TIME
+  }
 
   @Override
   public MessageType getType() {
@@ -21,15 +31,11 @@ public record HaltRequest(long requestId, int shard, int account, boolean halted
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId)
-        .writeInt(shard)
-        .writeOptionalIndex(account)
-        .writeBoolean(halted)
-        .writeFixedLong(issuedNs);
+    out.writeLong(requestId).writeInt(shard).writeEnum(action).write(halt).writeFixedLong(issuedNs);
   }
 
   public static HaltRequest decode(Decoder in) {
     return new HaltRequest(
-        in.readLong(), in.readInt(), in.readOptionalIndex(), in.readBoolean(), in.readFixedLong());
+        in.readLong(), in.readInt(), in.readEnum(Action.values()), Halt.decode(in), in.readFixedLong());
   }
 }
