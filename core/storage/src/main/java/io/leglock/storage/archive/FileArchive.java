@@ -86,6 +86,15 @@ final class FileArchive implements OutcomeArchive {
         index.finishBatch(
             new ArchivePrefix(getSize(), getAppender().getEndOffset()), nextBatchCapacity);
     store.writer.submitTask(() -> store.indexer.submitTask(indexing));
+    awaitIndexCapacity();
+  }
+
+  /** A follower cannot refuse outcomes, so it bounds its memory by waiting for a slow disk. */
+  private void awaitIndexCapacity() {
+    if (index.isFull()) {
+      store.writer.awaitTasks();
+      store.indexer.awaitTasks();
+    }
   }
 
   @Override
@@ -356,6 +365,7 @@ final class FileArchive implements OutcomeArchive {
       recovered = new ArchivePrefix(recovered.groupCount() + 1, cursor.getOffset());
       if (isBatchFull(recovered.groupCount()) && recovered.endOffset() <= syncedBytes) {
         store.indexer.submitTask(index.finishBatch(recovered, index.getBatchKeyCount()));
+awaitIndexCapacity();
       }
     }
   }

@@ -58,10 +58,6 @@ final class ShardIndex {
 
   /** Starts a new batch, and returns the task that stores the one that completes {@code prefix}. */
   ArchiveWorker.Task finishBatch(ArchivePrefix prefix, int nextBatchCapacity) {
-    if (fullBatches.size() >= MAX_BATCH_COUNT) {
-      throw new UncheckedIOException(
-          new IOException(MAX_BATCH_COUNT + " index batches are waiting for the disk"));
-    }
     IndexBatch fullBatch = batch;
     fullBatches.add(fullBatch);
     batch = new IndexBatch(nextBatchCapacity);
@@ -69,6 +65,10 @@ final class ShardIndex {
       runs.addRun(fullBatch, prefix);
       fullBatches.remove();
     };
+  }
+
+  boolean isFull() {
+    return fullBatches.size() >= MAX_BATCH_COUNT;
   }
 
   boolean isBacklogged() {

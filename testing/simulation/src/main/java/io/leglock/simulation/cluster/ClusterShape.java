@@ -44,7 +44,7 @@ public record ClusterShape(
             random.nextLogUniform(500, 50_000),
             (int) random.nextLogUniform(1, 300),
             random.nextLogUniform(200, 50_000)),
-        (int) random.nextLogUniform(16, 40),
+        (int) random.nextLogUniform(8, 40),
         random.pickElement(List.of(-1L, 0xFFL)));
   }
 
