@@ -1,4 +1,5 @@
 package io.leglock.coordinator;
+import java.util.Random;
 
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
@@ -18,6 +19,7 @@ public final class LaneContext {
   private final ShardSettings settings;
   private final Network network;
   private final DurableLog log;
+  private final Random random;
   private final Metrics metrics;
   private final LongSupplier unixTimeMs;
   Topology topology;
@@ -36,6 +38,7 @@ public final class LaneContext {
       ShardSettings settings,
       Network network,
       DurableLog log,
+      Random random,
       Metrics metrics,
       LongSupplier unixTimeMs) {
     this.self = self;
@@ -44,6 +47,7 @@ public final class LaneContext {
     this.settings = settings;
     this.network = network;
     this.log = log;
+    this.random = random;
     this.metrics = metrics;
     this.unixTimeMs = unixTimeMs;
   }
@@ -78,6 +82,10 @@ public final class LaneContext {
   Address getSelf() {
     return self;
   }
+
+  public Random getRandom() {
+ return random;
+}
 
   public Metrics getMetrics() {
     return metrics;

@@ -1,4 +1,5 @@
 package io.leglock.coordinator;
+import io.leglock.coordinator.state.SequenceGaps;
 
 import static io.leglock.coordinator.ScriptedShard.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,7 +25,9 @@ class RollbackTest {
       script.submitGroup(createGroup(0, "new-" + index));
     }
     script.commitLog();
-    assertThat(script.takeVenueMessages(0)).hasSize(3).hasOnlyElementsOfType(Reserve.class);
+    var reserves = script.takeVenueMessages(0);
+    assertThat(reserves).hasSize(3).hasOnlyElementsOfType(Reserve.class);
+    long firstSequence = ((Reserve) reserves.get(0)).sequence();
     electLeaderWithoutVenue2();
     for (int heartbeat = 0; heartbeat < 10; heartbeat++) {
       script.advanceTime(50);
@@ -38,8 +41,25 @@ class RollbackTest {
 
     assertStopped(script, "venue V02 knows that the shard began 1 groups, but its replicas had 0");
     assertThat(script.takeVenueMessages(2)).isEmpty();
-    assertThat(script.lastLogonByVenue.get(0).watermark()).isEqualTo(3);
+    assertThat(script.lastLogonByVenue.get(0).watermark()).isEqualTo(firstSequence + 3);
     assertThat(script.lastLogonByVenue.get(2).watermark()).isZero();
+  }
+
+  @Test
+  void skipsSequencesOnceWhileAVenueIsUnverified() {
+    electLeaderWithoutVenue2();
+    script.submitGroup(createGroup(0, "first"));
+    script.commitLog();
+    long firstSequence = ((Reserve) script.takeVenueMessages(0).get(0)).sequence();
+    assertThat(firstSequence).isGreaterThanOrEqualTo(SequenceGaps.MIN_LENGTH);
+
+    electLeaderWithoutVenue2();
+    script.submitGroup(createGroup(0, "second"));
+    script.commitLog();
+    assertThat(script.takeVenueMessages(0))
+        .filteredOn(Reserve.class::isInstance)
+        .extracting("sequence")
+        .containsExactly(firstSequence + 1);
   }
 
   @Test

@@ -1,4 +1,5 @@
 package io.leglock.cli;
+import java.nio.file.Files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +69,8 @@ openChannels(address, 64),
         sendWithoutReading(accepted, 1, head + " ".repeat(63_999));
         CliProcess.sendSignal("CONT", gateway.pid());
         waitUntilCommitted(gateway, address, cluster.directory.readAdminToken());
+      } catch (AssertionError e) {
+        throw new AssertionError(gateway + " logged: " + Files.readString(logFile), e);
       } finally {
         gateway.destroyForcibly().onExit().join();
         CloseHelper.closeAll(channels);

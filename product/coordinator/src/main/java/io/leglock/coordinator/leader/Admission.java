@@ -230,6 +230,7 @@ final class Admission {
     attempt.admittedNs = lane.getNowNs();
     attempt.proposal = Proposal.BEGIN;
     tradeDates.onBeginProposed(attempt.group.id());
+    rollbackDetector.skipLostSequences();
     log.append(new Command.Begin(Encoded.of(attempt.group), Encoded.of(attempt.submitter)));
   }
 

@@ -1,8 +1,7 @@
-package io.leglock.coordinator.leader;
-
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.OpenGroup;
+import io.leglock.coordinator.state.SequenceGaps;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.session.LogonReply;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
+package io.leglock.coordinator.leader;
 /**
  * Stops a shard that is behind one of its venues. Replicas that were all restored or emptied agree
  * with each other, so after a cold start only the venues can tell. The leader therefore exchanges
@@ -24,6 +24,7 @@ final class RollbackDetector {
   private final Runnable verificationListener;
   private final SortedMap<Integer, ShardProgress> boundByVenue;
   private boolean isStopProposed;
+  private boolean hasBegunGroup;
 
   /** Appends the first command of {@code term}, so {@code log} must be empty. */
   RollbackDetector(
@@ -62,6 +63,23 @@ final class RollbackDetector {
     return Arrays.stream(watermarks)
         .mapToObj(watermark -> new ShardProgress(nextSequence, watermark))
         .toList();
+  }
+
+  /**
+   * Precedes each BEGIN. An unverified venue may hold a lock of a lost group and ask its peers about
+   * it, so no new group may get that sequence number.
+   */
+  void skipLostSequences() {
+    if (!hasBegunGroup) {
+      hasBegunGroup = true;
+      long nextSequence = context.state().getNextSequence();
+      for (ShardProgress bound : boundByVenue.values()) {
+        if (nextSequence - bound.nextSequence() < SequenceGaps.MIN_LENGTH) {
+          log.append(new Command.SkipSequences(SequenceGaps.drawLength(context.lane().getRandom())));
+          return;
+        }
+      }
+    }
   }
 
   boolean isVerified(int venue) {

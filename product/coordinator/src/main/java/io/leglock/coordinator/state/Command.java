@@ -45,6 +45,7 @@ public sealed interface Command extends Encodable {
           new JoinBallot(in.readLong(), Ballot.decode(in), in.readNullable(Verdict::decode));
       case SetHalted.VERSION_1_CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean(), 0);
       case SetHalted.CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean(), in.readLong());
+      case SkipSequences.CODE -> new SkipSequences(in.readLong());
       case SetStop.CODE -> new SetStop(in.readNullable(ShardStop::decode));
       case StartTerm.CODE -> new StartTerm(in.readList(ShardProgress::decode));
       case VerifyVenue.CODE -> new VerifyVenue(in.readInt());
@@ -174,6 +175,21 @@ public sealed interface Command extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.writeInt(CODE).writeInt(venue);
+    }
+  }
+
+  /** Leaves {@code count} sequence numbers unused, because a lost history may have used them. */
+  record SkipSequences(long count) implements Command {
+    private static final int CODE = 13;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.skipSequences(count);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeLong(count);
     }
   }
 

@@ -50,6 +50,7 @@ public final class ShardState {
   private @Nullable Long lastHaltNs;
   private long[] replayEndByVenue = new long[0];
   private long nextSequence;
+  private SequenceGaps gaps = new SequenceGaps();
   private long outcomeCount;
   private @Nullable ShardStop stop;
   private VenueBounds venueBounds = new VenueBounds();
@@ -82,10 +83,16 @@ public final class ShardState {
   }
 
   void beginGroup(Encoded<Group> group, Encoded<Submitter> submitter, int term) {
-    maxPendingCount = Math.max(maxPendingCount, nextSequence - outcomeCount);
+    maxPendingCount = Math.max(maxPendingCount, gaps.countGroupsBelow(nextSequence) - outcomeCount);
     OpenGroup open = new OpenGroup(nextSequence++, group, submitter, term);
     openGroups.put(open.getSequence(), open);
     listener.onBegun(open);
+  }
+
+  void skipSequences(long count) {
+    metrics.countEvent("sequences_skipped");
+    gaps.addGap(nextSequence, count);
+    nextSequence += count;
   }
 
   void decideCommit(long sequence, Encoded<Outcome> outcome, int term) {
@@ -254,7 +261,7 @@ lastHaltId = Math.max(lastHaltId, haltId);
    * group began, all but {@link #maxPendingCount} of the earlier ones were already archived.
    */
   public long getReplayStart(long watermark) {
-    return Math.max(0, watermark - maxPendingCount);
+    return Math.max(0, gaps.countGroupsBelow(watermark) - maxPendingCount);
   }
 
   /** Returns the archive position after the last committed group with a leg at {@code venue}. */
@@ -297,7 +304,7 @@ lastHaltId = Math.max(lastHaltId, haltId);
     out.writeList(listHalts()).writeLong(lastHaltId);
     out.writeInt(replayEndByVenue.length);
     Arrays.stream(replayEndByVenue).forEach(out::writeLong);
-    return out.writeNullable(stop).write(venueBounds).toByteArray();
+    return out.writeNullable(stop).write(venueBounds).write(gaps).toByteArray();
   }
 
   /** Returns the size that each partition needs before {@code snapshot} is restored. */
@@ -340,5 +347,6 @@ lastHaltId = version >= 3 ? in.readLong() : 0;
     replayEndByVenue = in.readList(Decoder::readLong).stream().mapToLong(Long::longValue).toArray();
     stop = version >= 3 ? in.readNullable(ShardStop::decode) : null;
     venueBounds = version >= 3 ? VenueBounds.decode(in) : new VenueBounds();
+gaps = version >= 3 ? SequenceGaps.decode(in) : new SequenceGaps();
   }
 }

@@ -18,8 +18,6 @@ import java.util.function.Supplier;
  * so a shard that cannot recover all its outcomes must stop.
  */
 public final class DataLoss {
-  private static final long WATERMARK_DELAY_NS = 1_500 * MILLISECOND_NS;
-
   /** Faults that delay the discovery of a loss, or could make a replica forget its stop. */
   private static final List<FaultKind> LATER_FAULTS =
       List.of(FaultKind.CRASH, FaultKind.CRASH_COORDINATORS, FaultKind.ISOLATION, FaultKind.PAUSE);
@@ -119,8 +117,6 @@ public final class DataLoss {
     int lane = shard % cluster.getShape().laneCount();
     List<Integer> shards = cluster.getShape().listShardsOfLane(lane);
     liveness.awaitNewCommits(shards);
-    // Only a watermark lets a venue show that the shard has lost the last group's decision.
-    context.scheduler().runFor(WATERMARK_DELAY_NS);
     recordLoss("loss_all_logs");
     cluster.getCoordinators().forEach(faults::crashNode);
     cluster.getCoordinators().forEach(node -> damage.damageLog(node, lane));

@@ -1,0 +1,51 @@
+package io.leglock.coordinator.state;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.codec.Encodable;
+
+/** The large ranges of sequence numbers that a shard has skipped. */
+public final class SequenceGaps implements Encodable {
+  /** More groups than a shard begins in two months at its peak rate. */
+  public static final long MIN_LENGTH = 1L << 40;
+
+  private final SortedMap<Long, Long> lengthByStart = new TreeMap<>();
+
+  /** A random length keeps two restores of one copy apart as well. */
+  public static long drawLength(Random random) {
+    return random.nextLong(MIN_LENGTH, 64 * MIN_LENGTH);
+  }
+
+  /** A shorter gap counts as pending groups, which only makes a replay start earlier. */
+  void addGap(long startSequence, long length) {
+    if (length >= MIN_LENGTH) {
+      lengthByStart.put(startSequence, length);
+    }
+  }
+
+  long countGroupsBelow(long sequence) {
+    long groupCount = sequence;
+    if (!lengthByStart.isEmpty()) {
+      for (Map.Entry<Long, Long> gap : lengthByStart.entrySet()) {
+        groupCount -= Math.min(gap.getValue(), Math.max(0, sequence - gap.getKey()));
+      }
+    }
+    return groupCount;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.writeLongList(List.copyOf(lengthByStart.keySet()));
+    lengthByStart.values().forEach(out::writeLong);
+  }
+
+  static SequenceGaps decode(Decoder in) {
+    SequenceGaps gaps = new SequenceGaps();
+    in.readList(Decoder::readLong).forEach(start -> gaps.addGap(start, in.readLong()));
+    return gaps;
+  }
+}
