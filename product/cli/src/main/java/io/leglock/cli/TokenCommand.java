@@ -1,4 +1,6 @@
 package io.leglock.cli;
+import java.io.IOException;
+import io.leglock.operations.TokenRotation;
 
 import io.leglock.operations.Tokens;
 import io.leglock.protocol.access.AccessPolicy;
@@ -58,6 +60,19 @@ final class TokenCommand {
       @Parameters(paramLabel = "NAME", description = "As `token list` prints it.") String name) {
 
     options.createConfigClient().changeConfig(config -> removeToken(config, name));
+  }
+
+  @Command(name = "rotate", description = "Issues new admin and service tokens. The old ones work until --finish.")
+  void rotateTokens(
+      @Mixin OperatorOptions options,
+      @Option(names = "--finish", description = "Revoke the old tokens, once every node and gateway has restarted.") boolean finish) throws IOException {
+    TokenRotation rotation = new TokenRotation(options.getDirectory(), options.createConfigClient());
+    if (finish) {
+      rotation.revokeRetiredTokens();
+    } else {
+      rotation.issueTokens();
+      System.err.println("Copy hosts/HOST to each host, restart the nodes and gateways, and run `leglock token rotate --finish`.");
+    }
   }
 
   private static ClusterConfig removeToken(ClusterConfig config, String name) {

@@ -32,6 +32,10 @@ public final class Tokens {
   static TokenConfig issueAdminToken(String name, Path file, UnaryOperator<String> createToken) {
     String token = createToken.apply(name);
     AtomicFiles.writeSecret(file, token + "\n");
+    return createAdminEntry(name, token);
+  }
+
+  static TokenConfig createAdminEntry(String name, String token) {
     return new TokenConfig(name, AccessPolicy.hashToken(token), List.of(AccountRanges.ALL), true);
   }
 

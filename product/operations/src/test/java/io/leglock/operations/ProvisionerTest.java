@@ -53,11 +53,7 @@ class ProvisionerTest {
     assertThat(listSecrets(directory, "a"))
         .containsOnly(
             "credentials/C0/key.pem",
-            "credentials/C0/service.token",
-            "audit.token",
-            "credentials/V00/venue.token",
-            "credentials/V01/venue.token",
-            "credentials/V02/venue.token");
+            "credentials/C0/service.token", "audit.token");
     assertThat(listSecrets(directory, "hot"))
         .containsOnly("credentials/V00/key.pem", "credentials/V00/venue.token", "audit.token");
     assertThat(listSecrets(directory, "desk")).isEmpty();

@@ -33,8 +33,12 @@ final class BackgroundLoad implements AutoCloseable {
   private volatile boolean stopping;
 
   BackgroundLoad(ClusterDirectory directory) {
+    this(directory, directory.readAdminToken());
+  }
+
+  BackgroundLoad(ClusterDirectory directory, String token) {
     this.directory = directory;
-    client = connectClient();
+    client = directory.connectClient(directory.readConfig(), token);
     for (int thread = 0; thread < THREAD_COUNT; thread++) {
       workers.add(CompletableFuture.runAsync(this::submitGroups, executor));
     }

@@ -119,6 +119,9 @@ class KillSwitchEndToEndTest {
         Files.writeString(configFile, validText + typo);
         cluster.runCommand("kill-switch on");
       }
+      assertThat(cluster.runCommand("token create during-edit --accounts A0001")).isNotBlank();
+      assertThat(cluster.directory.getFallbackConfigFile()).content().contains("during-edit");
+      assertThat(configFile).content().startsWith(validText);
     } finally {
       Files.writeString(configFile, validText);
     }

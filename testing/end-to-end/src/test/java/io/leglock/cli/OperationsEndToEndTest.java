@@ -29,7 +29,8 @@ class OperationsEndToEndTest {
   void keepsOutcomesWhileEveryNodeIsReplaced() throws IOException {
     try (CliCluster cluster = new CliCluster(root)) {
       cluster.runCommand("cluster up " + CliCluster.SIZE_OPTIONS);
-      try (BackgroundLoad load = new BackgroundLoad(cluster.directory)) {
+      String loadToken = cluster.runCommand("token create load --accounts all");
+      try (BackgroundLoad load = new BackgroundLoad(cluster.directory, loadToken)) {
         load.awaitCommits();
         assertThat(cluster.runCommand("node add")).isEqualTo("C3");
         assertThat(cluster.fetchStatus().findValues("votingNodes").toString()).contains("C3");
@@ -41,7 +42,15 @@ class OperationsEndToEndTest {
         cluster.runCommand("node replace C2");
         cluster.runCommand("cluster down --only C2");
         JsonNode pidBefore = cluster.fetchStatus().at("/processes/3/pid");
+        List<String> oldTokens =
+            List.of(cluster.directory.readAdminToken(), cluster.directory.readServiceToken("C3"));
+        cluster.runCommand("token rotate");
         cluster.runCommand("cluster restart");
+        cluster.runCommand("token rotate --finish");
+        for (String oldToken : oldTokens) {
+          assertThat(cluster.sendUntilAnswered("C3", oldToken, "/v1/outcomes", null).statusCode()).isEqualTo(401);
+        }
+        assertThat(cluster.sendUntilAnswered("C3", loadToken, "/v1/outcomes", null).statusCode()).isEqualTo(200);
         load.awaitCommits();
         load.stopLoad();
 

@@ -69,7 +69,6 @@ public record ClusterDirectory(Path root, Path configFile) {
   }
 
   public void writeConfig(ClusterConfig config) {
-    writeFallbackConfig(config);
     AtomicFiles.writeText(configFile, YamlFiles.formatValue(config));
     writeFallbackConfig(config);
   }
@@ -83,17 +82,26 @@ public record ClusterDirectory(Path root, Path configFile) {
     AtomicFiles.writeText(getFallbackConfigFile(), YamlFiles.formatValue(config));
   }
 
-  /** Replaces the file unless it has the revision of {@code config} or a later one. */
+  /** Replaces the file and its fallback if they are older. An invalid file is an edit in progress, and stays. */
   public void writeConfigIfNewer(ClusterConfig config) {
     FileLocks.callLocked(
         root.resolve(".config.lock"),
         () -> {
-          boolean isNewer = config.revision() > readConfig().revision();
-          if (isNewer) {
+          if (config.revision() > readRevision(configFile, Long.MAX_VALUE)) {
             writeConfig(config);
+          } else if (config.revision() > readRevision(getFallbackConfigFile(), -1)) {
+            writeFallbackConfig(config);
           }
-          return isNewer;
+          return true;
         });
+  }
+
+  private static long readRevision(Path file, long revisionIfInvalid) {
+    try {
+      return YamlFiles.readFile(file, ClusterConfig.class).revision();
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      return revisionIfInvalid;
+    }
   }
 
   public MarketDirectory getMarketDirectory() {
