@@ -17,5 +17,8 @@ A paused connection resumes on its own response, and closing always frees memory
 serves all three protocols, and replaces each lane's own 128 MiB backlog limit. Counts are rounded down to
 8 KiB, so that a connection with few open requests takes no lock.
 
-Not covered: gateway CPU time is still shared by connection, and FIX resend stores are bounded per token
-but not per process.
+The first version stopped counting a connection when it chose to close it. But an event loop reads all its ready
+sockets before it runs a close, so a starved gateway still ran out of memory, once in the test suite. Pausing the
+gateway while 3,000 sockets fill reproduced that in both of two runs. Those bytes now count until they are released.
+
+Not covered: gateway CPU time is still shared by connection.

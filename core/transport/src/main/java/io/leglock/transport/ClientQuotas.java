@@ -1,4 +1,5 @@
 package io.leglock.transport;
+import java.util.concurrent.atomic.AtomicLong;
 
 import io.leglock.protocol.metrics.Metrics;
 import io.netty.channel.Channel;
@@ -32,6 +33,9 @@ public final class ClientQuotas {
   private final long maxTotalBytes;
   private final long maxTokenBytes;
   private long totalBytes;
+
+  /** What evicted connections hold until their event loops get to close them. */
+  private final AtomicLong closingBytes = new AtomicLong();
 
   ClientQuotas(long maxTotalBytes) {
     this.maxTotalBytes = maxTotalBytes;
@@ -126,6 +130,24 @@ public final class ClientQuotas {
       }
     }
 
+    /**
+     * Returns whether input that was just read may be kept. An event loop reads all its sockets
+     * before it closes any, so while closing lags, a token with over its share loses the reader.
+     */
+    public boolean tryAdmitInput(int inputBytes) {
+      if (!isEvicted && inputBytes >= GRANULARITY_BYTES && closingBytes.get() > maxTokenBytes / 2 && hasFullShare()) {
+        stopCounting();
+        closeChannel("client_memory_limit");
+      }
+      return !isEvicted;
+    }
+
+    private boolean hasFullShare() {
+      synchronized (ClientQuotas.this) {
+        return token.byteCount * usageByTokenName.size() >= totalBytes;
+      }
+    }
+
     /** Returns whether the token holds over half of its limit, so that back pressure is due. */
     public boolean isNearLimit() {
       return token.isNearLimit;
@@ -194,7 +216,11 @@ public final class ClientQuotas {
       metrics.countEvent(event);
       // Closing in front of the TLS handler skips its wait for the peer to read the backlog.
       ChannelHandlerContext first = channel.pipeline().firstContext();
-      var unused = first == null ? channel.close() : first.close();
+      long heldBytes = byteCount;
+      closingBytes.addAndGet(heldBytes);
+      // The handlers are released by a task that follows the close.
+      var unused = (first == null ? channel.close() : first.close())
+          .addListener(closed -> channel.eventLoop().execute(() -> closingBytes.addAndGet(-heldBytes)));
     }
   }
 }

@@ -32,7 +32,8 @@ public final class ClientActor implements Actor {
   /** Lets the client choose the node for a status read. */
   public static final int ANY_NODE = -1;
 
-  static final String IN_FLIGHT_LIMIT_DETAIL = "the client has maxInFlight requests open";
+  /** The detail of a refusal by the client itself, at {@code maxInFlight}. */
+  public static final String IN_FLIGHT_LIMIT_DETAIL = "the client has maxInFlight requests open";
 
   private final int maxInFlight;
   private final long resultTimeoutNs;

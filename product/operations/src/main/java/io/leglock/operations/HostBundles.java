@@ -66,7 +66,6 @@ public final class HostBundles {
           .forEach(hash -> files.add(directory.getMarketDirectory().path().resolve(hash)));
 }
     if (isOperator) {
-
       config.venues().forEach(venue -> files.add(directory.getVenueTokenFile(venue.name())));
     }
     for (ProcessConfig process : config.listProcesses()) {

@@ -1,4 +1,7 @@
 package io.leglock.cli;
+import java.time.ZoneOffset;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
 import java.nio.file.Files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -43,10 +46,10 @@ class ClientMemoryEndToEndTest {
       String token = cluster.runCommand("token create desk --accounts A0001");
       InetSocketAddress address =
           new InetSocketAddress(
-              InetAddress.getLoopbackAddress(), PortAllocator.findFreePorts(1, Set.of()));
+              InetAddress.getLoopbackAddress(), PortAllocator.findFreePorts(2, Set.of()));
       ProcessBuilder builder =
           CliProcess.createBuilder(
-              List.of("gateway", "--http-port=" + address.getPort(), "--dir=" + root));
+              List.of("gateway", "--http-port=" + address.getPort(), "--fix-port=" + (address.getPort() + 1), "--dir=" + root));
       builder.command().add(1, "-Xmx96m");
       Path logFile = root.resolve("gateway.log");
       Process gateway = builder.redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
@@ -69,6 +72,8 @@ openChannels(address, 64),
         sendWithoutReading(accepted, 1, head + " ".repeat(63_999));
         CliProcess.sendSignal("CONT", gateway.pid());
         waitUntilCommitted(gateway, address, cluster.directory.readAdminToken());
+        floodFixSessions(new InetSocketAddress(address.getAddress(), address.getPort() + 1), token);
+        waitUntilCommitted(gateway, address, cluster.directory.readAdminToken());
       } catch (AssertionError e) {
         throw new AssertionError(gateway + " logged: " + Files.readString(logFile), e);
       } finally {
@@ -77,6 +82,43 @@ openChannels(address, 64),
         assertThat(logFile).content().doesNotContain("OutOfMemoryError");
       }
     }
+  }
+
+  /** Fills 16 resend stores of 8 MiB, then their queues behind a gap, then many frame decoders. */
+  private void floodFixSessions(InetSocketAddress address, String token) throws IOException {
+    for (int session = 0; session < 16; session++) {
+ SocketChannel channel = openChannels(address, 1).get(0);
+      String header = "|49=S" + session + "|34=";
+      exchangeFixMessage(channel, "35=A" + header + "1|98=0|108=300|141=Y|554=" + token);
+      for (int sequence = 2; sequence < 560; sequence++) {
+        assertThat(exchangeFixMessage(channel, "35=M" + header + sequence + "|66=" + "x".repeat(15_000)))
+            .hasSizeGreaterThan(15_000);
+      }
+      StringBuilder afterGap = new StringBuilder();
+      for (int sequence = 1_000; sequence < 1_060; sequence++) {
+        afterGap.append(formatFixMessage("35=E" + header + sequence + "|66=a|394=3|68=2|73=800" + "|11=a|67=1|55=a|54=1".repeat(800)));
+      }
+      sendWithoutReading(List.of(channel), 1, afterGap.toString());
+    }
+    sendWithoutReading(openChannels(address, 2_000), 1, "8=FIX.4.4\0019=16384\001" + "x".repeat(16_000));
+  }
+
+  private static String exchangeFixMessage(SocketChannel channel, String fields) throws IOException {
+    channel.write(UTF_8.encode(formatFixMessage(fields)));
+    ByteBuffer buffer = ByteBuffer.allocate(32_768);
+    String reply = "";
+    while (!reply.startsWith("\00110=", reply.length() - 8)) {
+      assertThat(channel.read(buffer)).as("the bytes read after %s", reply).isPositive();
+      reply = new String(buffer.array(), buffer.arrayOffset(), buffer.position(), UTF_8);
+    }
+    return reply;
+  }
+
+  private static String formatFixMessage(String fields) {
+    String time = DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss").format(LocalDateTime.now(ZoneOffset.UTC));
+    String body = fields.replaceFirst("\\|", "|56=LEGLOCK|52=" + time + "|") + "|";
+    String text = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', '\001');
+    return text + "10=%03d\001".formatted(text.chars().sum() % 256);
   }
 
   private List<SocketChannel> openChannels(InetSocketAddress address, int count) throws IOException {
@@ -99,7 +141,7 @@ openChannels(address, 64),
       int writableCount;
       do {
         writableCount = selector.select(ClientMemoryEndToEndTest::writeRequests, 1_000);
-      } while (writableCount > 0);
+      } while (writableCount > 0 && selector.keys().stream().anyMatch(SelectionKey::isValid));
     }
   }
 

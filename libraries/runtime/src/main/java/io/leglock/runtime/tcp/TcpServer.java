@@ -71,12 +71,13 @@ public final class TcpServer implements AutoCloseable {
                     } else if (ClientSocketBudget.PROCESS.isExceeded()) {
                       ClientQuotas.PROCESS.evictConnection(other -> true);
                     }
-                    channel.pipeline().addLast(new ReadGate());
+                    ClientQuotas.ConnectionUsage usage = ClientQuotas.PROCESS.addConnection(channel, metrics);
+channel.pipeline().addLast(new ReadGate(usage));
                     if (tls != null) {
                       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                     }
                     initializer.accept(
-                        channel, ClientQuotas.PROCESS.addConnection(channel, metrics));
+                        channel, usage);
                   }
                 })
             .bind(endpoint.host(), endpoint.port())

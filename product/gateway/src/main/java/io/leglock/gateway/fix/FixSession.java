@@ -71,6 +71,11 @@ final class FixSession extends ApplicationAdapter {
     engine = FixEngines.createEngine(compId, this, store);
   }
 
+  /** Estimates the memory of the parsed messages that wait behind a gap. */
+  long getQueuedBytes() {
+    return 16L * outOfSequenceBytes;
+  }
+
   String getTokenName() {
     return lists.getTokenName();
   }

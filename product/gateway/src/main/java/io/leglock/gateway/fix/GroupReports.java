@@ -17,6 +17,9 @@ interface GroupReports {
   /** No order of the message has traded. */
   List<OutgoingMessage> createRejection(ErrorCode code, String detail);
 
+  /** The message started nothing, and its ID was not looked up, so no reply may reject an order. */
+  List<OutgoingMessage> createMessageRejection(ErrorCode code, String detail);
+
   /**
    * The message is rejected, and its ID belongs to {@code stored}, which is committed or pending.
    * No reply may reject an order of that group.

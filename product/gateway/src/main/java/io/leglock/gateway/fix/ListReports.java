@@ -79,6 +79,12 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
     return reports;
   }
 
+  @Override
+  public List<OutgoingMessage> createMessageRejection(ErrorCode code, String detail) {
+    String text = ReplyTexts.describeRejection(code, detail);
+    return List.of(createListStatus(listId, ListStatusType.ALERT, ListOrderStatus.ALERT, text, 0));
+  }
+
   /** The ListStatus shows the stored orders. Only a ClOrdID known not to be one is rejected. */
   @Override
   public List<OutgoingMessage> createConflict(

@@ -1,7 +1,6 @@
-package io.leglock.gateway.fix;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
@@ -38,6 +37,7 @@ import quickfix.field.OnBehalfOfSubID;
 import quickfix.field.TradeDate;
 import quickfix.fix44.NewOrderMultileg;
 
+package io.leglock.gateway.fix;
 /**
  * Serves the list requests of one token. It keeps no state that prevents a duplicate: ListID is the
  * group ID, which the cluster attempts once ever. It is thread-safe.
@@ -53,6 +53,7 @@ final class ListService {
 
   private static final Duration START_TIMEOUT = ClientSettings.DEFAULT_START_TIMEOUT;
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(1);
+  private static final String OPEN_REQUEST_DETAIL = "the token has " + MAX_OPEN_REQUESTS + " open requests on this gateway";
   private static final String CONFLICT_DETAIL = "the ID was used with different legs";
 
   private final Semaphore permits = new Semaphore(MAX_OPEN_REQUESTS);
@@ -88,7 +89,7 @@ final class ListService {
       getMarkets().getCatalog().validateId(id);
     } catch (InvalidGroupException e) {
       return completedFuture(
-          list.reports().createRejection(ErrorCode.INVALID, String.valueOf(e.getMessage())));
+          rejectAccount(list, ErrorCode.INVALID, String.valueOf(e.getMessage())));
     }
     boolean isFresh;
     Group group;
@@ -191,7 +192,7 @@ final class ListService {
       return createError(
           id,
           ErrorCode.RATE_LIMITED,
-          "the token has " + MAX_OPEN_REQUESTS + " open requests on this gateway");
+          OPEN_REQUEST_DETAIL);
     }
     return request.get().whenComplete((result, failure) -> permits.release(permitCount));
   }
@@ -219,8 +220,12 @@ final class ListService {
     }
     boolean mayHaveEarlierCopy =
         list.isResent() || code == ErrorCode.CONFLICT || recentLists.hasCopy(id);
-    if (code == ErrorCode.FORBIDDEN || (!mayHaveEarlierCopy && code != ErrorCode.INVALID)) {
-      return completedFuture(list.reports().createRejection(code, detail));
+    if (code == ErrorCode.FORBIDDEN) {
+      return completedFuture(rejectAccount(list, code, detail));
+    }
+    if (!mayHaveEarlierCopy && code != ErrorCode.INVALID) {
+      return completedFuture(
+          precedesLookup(failure) ? list.reports().createMessageRejection(code, detail) : list.reports().createRejection(code, detail));
     }
     return runRequest(
             id,
@@ -231,10 +236,12 @@ final class ListService {
                     : findOutcome(id, group))
         .thenApplyAsync(
             stored -> {
-              if (stored.errorCode() != null) {
-                return mayHaveEarlierCopy && stored.errorCode() != ErrorCode.NOT_FOUND
+              if (stored.errorCode() == ErrorCode.NOT_FOUND) {
+                return list.reports().createRejection(code, detail);
+              } else if (stored.errorCode() != null) {
+                return mayHaveEarlierCopy
                     ? list.reports().createUnknown(stored.detail())
-                    : list.reports().createRejection(code, detail);
+                    : list.reports().createMessageRejection(code, detail);
               }
               Group storedGroup = Objects.requireNonNull(stored.group());
               if (getMarkets().haveSameTerms(storedGroup, group)) {
@@ -246,6 +253,20 @@ final class ListService {
                   : createConflict(list, ErrorCode.CONFLICT, CONFLICT_DETAIL, stored);
             },
             eventLoop);
+  }
+
+  /** A shard refuses only IDs that it does not have. These refusals do not come from a shard. */
+  private static boolean precedesLookup(GroupResult failure) {
+    return failure.errorCode() == ErrorCode.NO_QUORUM
+        || failure.detail().equals(OPEN_REQUEST_DETAIL)
+        || failure.detail().equals(ClientActor.IN_FLIGHT_LIMIT_DETAIL);
+  }
+
+  /** An earlier copy of {@code list} may have traded under another account. */
+  private List<OutgoingMessage> rejectAccount(OrderSummary list, ErrorCode code, String detail) {
+    return list.isResent() || recentLists.hasOrders(list.clientOrderIds())
+        ? list.reports().createMessageRejection(code, detail)
+        : list.reports().createRejection(code, detail);
   }
 
   private List<OutgoingMessage> createConflict(

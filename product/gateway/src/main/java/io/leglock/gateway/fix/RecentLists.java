@@ -54,6 +54,12 @@ final class RecentLists {
     return list != null && list.copyCount > 0;
   }
 
+  /** Returns whether a list with {@code clientOrderIds} may have started, under any account. */
+  synchronized boolean hasOrders(List<String> clientOrderIds) {
+    String joinedIds = String.join(DELIMITER, clientOrderIds);
+    return listsByIdHash.values().stream().anyMatch(list -> list.copyCount > 0 && list.joinedClientOrderIds.equals(joinedIds));
+  }
+
   /** Returns an empty list if they are unknown. */
   synchronized List<String> findClientOrderIds(Group group) {
     RecentList list = listsByIdHash.get(group.id().computeHash());

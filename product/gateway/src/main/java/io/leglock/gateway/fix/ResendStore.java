@@ -1,4 +1,5 @@
 package io.leglock.gateway.fix;
+import org.jspecify.annotations.Nullable;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -17,8 +18,8 @@ import quickfix.MessageStore;
 final class ResendStore implements MessageStore {
   static final int MAX_BYTES = 8 << 20;
 
-  /** Several times the largest reply that a request of the maximum size can cause. */
-  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int MIN_CHUNK_BYTES = 4 << 10;
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
 
   private static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -26,32 +27,59 @@ final class ResendStore implements MessageStore {
   private final ArrayDeque<ByteBuffer> chunks = new ArrayDeque<>();
 
   private final Instant creationTime = Instant.now();
+  private int capacityBytes;
   private int nextSenderSequence = 1;
   private int nextTargetSequence = 1;
 
   record Entry(int sequence, String text) {}
 
   @Override
-  public synchronized boolean set(int sequence, String text) {
-    storeMessage(sequence, text.getBytes(StandardCharsets.ISO_8859_1));
+  public boolean set(int sequence, String text) {
+    if (storeMessage(sequence, text.getBytes(StandardCharsets.ISO_8859_1))) {
+      ResendBudget.PROCESS.onStoreGrown(this);
+    }
     return true;
   }
 
   /** Stores {@code message} under the next outgoing sequence number, and increments that. */
-  synchronized void appendMessage(byte[] message) {
-    storeMessage(nextSenderSequence++, message);
+  void appendMessage(byte[] message) {
+    boolean hasGrown;
+    synchronized (this) {
+      hasGrown = storeMessage(nextSenderSequence++, message);
+    }
+    if (hasGrown) {
+      ResendBudget.PROCESS.onStoreGrown(this);
+    }
   }
 
-  private void storeMessage(int sequence, byte[] message) {
-    ByteBuffer chunk = chunks.peekLast();
-    if (chunk == null || chunk.remaining() < RECORD_HEADER_BYTES + message.length) {
-      chunk =
-          chunks.size() < MAX_BYTES / CHUNK_BYTES
-              ? ByteBuffer.allocate(CHUNK_BYTES)
-              : chunks.remove().clear();
-      chunks.add(chunk);
+  /** Returns whether this store has allocated memory. */
+  private synchronized boolean storeMessage(int sequence, byte[] message) {
+    int recordBytes = RECORD_HEADER_BYTES + message.length;
+    int previousCapacityBytes = capacityBytes;
+    if (chunks.isEmpty() || chunks.getLast().remaining() < recordBytes) {
+      addChunk(Math.max(Math.max(recordBytes, MIN_CHUNK_BYTES), Math.min(capacityBytes, MAX_CHUNK_BYTES)));
     }
-    chunk.putInt(sequence).putInt(message.length).put(message);
+    chunks.getLast().putInt(sequence).putInt(message.length).put(message);
+    return capacityBytes > previousCapacityBytes;
+  }
+
+  private void addChunk(int chunkBytes) {
+    ByteBuffer removed = null;
+    while (capacityBytes + chunkBytes > MAX_BYTES) {
+      removed = removeOldestChunk();
+    }
+    chunks.add(removed != null && removed.capacity() == chunkBytes ? removed.clear() : ByteBuffer.allocate(chunkBytes));
+    capacityBytes += chunkBytes;
+  }
+
+  synchronized @Nullable ByteBuffer removeOldestChunk() {
+    ByteBuffer chunk = chunks.poll();
+    capacityBytes -= chunk == null ? 0 : chunk.capacity();
+    return chunk;
+  }
+
+  synchronized int getCapacityBytes() {
+    return capacityBytes;
   }
 
   /** Returns nothing to the engine, because {@link SessionOutput} resends. */
@@ -123,6 +151,7 @@ final class ResendStore implements MessageStore {
   @Override
   public synchronized void reset() {
     chunks.clear();
+capacityBytes = 0;
     nextSenderSequence = 1;
     nextTargetSequence = 1;
   }

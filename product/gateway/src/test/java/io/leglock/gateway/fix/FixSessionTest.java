@@ -26,6 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 class FixSessionTest {
   private static final String LOGON = "35=A|34=1|98=0|108=300|141=Y|554=secret";
+  private static final String LIST = "66=a|394=3|68=2|73=2|11=a1|67=1|1=A0007|100=V00|55=S0001|54=1|38=1|40=2|44=100"
+ + "|11=a2|67=2|1=A0007|100=V01|55=S0001|54=2|38=1|40=2|44=100";
   private static final AccessPolicy POLICY =
       new AccessPolicy(
           Map.of(
@@ -36,6 +38,7 @@ class FixSessionTest {
   private FakeCoordinator coordinator;
   private LeglockClient client;
   private FixGateway gateway;
+  private volatile boolean hasLease = true;
 
   @BeforeEach
   void startServers() {
@@ -46,7 +49,11 @@ class FixSessionTest {
         new FixSettings(
             new Endpoint("127.0.0.1", 0),
             null,
-            new PolicySource.Fixed(POLICY),
+            new PolicySource() {
+ @Override public AccessPolicy getPolicy() { return POLICY; }
+
+ @Override public boolean hasLease() { return hasLease; }
+},
             Duration.ofMinutes(1));
     gateway = new FixGateway(settings, client, new Metrics());
   }
@@ -156,6 +163,38 @@ class FixSessionTest {
       peer.sendMessage(LOGON.replace("34=1", "34=1|57=DROPCOPY") + "|20002=wrong");
       peer.expectMessage("35=A|50=DROPCOPY");
       assertThat(peer.expectMessage("35=5")).contains("cursor \"wrong\"");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A0008, |97=Y, FORBIDDEN", "nobody, |97=Y, INVALID", "A0008, '', FORBIDDEN", "nobody, '', INVALID"})
+  void rejectsNoOrderOfCopyWithOtherAccount(String account, String flag, String expectedCode) throws Exception {
+    try (FixPeer peer = openSession("A")) {
+      peer.sendMessage("35=E|34=2|" + LIST);
+      String reply;
+      do {
+        reply = peer.readMessage();
+      } while (reply.contains("|35=8|"));
+      assertThat(reply).contains("COMMITTED");
+
+      peer.sendMessage("35=E|34=3" + flag + "|" + LIST.replace("A0007", account));
+      assertThat(peer.expectMessage("35=N|431=5|73=0")).contains("REJECTED: " + expectedCode);
+    }
+  }
+
+  /** The list may be an unflagged repeat of one that filled through another gateway. */
+  @Test
+  void servesNothingAndRejectsNoOrderWithoutConfigLease() throws Exception {
+    try (FixPeer peer = openSession("A"); FixPeer latePeer = new FixPeer(gateway.getPort(), "B")) {
+      hasLease = false;
+
+      peer.sendMessage("35=E|34=2|" + LIST);
+      assertThat(peer.expectMessage("35=N|431=5|73=0")).contains("REFUSED: NO_QUORUM");
+      peer.sendMessage("35=M|34=3|66=a");
+      assertThat(peer.expectMessage("35=j")).contains("NO_QUORUM");
+      latePeer.sendMessage(LOGON);
+      assertThat(latePeer.expectMessage("35=5")).contains(PolicySource.NO_LEASE_REASON);
+      assertThat(coordinator.groups).isEmpty();
     }
   }
 
