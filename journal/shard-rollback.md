@@ -42,6 +42,22 @@ new outcomes while trading continues. docs/protocol.md lists the gap that remain
 - A watermark sent before the verification is applied would make the next leader stop a sound shard.
 - A refusal would tell a FIX initiator that a filled list was rejected. `SHARD_STOPPED` has the status UNKNOWN.
 
+## Reused sequence numbers
+
+While every venue that knew was cut off, new groups took the lost numbers. A cut-off venue could then ask a peer about
+its lock and get another group's COMMIT. These were compared on paper.
+
+| Option | Result |
+|---|---|
+| Put a hash of the ID in peer messages | A finished group is two bits, so the peer has nothing to compare. |
+| Tell venues to ignore unverified peers | It must survive a venue's restart, so it needs a ledger entry, and a rule for lifting it. |
+| Derive the next number from the clock | Atomicity would depend on a clock. |
+| **Skip a random 2^40 to 2^46 numbers** | Chosen. No venue changes. It happens only if a group begins while a venue is unverified, and then costs about 3 bytes in each message. Two restores of one copy collide with a probability of their groups over 2^46. |
+
+A group that was open in the copy is another matter. With one of its venues silent, "the disks are current and that
+venue is dead" and "all disks are old and that venue has executed" look the same. P3 demands an abort in the first, within
+the tolerance, so the shard waits one recovery step and no longer.
+
 ## Evidence
 
 `RollbackEndToEndTest` runs the restored and the emptied case on real processes. `RollbackTest` scripts the

@@ -51,8 +51,8 @@ second 29.
 | 1 | A replica with an old group file waited for outcomes that its peers had only in their logs, while they waited for its probe reply. | It answers probes from its stored log. |
 | 1 | A restored shard logged an abort for a submission before any venue had replied. | That abort needs a verified venue. |
 | 2 | All logs lost their last milliseconds. The new leader aborted a group that had executed, since no watermark had followed. | A logon lists the undecided groups, and a venue that executed one stops the shard. Then 0 of 508 such runs did it. |
-| 1 | The same loss, of only the OUTCOME: the group read PENDING again. | None: a venue sees the same after an ordinary restart. It occurred in 3 of those 508 runs. The script now waits for a watermark before it damages all logs. |
-| 1 | One fetched page filled 32 index batches of a few keys, which stops a node. | The smallest simulated batch went from 8 keys to 16. A production batch is larger than a page. |
+| 1 | The same loss, of only the OUTCOME: the group read PENDING again. | A venue sees the same after an ordinary restart. It occurred in 3 of those 508 runs. Making the script wait for a watermark only hid it. A group that was open at a cold start now reads UNKNOWN until it has an outcome. |
+| 1 | One fetched page filled 32 index batches of a few keys, which stops a node. | Larger simulated batches only hid it. The lane now waits for the disk. |
 
 A replica that waits for outcomes reports its whole log, not just its snapshot. Reporting less would let its peers
 go on when its uncommitted tail is the longest, but would lose committed entries if a second disk were old. That

@@ -1,5 +1,4 @@
 package io.leglock.transport;
-import java.util.concurrent.atomic.AtomicLong;
 
 import io.leglock.protocol.metrics.Metrics;
 import io.netty.channel.Channel;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +135,10 @@ public final class ClientQuotas {
      * before it closes any, so while closing lags, a token with over its share loses the reader.
      */
     public boolean tryAdmitInput(int inputBytes) {
-      if (!isEvicted && inputBytes >= GRANULARITY_BYTES && closingBytes.get() > maxTokenBytes / 2 && hasFullShare()) {
+      if (!isEvicted
+          && inputBytes >= GRANULARITY_BYTES
+          && closingBytes.get() > maxTokenBytes / 2
+          && hasFullShare()) {
         stopCounting();
         closeChannel("client_memory_limit");
       }
@@ -219,8 +222,10 @@ public final class ClientQuotas {
       long heldBytes = byteCount;
       closingBytes.addAndGet(heldBytes);
       // The handlers are released by a task that follows the close.
-      var unused = (first == null ? channel.close() : first.close())
-          .addListener(closed -> channel.eventLoop().execute(() -> closingBytes.addAndGet(-heldBytes)));
+      var unused =
+          (first == null ? channel.close() : first.close())
+              .addListener(
+                  closed -> channel.eventLoop().execute(() -> closingBytes.addAndGet(-heldBytes)));
     }
   }
 }

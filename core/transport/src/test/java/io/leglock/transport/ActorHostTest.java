@@ -241,7 +241,8 @@ class ActorHostTest {
     Address seed = client.host.getSeedAddresses().get(0);
     client.sendMessage(seed, new Hello(1, "token", 0));
     coordinator.sendMessage(takeNext(coordinator.deliveries).sender(), new HaltReply(1, List.of()));
-    assertThat(takeNext(client.deliveries)).isEqualTo(new Delivery(seed, new HaltReply(1, List.of())));
+    assertThat(takeNext(client.deliveries))
+        .isEqualTo(new Delivery(seed, new HaltReply(1, List.of())));
   }
 
   @Test

@@ -1,7 +1,7 @@
 package io.leglock.client;
-import io.leglock.protocol.message.client.Halt;
 
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltRequest;
 
 /** Reads or sets one shard's kill switch. Every attempt carries the time of the original call. */
@@ -11,14 +11,14 @@ final class KillSwitchRequest extends ClusterRequest {
   private final HaltRequest.Action action;
   private int conflictCount;
 
-  KillSwitchRequest(int shard, HaltRequest.Action action, Halt halt, long issuedNs, long resultDeadlineNs) {
+  KillSwitchRequest(
+      int shard, HaltRequest.Action action, Halt halt, long issuedNs, long resultDeadlineNs) {
     super(
         shard,
         (attemptId, link) ->
-            new HaltRequest(
-                attemptId, shard, action, halt, link.clock.toNodeDeadlineNs(issuedNs)),
+            new HaltRequest(attemptId, shard, action, halt, link.clock.toNodeDeadlineNs(issuedNs)),
         resultDeadlineNs);
-this.action = action;
+    this.action = action;
   }
 
   /** A loose bound on the leader's clock can date an "off" before the "on" that preceded it. */
@@ -35,6 +35,6 @@ this.action = action;
 
   @Override
   boolean hasSideEffects() {
-return action != HaltRequest.Action.READ;
+    return action != HaltRequest.Action.READ;
   }
 }

@@ -1,3 +1,5 @@
+package io.leglock.client;
+
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.cluster.TradeDateChange;
@@ -33,7 +35,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-package io.leglock.client;
 /**
  * A thread-safe, asynchronous client of one cluster. It connects in the background, pipelines
  * requests, routes them to shard leaders and retries them under the same group ID.
@@ -192,7 +193,8 @@ public final class LeglockClient implements AutoCloseable {
     }
     return halted
         ? haltTrading(account).thenAccept(halt -> {})
-        : sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs).thenAccept(halts -> {});
+        : sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs)
+            .thenAccept(halts -> {});
   }
 
   /** Like {@code setHalted(account, true)}, and returns the argument for {@link #liftHalt}. */
@@ -204,7 +206,8 @@ public final class LeglockClient implements AutoCloseable {
               // Once every shard has this ID, each gives a later halt a higher one.
               return halts.isOnEveryShard(halt)
                   ? CompletableFuture.completedFuture(halt)
-                  : sendHaltRequest(HaltRequest.Action.ON_WITH_ID, halt, 0).thenApply(unused -> halt);
+                  : sendHaltRequest(HaltRequest.Action.ON_WITH_ID, halt, 0)
+                      .thenApply(unused -> halt);
             });
   }
 
@@ -214,8 +217,8 @@ public final class LeglockClient implements AutoCloseable {
   }
 
   /**
-   * Turns the switch of {@code halt} off, or fails with CONFLICT if it is on with another ID. Repeating
-   * the call, from any process and at any time, never undoes a later halt.
+   * Turns the switch of {@code halt} off, or fails with CONFLICT if it is on with another ID.
+   * Repeating the call, from any process and at any time, never undoes a later halt.
    */
   public CompletableFuture<Void> liftHalt(Halt halt) {
     return readHalts()
@@ -227,7 +230,8 @@ public final class LeglockClient implements AutoCloseable {
               } else if (!latest.equals(halt)) {
                 throw new RequestFailedException(
                     ErrorCode.CONFLICT,
-                    "the kill switch stays on: its haltId is %d, not %d".formatted(latest.haltId(), halt.haltId()));
+                    "the kill switch stays on: its haltId is %d, not %d"
+                        .formatted(latest.haltId(), halt.haltId()));
               }
               return sendHaltRequest(HaltRequest.Action.OFF_BY_ID, halt, 0);
             })
@@ -320,7 +324,8 @@ public final class LeglockClient implements AutoCloseable {
     return sendHaltRequest(HaltRequest.Action.READ, new Halt(ALL_ACCOUNTS, 0), 0);
   }
 
-  private CompletableFuture<ShardHalts> sendHaltRequest(HaltRequest.Action action, Halt halt, long issuedNs) {
+  private CompletableFuture<ShardHalts> sendHaltRequest(
+      HaltRequest.Action action, Halt halt, long issuedNs) {
     if (halt.account() < ALL_ACCOUNTS || halt.account() == Integer.MAX_VALUE) {
       return CompletableFuture.failedFuture(
           new RequestFailedException(
@@ -331,7 +336,8 @@ public final class LeglockClient implements AutoCloseable {
             topology ->
                 askAllShards(
                     topology,
-                    (shard, deadlineNs) -> new KillSwitchRequest(shard, action, halt, issuedNs, deadlineNs)))
+                    (shard, deadlineNs) ->
+                        new KillSwitchRequest(shard, action, halt, issuedNs, deadlineNs)))
         .thenApply(ShardHalts::new);
   }
 

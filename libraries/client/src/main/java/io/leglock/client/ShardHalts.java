@@ -1,13 +1,14 @@
 package io.leglock.client;
-import java.util.function.BinaryOperator;
+
+import io.leglock.protocol.message.client.ClientReply;
+import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltReply;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
-import io.leglock.protocol.message.client.ClientReply;
-import io.leglock.protocol.message.client.HaltReply;
-import io.leglock.protocol.message.client.Halt;
+import java.util.function.BinaryOperator;
 
 /** The {@link HaltReply} of every shard. They differ after a change that reached only some. */
 record ShardHalts(List<ClientReply> replies) {
@@ -16,7 +17,8 @@ record ShardHalts(List<ClientReply> replies) {
     Map<Integer, Halt> latestByAccount = new TreeMap<>();
     for (ClientReply reply : replies) {
       for (Halt halt : ((HaltReply) reply).halts()) {
-        latestByAccount.merge(halt.account(), halt, BinaryOperator.maxBy(Comparator.comparingLong(Halt::haltId)));
+        latestByAccount.merge(
+            halt.account(), halt, BinaryOperator.maxBy(Comparator.comparingLong(Halt::haltId)));
       }
     }
     return List.copyOf(latestByAccount.values());

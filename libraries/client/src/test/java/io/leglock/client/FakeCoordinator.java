@@ -1,5 +1,4 @@
 package io.leglock.client;
-import io.leglock.protocol.message.client.Halt;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
@@ -20,6 +19,7 @@ import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;

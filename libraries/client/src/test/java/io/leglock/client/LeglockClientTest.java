@@ -1,5 +1,4 @@
 package io.leglock.client;
-import io.leglock.protocol.message.client.HaltRequest;
 
 import static io.leglock.client.ClientFixture.COMMIT;
 import static io.leglock.client.ClientFixture.createGroup;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.HaltRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -65,7 +65,10 @@ class LeglockClientTest {
           .isEqualTo(ErrorCode.OVERLOADED);
       client.setHalted(LeglockClient.ALL_ACCOUNTS, true).get();
       assertThat(coordinator.haltRequests)
-          .allMatch(halt -> halt.action() == HaltRequest.Action.ON && halt.halt().account() == LeglockClient.ALL_ACCOUNTS);
+          .allMatch(
+              halt ->
+                  halt.action() == HaltRequest.Action.ON
+                      && halt.halt().account() == LeglockClient.ALL_ACCOUNTS);
       // An attempt that times out is retried under the sequence number of its request.
       Map<Long, Integer> shardsBySequence = new HashMap<>();
       coordinator.haltRequests.forEach(

@@ -1,11 +1,11 @@
 package io.leglock.cli;
-import java.io.IOException;
-import io.leglock.operations.TokenRotation;
 
+import io.leglock.operations.TokenRotation;
 import io.leglock.operations.Tokens;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.TokenConfig;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -62,16 +62,24 @@ final class TokenCommand {
     options.createConfigClient().changeConfig(config -> removeToken(config, name));
   }
 
-  @Command(name = "rotate", description = "Issues new admin and service tokens. The old ones work until --finish.")
+  @Command(
+      name = "rotate",
+      description = "Issues new admin and service tokens. The old ones work until --finish.")
   void rotateTokens(
       @Mixin OperatorOptions options,
-      @Option(names = "--finish", description = "Revoke the old tokens, once every node and gateway has restarted.") boolean finish) throws IOException {
-    TokenRotation rotation = new TokenRotation(options.getDirectory(), options.createConfigClient());
+      @Option(
+              names = "--finish",
+              description = "Revoke the old tokens, once every node and gateway has restarted.")
+          boolean finish)
+      throws IOException {
+    TokenRotation rotation =
+        new TokenRotation(options.getDirectory(), options.createConfigClient());
     if (finish) {
       rotation.revokeRetiredTokens();
     } else {
       rotation.issueTokens();
-      System.err.println("Copy hosts/HOST to each host, restart the nodes and gateways, and run `leglock token rotate --finish`.");
+      System.err.println(
+          "Copy hosts/HOST to each host, restart the nodes and gateways, and run `leglock token rotate --finish`.");
     }
   }
 

@@ -164,7 +164,10 @@ final class ClientConnections {
       requester.sendError(
           ErrorCode.FORBIDDEN, "token \"" + grant.name() + "\" is not an admin token");
     } else if (request instanceof HaltRequest halt) {
-      if (lane.policy.markets().getAccounts().findEntry(halt.halt().account() - Catalog.FIRST_NAMED_INDEX)
+      if (lane.policy
+              .markets()
+              .getAccounts()
+              .findEntry(halt.halt().account() - Catalog.FIRST_NAMED_INDEX)
           == null) {
         requireInRange(
             "account", halt.halt().account(), ShardState.ALL_ACCOUNTS, catalog.accountCount() - 1L);

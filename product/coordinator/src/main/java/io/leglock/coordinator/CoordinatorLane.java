@@ -54,7 +54,8 @@ public final class CoordinatorLane implements Actor {
       LongSupplier unixTimeMs,
       long nowNs) {
     this.context =
-        new LaneContext(self, topology, policy, settings, network, log, random, metrics, unixTimeMs);
+        new LaneContext(
+            self, topology, policy, settings, network, log, random, metrics, unixTimeMs);
     this.replicaHost =
         new RaftReplicaHost(self, log, network, random, metrics, nowNs, settings.consensus());
     this.archiveOpener = archiveOpener;

@@ -1,5 +1,4 @@
 package io.leglock.coordinator;
-import java.util.Random;
 
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
@@ -9,6 +8,7 @@ import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayDeque;
+import java.util.Random;
 import java.util.function.LongSupplier;
 
 /**
@@ -84,8 +84,8 @@ public final class LaneContext {
   }
 
   public Random getRandom() {
- return random;
-}
+    return random;
+  }
 
   public Metrics getMetrics() {
     return metrics;

@@ -1,5 +1,4 @@
 package io.leglock.coordinator;
-import io.leglock.protocol.message.client.Halt;
 
 import static io.leglock.coordinator.ScriptedShard.CLIENT;
 import static io.leglock.coordinator.ScriptedShard.createGroup;
@@ -9,6 +8,7 @@ import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Redirect;
@@ -153,19 +153,25 @@ class AdmissionTest {
   @Test
   void earlierOffNeverUndoesLaterOnEvenAfterALeaderChange() {
     ScriptedShard script = new ScriptedShard().electLeader();
-    HaltRequest earlierOff = new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), script.lane.getNowNs());
-    script.shard.setHalted(script.createRequester(), new HaltRequest(2, 0, HaltRequest.Action.ON, new Halt(1, 0), 0));
+    HaltRequest earlierOff =
+        new HaltRequest(
+            1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), script.lane.getNowNs());
+    script.shard.setHalted(
+        script.createRequester(), new HaltRequest(2, 0, HaltRequest.Action.ON, new Halt(1, 0), 0));
     script.shard.setHalted(script.createRequester(), earlierOff);
     script.submitGroup(createGroup(1, "before-apply"));
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT, ErrorCode.HALTED);
     script.commitLog();
-    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(2, List.of(new Halt(1, 1))));
+    assertThat(script.takeMessages(CLIENT))
+        .containsExactly(new HaltReply(2, List.of(new Halt(1, 1))));
 
     script.electLeader();
     script.shard.setHalted(script.createRequester(), earlierOff);
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT);
     script.shard.setHalted(
-        script.createRequester(), new HaltRequest(3, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), script.lane.getNowNs() + 1));
+        script.createRequester(),
+        new HaltRequest(
+            3, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), script.lane.getNowNs() + 1));
     script.commitLog();
     assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(3, List.of()));
   }
@@ -174,14 +180,16 @@ class AdmissionTest {
   void offByIdLeavesLaterHaltDespiteDelayedOnAndLeaderChange() {
     ScriptedShard script = new ScriptedShard().electLeader();
     HaltRequest earlierOn = new HaltRequest(1, 0, HaltRequest.Action.ON_WITH_ID, new Halt(1, 7), 0);
-    HaltRequest earlierOff = new HaltRequest(2, 0, HaltRequest.Action.OFF_BY_ID, new Halt(1, 7), Long.MAX_VALUE);
+    HaltRequest earlierOff =
+        new HaltRequest(2, 0, HaltRequest.Action.OFF_BY_ID, new Halt(1, 7), Long.MAX_VALUE);
     script.shard.setHalted(script.createRequester(), earlierOn);
     script.shard.setHalted(script.createRequester(), earlierOff);
     script.commitLog();
     assertThat(script.takeMessages(CLIENT)).endsWith(new HaltReply(2, List.of()));
 
     script.electLeader();
-    script.shard.setHalted(script.createRequester(), new HaltRequest(3, 0, HaltRequest.Action.ON, new Halt(1, 0), 0));
+    script.shard.setHalted(
+        script.createRequester(), new HaltRequest(3, 0, HaltRequest.Action.ON, new Halt(1, 0), 0));
     script.shard.setHalted(script.createRequester(), earlierOn);
     script.shard.setHalted(script.createRequester(), earlierOff);
     script.submitGroup(createGroup(1, "a"));
@@ -191,9 +199,11 @@ class AdmissionTest {
   @Test
   void killSwitchSurvivesALeaderChange() {
     ScriptedShard script = new ScriptedShard().electLeader();
-    script.shard.setHalted(script.createRequester(), new HaltRequest(1, 0, HaltRequest.Action.ON, new Halt(1, 0), 0));
+    script.shard.setHalted(
+        script.createRequester(), new HaltRequest(1, 0, HaltRequest.Action.ON, new Halt(1, 0), 0));
     script.commitLog();
-    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(1, List.of(new Halt(1, 1))));
+    assertThat(script.takeMessages(CLIENT))
+        .containsExactly(new HaltReply(1, List.of(new Halt(1, 1))));
 
     script.electLeader();
     script.submitGroup(createGroup(1, "a"));

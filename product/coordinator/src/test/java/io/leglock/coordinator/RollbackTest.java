@@ -1,16 +1,18 @@
 package io.leglock.coordinator;
-import io.leglock.coordinator.state.SequenceGaps;
 
 import static io.leglock.coordinator.ScriptedShard.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.coordinator.state.SequenceGaps;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.commit.Inquiry;
+import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.paxos.Ballot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +108,33 @@ class RollbackTest {
         script,
         "venue V00 knows that sequence 0 has an outcome, but the shard's replicas had none");
     assertThat(script.shard.getOutcomeCount()).isZero();
+  }
+
+  @Test
+  void undecidedGroupOfCopyWaitsForTheVenueThatExecutedIt() {
+    restartWithUndecidedGroup();
+    script.receiveFrom(0, new Prepare(0, 0, new Ballot(1, 0, 1)));
+    assertThat(readErrorCodes("undecided")).containsExactly(ErrorCode.UNKNOWN);
+
+    script.answerLogon(1, script.term, new ShardProgress(1, 1));
+    script.commitLog();
+    assertThat(script.shard.getStop()).isNotNull();
+    assertThat(script.shard.getOutcomeCount()).isZero();
+  }
+
+  @Test
+  void undecidedGroupWithDeadVenueAbortsAfterOneStep() {
+    restartWithUndecidedGroup();
+    script.advanceTime(300);
+    script.commitLog();
+    assertThat(script.shard.getOutcomeCount()).isOne();
+  }
+
+  private void restartWithUndecidedGroup() {
+    script.electLeader().submitGroup(createGroup(0, "undecided"));
+    script.commitLog();
+    script = restartFromSnapshot(script);
+    script.answerLogon(0, script.term, new ShardProgress(1, 0));
   }
 
   @Test

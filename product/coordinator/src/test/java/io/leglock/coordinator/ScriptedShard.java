@@ -1,3 +1,5 @@
+package io.leglock.coordinator;
+
 import io.leglock.consensus.Health;
 import io.leglock.consensus.Replica;
 import io.leglock.consensus.ReplicaHost;
@@ -40,7 +42,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 
-package io.leglock.coordinator;
 /** One shard whose log commits, whose clock advances and whose venues answer only when told to. */
 final class ScriptedShard implements ReplicaHost, Replica {
   static final int VENUE_COUNT = 3;
@@ -85,7 +86,8 @@ final class ScriptedShard implements ReplicaHost, Replica {
             new ShardSettings(50),
             this::recordMessage,
             log,
-new Random(1),new Metrics(),
+            new Random(1),
+            new Metrics(),
             () -> unixTimeMs);
     lane.nowNs = 1_000 * MILLISECOND_NS;
     shard =

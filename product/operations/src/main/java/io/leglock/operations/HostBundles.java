@@ -64,7 +64,7 @@ public final class HostBundles {
           .manifest()
           .listHashes()
           .forEach(hash -> files.add(directory.getMarketDirectory().path().resolve(hash)));
-}
+    }
     if (isOperator) {
       config.venues().forEach(venue -> files.add(directory.getVenueTokenFile(venue.name())));
     }

@@ -1,20 +1,22 @@
 package io.leglock.operations;
-import java.util.regex.Pattern;
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
+
 import io.leglock.runtime.config.AtomicFiles;
-import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.runtime.config.TokenConfig;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.config.TokenConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /** Replaces the admin and service tokens in two steps, so that the cluster keeps serving. */
 public final class TokenRotation {
   private static final String RETIRED_SUFFIX = "-retired-";
-  private static final Pattern RETIRED_NAME = Pattern.compile("(admin|service-C\\d+)" + RETIRED_SUFFIX + "\\d+");
+  private static final Pattern RETIRED_NAME =
+      Pattern.compile("(admin|service-C\\d+)" + RETIRED_SUFFIX + "\\d+");
 
   private final ClusterDirectory directory;
   private final ConfigClient client;
@@ -26,18 +28,25 @@ public final class TokenRotation {
     this.client = client;
   }
 
-  /** Adds new tokens, and then writes their files. The replaced ones stay valid under other names. */
+  /**
+   * Adds new tokens, and then writes their files. The replaced ones stay valid under other names.
+   */
   public void issueTokens() throws IOException {
     List<NewToken> tokens = new ArrayList<>();
     tokens.add(new NewToken("admin", directory.getAdminTokenFile(), Tokens.generateToken()));
     for (ProcessConfig node : client.fetchConfig().coordinators()) {
       if (!node.drained()) {
-        tokens.add(new NewToken(Tokens.getServiceTokenName(node), directory.getServiceTokenFile(node.name()), Tokens.generateToken()));
+        tokens.add(
+            new NewToken(
+                Tokens.getServiceTokenName(node),
+                directory.getServiceTokenFile(node.name()),
+                Tokens.generateToken()));
       }
     }
     for (NewToken token : tokens) {
       if (!Files.exists(token.file())) {
-        throw new ClusterException(token.file() + " is missing: use the directory in which the cluster was created");
+        throw new ClusterException(
+            token.file() + " is missing: use the directory in which the cluster was created");
       }
     }
     ClusterConfig config = client.changeConfig(current -> addTokens(current, tokens));
@@ -48,8 +57,12 @@ public final class TokenRotation {
   }
 
   public void revokeRetiredTokens() {
-    client.changeConfig(config -> config.withTokens(
-        config.tokens().stream().filter(token -> !RETIRED_NAME.matcher(token.name()).matches()).toList()));
+    client.changeConfig(
+        config ->
+            config.withTokens(
+                config.tokens().stream()
+                    .filter(token -> !RETIRED_NAME.matcher(token.name()).matches())
+                    .toList()));
   }
 
   private static ClusterConfig addTokens(ClusterConfig config, List<NewToken> newTokens) {

@@ -51,9 +51,7 @@ class ProvisionerTest {
     assertThat(config.usesTls()).isTrue();
     assertThat(config.venues()).extracting(ProcessConfig::host).containsExactly("hot", "c", "c");
     assertThat(listSecrets(directory, "a"))
-        .containsOnly(
-            "credentials/C0/key.pem",
-            "credentials/C0/service.token", "audit.token");
+        .containsOnly("credentials/C0/key.pem", "credentials/C0/service.token", "audit.token");
     assertThat(listSecrets(directory, "hot"))
         .containsOnly("credentials/V00/key.pem", "credentials/V00/venue.token", "audit.token");
     assertThat(listSecrets(directory, "desk")).isEmpty();

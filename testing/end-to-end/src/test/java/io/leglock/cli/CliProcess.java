@@ -1,4 +1,5 @@
 package io.leglock.cli;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.runtime.ServerRunner;

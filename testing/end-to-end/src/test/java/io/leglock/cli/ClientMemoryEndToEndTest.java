@@ -1,8 +1,4 @@
 package io.leglock.cli;
-import java.time.ZoneOffset;
-import java.time.LocalDateTime;
-import java.time.format.DateTimeFormatter;
-import java.nio.file.Files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +16,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -49,7 +49,11 @@ class ClientMemoryEndToEndTest {
               InetAddress.getLoopbackAddress(), PortAllocator.findFreePorts(2, Set.of()));
       ProcessBuilder builder =
           CliProcess.createBuilder(
-              List.of("gateway", "--http-port=" + address.getPort(), "--fix-port=" + (address.getPort() + 1), "--dir=" + root));
+              List.of(
+                  "gateway",
+                  "--http-port=" + address.getPort(),
+                  "--fix-port=" + (address.getPort() + 1),
+                  "--dir=" + root));
       builder.command().add(1, "-Xmx96m");
       Path logFile = root.resolve("gateway.log");
       Process gateway = builder.redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
@@ -60,7 +64,7 @@ class ClientMemoryEndToEndTest {
                 + token
                 + "\r\nContent-Length: 64000\r\n\r\n";
         sendWithoutReading(
-openChannels(address, 64),
+            openChannels(address, 64),
             200,
             head + "%-64000s".formatted(GROUP.replace("BUY", "x".repeat(60_000))));
         sendWithoutReading(openChannels(address, 1_500), 1, head + " ".repeat(63_999));
@@ -87,23 +91,33 @@ openChannels(address, 64),
   /** Fills 16 resend stores of 8 MiB, then their queues behind a gap, then many frame decoders. */
   private void floodFixSessions(InetSocketAddress address, String token) throws IOException {
     for (int session = 0; session < 16; session++) {
- SocketChannel channel = openChannels(address, 1).get(0);
+      SocketChannel channel = openChannels(address, 1).get(0);
       String header = "|49=S" + session + "|34=";
       exchangeFixMessage(channel, "35=A" + header + "1|98=0|108=300|141=Y|554=" + token);
       for (int sequence = 2; sequence < 560; sequence++) {
-        assertThat(exchangeFixMessage(channel, "35=M" + header + sequence + "|66=" + "x".repeat(15_000)))
+        assertThat(
+                exchangeFixMessage(
+                    channel, "35=M" + header + sequence + "|66=" + "x".repeat(15_000)))
             .hasSizeGreaterThan(15_000);
       }
       StringBuilder afterGap = new StringBuilder();
       for (int sequence = 1_000; sequence < 1_060; sequence++) {
-        afterGap.append(formatFixMessage("35=E" + header + sequence + "|66=a|394=3|68=2|73=800" + "|11=a|67=1|55=a|54=1".repeat(800)));
+        afterGap.append(
+            formatFixMessage(
+                "35=E"
+                    + header
+                    + sequence
+                    + "|66=a|394=3|68=2|73=800"
+                    + "|11=a|67=1|55=a|54=1".repeat(800)));
       }
       sendWithoutReading(List.of(channel), 1, afterGap.toString());
     }
-    sendWithoutReading(openChannels(address, 2_000), 1, "8=FIX.4.4\0019=16384\001" + "x".repeat(16_000));
+    sendWithoutReading(
+        openChannels(address, 2_000), 1, "8=FIX.4.4\0019=16384\001" + "x".repeat(16_000));
   }
 
-  private static String exchangeFixMessage(SocketChannel channel, String fields) throws IOException {
+  private static String exchangeFixMessage(SocketChannel channel, String fields)
+      throws IOException {
     channel.write(UTF_8.encode(formatFixMessage(fields)));
     ByteBuffer buffer = ByteBuffer.allocate(32_768);
     String reply = "";
@@ -115,20 +129,24 @@ openChannels(address, 64),
   }
 
   private static String formatFixMessage(String fields) {
-    String time = DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss").format(LocalDateTime.now(ZoneOffset.UTC));
+    String time =
+        DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss").format(LocalDateTime.now(ZoneOffset.UTC));
     String body = fields.replaceFirst("\\|", "|56=LEGLOCK|52=" + time + "|") + "|";
     String text = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', '\001');
     return text + "10=%03d\001".formatted(text.chars().sum() % 256);
   }
 
-  private List<SocketChannel> openChannels(InetSocketAddress address, int count) throws IOException {
+  private List<SocketChannel> openChannels(InetSocketAddress address, int count)
+      throws IOException {
     for (int index = 0; index < count; index++) {
       channels.add(SocketChannel.open(address));
     }
     return List.copyOf(channels.subList(channels.size() - count, channels.size()));
   }
 
-  /** Writes {@code text} repeatedly to each of {@code targets}, until none accepts a byte for 1 s. */
+  /**
+   * Writes {@code text} repeatedly to each of {@code targets}, until none accepts a byte for 1 s.
+   */
   private static void sendWithoutReading(List<SocketChannel> targets, int repeatCount, String text)
       throws IOException {
     byte[] requests = text.repeat(repeatCount).getBytes(UTF_8);

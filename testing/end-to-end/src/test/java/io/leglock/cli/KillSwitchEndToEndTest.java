@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
@@ -95,12 +94,15 @@ class KillSwitchEndToEndTest {
     long haltId = putHalt();
     assertThat(exchangeText(delete)).contains("CONFLICT");
     assertThat(exchangeText(formatDelete(haltId + 1))).contains("CONFLICT");
-    assertThat(exchangeText(formatRequest("DELETE", PATH, ""))).contains("INVALID", "haltId is missing");
-    assertThat(exchangeText(formatRequest("DELETE", PATH + "?haltId=noon", ""))).contains("INVALID", "noon");
+    assertThat(exchangeText(formatRequest("DELETE", PATH, "")))
+        .contains("INVALID", "haltId is missing");
+    assertThat(exchangeText(formatRequest("DELETE", PATH + "?haltId=noon", "")))
+        .contains("INVALID", "noon");
     assertHalted("retried");
     assertThat(exchangeText(formatRequest("GET", PATH, "")))
         .contains("[{\"account\":null,\"halted\":true,\"haltId\":" + haltId + "}]");
-    assertThat(exchangeText(formatDelete(haltId) + formatRequest("GET", PATH, ""))).contains("{\"halts\":[]}");
+    assertThat(exchangeText(formatDelete(haltId) + formatRequest("GET", PATH, "")))
+        .contains("{\"halts\":[]}");
   }
 
   @Test
@@ -131,7 +133,10 @@ class KillSwitchEndToEndTest {
   private static long putHalt() throws IOException {
     String response = exchangeText(formatRequest("PUT", PATH, ""));
     assertThat(response).startsWith("HTTP/1.1 200");
-    return CliCluster.JSON.readTree(response.substring(response.indexOf('{'))).get("haltId").asLong();
+    return CliCluster.JSON
+        .readTree(response.substring(response.indexOf('{')))
+        .get("haltId")
+        .asLong();
   }
 
   private static String formatDelete(long haltId) {

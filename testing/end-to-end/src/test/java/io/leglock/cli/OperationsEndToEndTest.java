@@ -48,9 +48,11 @@ class OperationsEndToEndTest {
         cluster.runCommand("cluster restart");
         cluster.runCommand("token rotate --finish");
         for (String oldToken : oldTokens) {
-          assertThat(cluster.sendUntilAnswered("C3", oldToken, "/v1/outcomes", null).statusCode()).isEqualTo(401);
+          assertThat(cluster.sendUntilAnswered("C3", oldToken, "/v1/outcomes", null).statusCode())
+              .isEqualTo(401);
         }
-        assertThat(cluster.sendUntilAnswered("C3", loadToken, "/v1/outcomes", null).statusCode()).isEqualTo(200);
+        assertThat(cluster.sendUntilAnswered("C3", loadToken, "/v1/outcomes", null).statusCode())
+            .isEqualTo(200);
         load.awaitCommits();
         load.stopLoad();
 

@@ -365,7 +365,7 @@ final class FileArchive implements OutcomeArchive {
       recovered = new ArchivePrefix(recovered.groupCount() + 1, cursor.getOffset());
       if (isBatchFull(recovered.groupCount()) && recovered.endOffset() <= syncedBytes) {
         store.indexer.submitTask(index.finishBatch(recovered, index.getBatchKeyCount()));
-awaitIndexCapacity();
+        awaitIndexCapacity();
       }
     }
   }

@@ -1,7 +1,5 @@
 package io.leglock.storage.archive;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.agrona.collections.LongArrayList;

@@ -82,7 +82,10 @@ public record ClusterDirectory(Path root, Path configFile) {
     AtomicFiles.writeText(getFallbackConfigFile(), YamlFiles.formatValue(config));
   }
 
-  /** Replaces the file and its fallback if they are older. An invalid file is an edit in progress, and stays. */
+  /**
+   * Replaces the file and its fallback if they are older. An invalid file is an edit in progress,
+   * and stays.
+   */
   public void writeConfigIfNewer(ClusterConfig config) {
     FileLocks.callLocked(
         root.resolve(".config.lock"),

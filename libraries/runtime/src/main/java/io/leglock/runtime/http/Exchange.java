@@ -97,8 +97,7 @@ final class Exchange {
   /** Starts the handler if it can start and has not. {@code onAnswered} runs on any thread. */
   void startHandler(Runnable onAnswered) {
     if (complete && response == null) {
-      response =
-          router.refreshMatch(match, matchedPolicy).startHandler(body.toByteArray());
+      response = router.refreshMatch(match, matchedPolicy).startHandler(body.toByteArray());
       body = new ByteArrayOutputStream(0);
       var unused = response.thenRun(onAnswered);
     }

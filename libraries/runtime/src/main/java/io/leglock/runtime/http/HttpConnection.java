@@ -1,7 +1,6 @@
 package io.leglock.runtime.http;
 
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.tcp.InputDelay;
 import io.leglock.transport.ClientQuotas;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;

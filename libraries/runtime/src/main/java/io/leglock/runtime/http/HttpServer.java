@@ -78,12 +78,7 @@ public final class HttpServer implements AutoCloseable {
                   decoder,
                   new HttpResponseEncoder(),
                   new HttpConnection(
-                      channel,
-                      decoder,
-                      usage,
-                      router,
-                      node.metrics(),
-                      settings.idleTimeout()));
+                      channel, decoder, usage, router, node.metrics(), settings.idleTimeout()));
         });
   }
 }

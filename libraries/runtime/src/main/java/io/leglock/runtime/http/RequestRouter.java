@@ -29,8 +29,7 @@ final class RequestRouter {
     CompletableFuture<ApiResponse> startHandler(byte[] body) {
       CompletableFuture<ApiResponse> response;
       try {
-        response =
-            route.handler().handleRequest(new ApiRequest(grant, token, uri, body));
+        response = route.handler().handleRequest(new ApiRequest(grant, token, uri, body));
       } catch (RuntimeException e) {
         response = CompletableFuture.failedFuture(e);
       }

@@ -1,14 +1,14 @@
 package io.leglock.runtime.tcp;
+
+import io.leglock.transport.ClientQuotas;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
-import io.leglock.transport.ClientQuotas;
-
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
 
 /**
- * Drops the input of an evicted connection, and blocks reads while auto-read is off. Netty's decoders request a read of their own whenever their
- * input ends inside a message, which would let a client bypass the back pressure.
+ * Drops the input of an evicted connection, and blocks reads while auto-read is off. Netty's
+ * decoders request a read of their own whenever their input ends inside a message, which would let
+ * a client bypass the back pressure.
  */
 final class ReadGate extends ChannelDuplexHandler {
   private final ClientQuotas.ConnectionUsage usage;

@@ -71,13 +71,13 @@ public final class TcpServer implements AutoCloseable {
                     } else if (ClientSocketBudget.PROCESS.isExceeded()) {
                       ClientQuotas.PROCESS.evictConnection(other -> true);
                     }
-                    ClientQuotas.ConnectionUsage usage = ClientQuotas.PROCESS.addConnection(channel, metrics);
-channel.pipeline().addLast(new ReadGate(usage));
+                    ClientQuotas.ConnectionUsage usage =
+                        ClientQuotas.PROCESS.addConnection(channel, metrics);
+                    channel.pipeline().addLast(new ReadGate(usage));
                     if (tls != null) {
                       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                     }
-                    initializer.accept(
-                        channel, usage);
+                    initializer.accept(channel, usage);
                   }
                 })
             .bind(endpoint.host(), endpoint.port())

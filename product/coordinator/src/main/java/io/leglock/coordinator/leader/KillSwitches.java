@@ -1,5 +1,4 @@
 package io.leglock.coordinator.leader;
-import io.leglock.protocol.message.client.Halt;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
@@ -7,6 +6,7 @@ import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -57,19 +57,22 @@ final class KillSwitches {
     switch (request.action()) {
       case READ -> {}
       case ON -> addHalt(account, lastHaltId + 1);
-      case ON_WITH_ID -> addHalt(account, Math.max(request.halt().haltId(), active == null ? 0 : active.haltId()));
+      case ON_WITH_ID ->
+          addHalt(account, Math.max(request.halt().haltId(), active == null ? 0 : active.haltId()));
       case OFF_BY_ID, OFF_BY_TIME -> {
         if (active != null && !active.isLiftedBy(request)) {
           requester.sendError(
               ErrorCode.CONFLICT,
-              "the kill switch stays on, with haltId %d, which may be later than this request".formatted(active.haltId()));
+              "the kill switch stays on, with haltId %d, which may be later than this request"
+                  .formatted(active.haltId()));
           return;
         }
         haltByAccount.remove(account);
         log.append(new Command.SetHalted(account, false, 0));
       }
     }
-    log.runAfterApply(() -> requester.sendReply(new HaltReply(request.requestId(), state.listHalts())));
+    log.runAfterApply(
+        () -> requester.sendReply(new HaltReply(request.requestId(), state.listHalts())));
   }
 
   private void addHalt(int account, long haltId) {

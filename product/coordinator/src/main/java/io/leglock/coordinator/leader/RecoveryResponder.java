@@ -21,18 +21,21 @@ final class RecoveryResponder {
   private final Attempts attempts;
   private final Voting voting;
   private final Settlement settlement;
+  private final RollbackDetector rollbackDetector;
 
   RecoveryResponder(
       ShardContext context,
       CommandLog log,
       Attempts attempts,
       Voting voting,
-      Settlement settlement) {
+      Settlement settlement,
+      RollbackDetector rollbackDetector) {
     this.context = context;
     this.log = log;
     this.attempts = attempts;
     this.voting = voting;
     this.settlement = settlement;
+    this.rollbackDetector = rollbackDetector;
   }
 
   void onInquiry(VenueLink link, Address route, long sequence) {
@@ -53,7 +56,10 @@ final class RecoveryResponder {
       return;
     }
     int participant = attempt.findParticipant(link.getVenue());
-    if (participant >= 0 && log.hasCallbackCapacity()) {
+    boolean canDecide =
+        attempt.getOpenGroup().getPhase() != OpenGroup.Phase.BEGUN
+            || rollbackDetector.canAbort(attempt);
+    if (participant >= 0 && canDecide && log.hasCallbackCapacity()) {
       context.lane().getMetrics().countEvent(value == null ? "shard_prepare" : "shard_accept");
       // A shard never promises without a decision, so it cannot accept ballot 0 after a promise.
       voting.abortIfUndecided(

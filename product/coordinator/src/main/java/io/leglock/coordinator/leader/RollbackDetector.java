@@ -1,3 +1,5 @@
+package io.leglock.coordinator.leader;
+
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.OpenGroup;
@@ -9,20 +11,26 @@ import io.leglock.protocol.message.session.ShardProgress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-package io.leglock.coordinator.leader;
 /**
  * Stops a shard that is behind one of its venues. Replicas that were all restored or emptied agree
  * with each other, so after a cold start only the venues can tell. The leader therefore exchanges
  * nothing but logons with a venue until it has verified it. See journal/shard-rollback.md.
  */
 final class RollbackDetector {
+  /** One step of recovery, so that a lock with a dead peer still ends within its bound. */
+  private static final long LOGON_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(300);
+
   private final ShardContext context;
   private final CommandLog log;
   private final int term;
   private final Runnable verificationListener;
   private final SortedMap<Integer, ShardProgress> boundByVenue;
+  private final long coldStartSequence;
+  private final long logonDeadlineNs;
+  private boolean isAwaitingLogons = true;
   private boolean isStopProposed;
   private boolean hasBegunGroup;
 
@@ -39,6 +47,8 @@ final class RollbackDetector {
     this.verificationListener = verificationListener;
     List<ShardProgress> newBounds = isColdStart ? computeBounds(context) : List.of();
     boundByVenue = context.state().getVenueBounds().mergeBounds(newBounds);
+    coldStartSequence = context.state().getVenueBounds().mergeColdStartSequence(newBounds);
+    logonDeadlineNs = context.lane().getNowNs() + LOGON_WAIT_NS;
     log.append(new Command.StartTerm(newBounds));
   }
 
@@ -66,8 +76,8 @@ final class RollbackDetector {
   }
 
   /**
-   * Precedes each BEGIN. An unverified venue may hold a lock of a lost group and ask its peers about
-   * it, so no new group may get that sequence number.
+   * Precedes each BEGIN. An unverified venue may hold a lock of a lost group and ask its peers
+   * about it, so no new group may get that sequence number.
    */
   void skipLostSequences() {
     if (!hasBegunGroup) {
@@ -75,7 +85,8 @@ final class RollbackDetector {
       long nextSequence = context.state().getNextSequence();
       for (ShardProgress bound : boundByVenue.values()) {
         if (nextSequence - bound.nextSequence() < SequenceGaps.MIN_LENGTH) {
-          log.append(new Command.SkipSequences(SequenceGaps.drawLength(context.lane().getRandom())));
+          log.append(
+              new Command.SkipSequences(SequenceGaps.drawLength(context.lane().getRandom())));
           return;
         }
       }
@@ -88,6 +99,25 @@ final class RollbackDetector {
 
   boolean hasVerifiedVenue(Attempt attempt) {
     return boundByVenue.isEmpty() || !boundByVenue.keySet().containsAll(attempt.venues);
+  }
+
+  /** Returns whether a rollback may have lost an outcome of the begun {@code attempt}. */
+  boolean precedesColdStart(Attempt attempt) {
+    return attempt.getSequence() < coldStartSequence;
+  }
+
+  /** Any venue of an undecided group may have executed it, so each gets time to say so. */
+  boolean canAbort(Attempt attempt) {
+    return isAwaitingLogons
+        ? attempt.venues.stream().allMatch(this::isVerified)
+        : hasVerifiedVenue(attempt);
+  }
+
+  void poll() {
+    if (isAwaitingLogons && context.lane().getNowNs() >= logonDeadlineNs) {
+      isAwaitingLogons = false;
+      verificationListener.run();
+    }
   }
 
   boolean isEveryVenueVerified() {

@@ -93,7 +93,8 @@ public final class ShardLeader implements GroupListener {
     this.stageTimer = new StageTimer(lane);
     this.voting = new Voting(context, log, attempts);
     this.settlement = new Settlement(context, log, attempts);
-    this.recovery = new RecoveryResponder(context, log, attempts, voting, settlement);
+    this.recovery =
+        new RecoveryResponder(context, log, attempts, voting, settlement, rollbackDetector);
     this.replay = new ReplayResponder(context, log, attempts, settlement);
     this.handover = new LeadershipHandover(context, log, attempts, admission, announcer);
     this.statusReader = new StatusReader(context, attempts, rollbackDetector);
@@ -121,7 +122,7 @@ public final class ShardLeader implements GroupListener {
       Attempt attempt = attempts.getAttempt(open);
       if (attempt.isInherited
           && attempt.proposal == Proposal.BEGIN
-          && rollbackDetector.hasVerifiedVenue(attempt)) {
+          && rollbackDetector.canAbort(attempt)) {
         voting.abortIfUndecided(attempt, AbortReason.of(AbortCode.LEADER_CHANGED));
       }
     }
@@ -269,6 +270,7 @@ public final class ShardLeader implements GroupListener {
       long tickDelayNs = Math.max(0, lane.getNowNs() - pollDeadlineNs);
       nextTickNs = lane.getNowNs() + TIMER_TICK_NS;
       nextHeartbeatNs = venueLinks.poll(log.getDelayNs(), settlement::addOpenGroups);
+      rollbackDetector.poll();
       ratePermits.poll();
       admission.poll(tickDelayNs);
       voting.poll();

@@ -59,7 +59,11 @@ final class StatusReader {
       requester.sendError(ErrorCode.TRADE_DATE_DROPPED, TradeDateAdmission.describeDrop(id));
     } else if (attempt != null
         && attempt.hasBegun()
-        && rollbackDetector.hasVerifiedVenue(attempt)) {
+        && rollbackDetector.precedesColdStart(attempt)) {
+      requester.sendError(
+          ErrorCode.UNKNOWN,
+          "the group was open when the shard's replicas restarted, and its venues have not answered yet");
+    } else if (attempt != null && attempt.hasBegun()) {
       requester.sendStatus(attempt.group, null);
     } else if (!rollbackDetector.isEveryVenueVerified()) {
       requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());

@@ -1,12 +1,13 @@
 package io.leglock.coordinator.state;
+
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoder;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
-import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encoder;
-import io.leglock.protocol.codec.Encodable;
 
 /** The large ranges of sequence numbers that a shard has skipped. */
 public final class SequenceGaps implements Encodable {

@@ -1,3 +1,5 @@
+package io.leglock.coordinator.state;
+
 import io.leglock.coordinator.state.OpenGroup.Phase;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.TradeDateChange;
@@ -26,10 +28,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
-package io.leglock.coordinator.state;
 /**
  * What every replica of a shard derives from the log: the open groups and the archived outcomes.
  */
@@ -156,7 +156,7 @@ public final class ShardState {
   void setHalted(int account, boolean halted, long haltId) {
     if (halted) {
       haltByAccount.put(account, new Halt(account, haltId));
-lastHaltId = Math.max(lastHaltId, haltId);
+      lastHaltId = Math.max(lastHaltId, haltId);
       lastHaltNs = null;
     } else {
       haltByAccount.remove(account);
@@ -342,11 +342,11 @@ lastHaltId = Math.max(lastHaltId, haltId);
     haltByAccount.clear();
     lastHaltNs = null;
     in.readList(halt -> version >= 3 ? Halt.decode(halt) : new Halt(halt.readOptionalIndex(), 0))
-.forEach(halt -> haltByAccount.put(halt.account(), halt));
-lastHaltId = version >= 3 ? in.readLong() : 0;
+        .forEach(halt -> haltByAccount.put(halt.account(), halt));
+    lastHaltId = version >= 3 ? in.readLong() : 0;
     replayEndByVenue = in.readList(Decoder::readLong).stream().mapToLong(Long::longValue).toArray();
     stop = version >= 3 ? in.readNullable(ShardStop::decode) : null;
     venueBounds = version >= 3 ? VenueBounds.decode(in) : new VenueBounds();
-gaps = version >= 3 ? SequenceGaps.decode(in) : new SequenceGaps();
+    gaps = version >= 3 ? SequenceGaps.decode(in) : new SequenceGaps();
   }
 }

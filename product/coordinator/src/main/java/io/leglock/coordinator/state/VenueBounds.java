@@ -15,9 +15,11 @@ import java.util.TreeMap;
 public final class VenueBounds implements Encodable {
   private final SortedMap<Integer, ShardProgress> boundByVenue = new TreeMap<>();
   private int lastTerm;
+  private long coldStartSequence;
 
   void startTerm(int term, List<ShardProgress> newBounds) {
     lastTerm = term;
+    coldStartSequence = mergeColdStartSequence(newBounds);
     boundByVenue.putAll(mergeBounds(newBounds));
   }
 
@@ -34,6 +36,11 @@ public final class VenueBounds implements Encodable {
     return merged;
   }
 
+  /** Returns the shard's next sequence number at its last cold start, given {@code newBounds}. */
+  public long mergeColdStartSequence(List<ShardProgress> newBounds) {
+    return newBounds.isEmpty() ? coldStartSequence : newBounds.get(0).nextSequence();
+  }
+
   public List<Integer> listVenues() {
     return List.copyOf(boundByVenue.keySet());
   }
@@ -45,13 +52,14 @@ public final class VenueBounds implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(lastTerm).writeIntList(listVenues());
+    out.writeInt(lastTerm).writeLong(coldStartSequence).writeIntList(listVenues());
     boundByVenue.values().forEach(out::write);
   }
 
   static VenueBounds decode(Decoder in) {
     VenueBounds bounds = new VenueBounds();
     bounds.lastTerm = in.readInt();
+    bounds.coldStartSequence = in.readLong();
     in.readIntList().forEach(venue -> bounds.boundByVenue.put(venue, ShardProgress.decode(in)));
     return bounds;
   }

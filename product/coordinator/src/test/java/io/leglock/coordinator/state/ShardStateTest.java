@@ -1,5 +1,4 @@
 package io.leglock.coordinator.state;
-import io.leglock.protocol.message.client.Halt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Ballot;
 import io.leglock.storage.archive.ArchiveStore;
@@ -72,7 +72,7 @@ class ShardStateTest {
     restored.applyBatch(new CommandBatch(1, TIME_MS, List.of(outcome)));
     assertThat(archive.getSize()).isOne();
     assertThat(restored.listHalts()).containsExactly(new Halt(ShardState.ALL_ACCOUNTS, 3));
-assertThat(restored.getLastHaltId()).isEqualTo(3);
+    assertThat(restored.getLastHaltId()).isEqualTo(3);
     assertThat(restored.encodeSnapshot()).isEqualTo(state.encodeSnapshot());
   }
 

@@ -161,7 +161,10 @@ final class FixConnection extends SimpleChannelInboundHandler<String> {
   private void recordUsage() {
     FixFrameDecoder decoder = channel.pipeline().get(FixFrameDecoder.class);
     if (decoder != null && channel.eventLoop().inEventLoop()) {
-      usage.setByteCount(decoder.getHeldBytes() + (session == null ? 0 : session.getQueuedBytes()) + usage.getUnsentBytes());
+      usage.setByteCount(
+          decoder.getHeldBytes()
+              + (session == null ? 0 : session.getQueuedBytes())
+              + usage.getUnsentBytes());
     }
   }
 

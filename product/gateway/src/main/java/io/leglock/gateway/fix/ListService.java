@@ -1,3 +1,5 @@
+package io.leglock.gateway.fix;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.leglock.client.ClientActor;
@@ -37,7 +39,6 @@ import quickfix.field.OnBehalfOfSubID;
 import quickfix.field.TradeDate;
 import quickfix.fix44.NewOrderMultileg;
 
-package io.leglock.gateway.fix;
 /**
  * Serves the list requests of one token. It keeps no state that prevents a duplicate: ListID is the
  * group ID, which the cluster attempts once ever. It is thread-safe.
@@ -53,7 +54,8 @@ final class ListService {
 
   private static final Duration START_TIMEOUT = ClientSettings.DEFAULT_START_TIMEOUT;
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(1);
-  private static final String OPEN_REQUEST_DETAIL = "the token has " + MAX_OPEN_REQUESTS + " open requests on this gateway";
+  private static final String OPEN_REQUEST_DETAIL =
+      "the token has " + MAX_OPEN_REQUESTS + " open requests on this gateway";
   private static final String CONFLICT_DETAIL = "the ID was used with different legs";
 
   private final Semaphore permits = new Semaphore(MAX_OPEN_REQUESTS);
@@ -189,10 +191,7 @@ final class ListService {
           "the token does not cover account " + getMarkets().formatAccount(id.account()));
     }
     if (!permits.tryAcquire(permitCount)) {
-      return createError(
-          id,
-          ErrorCode.RATE_LIMITED,
-          OPEN_REQUEST_DETAIL);
+      return createError(id, ErrorCode.RATE_LIMITED, OPEN_REQUEST_DETAIL);
     }
     return request.get().whenComplete((result, failure) -> permits.release(permitCount));
   }
@@ -225,7 +224,9 @@ final class ListService {
     }
     if (!mayHaveEarlierCopy && code != ErrorCode.INVALID) {
       return completedFuture(
-          precedesLookup(failure) ? list.reports().createMessageRejection(code, detail) : list.reports().createRejection(code, detail));
+          precedesLookup(failure)
+              ? list.reports().createMessageRejection(code, detail)
+              : list.reports().createRejection(code, detail));
     }
     return runRequest(
             id,

@@ -76,6 +76,11 @@ record MultilegReports(OrderEcho order, List<String> legRefIds) implements Group
       @Nullable Outcome outcome,
       List<String> storedOrderIds,
       Markets markets) {
+    return createMessageRejection(code, detail);
+  }
+
+  @Override
+  public List<OutgoingMessage> createMessageRejection(ErrorCode code, String detail) {
     return List.of(
         ListReports.createBusinessReject(
             MsgType.NEW_ORDER_MULTILEG, order.clientOrderId(), code, detail));

@@ -57,7 +57,8 @@ final class RecentLists {
   /** Returns whether a list with {@code clientOrderIds} may have started, under any account. */
   synchronized boolean hasOrders(List<String> clientOrderIds) {
     String joinedIds = String.join(DELIMITER, clientOrderIds);
-    return listsByIdHash.values().stream().anyMatch(list -> list.copyCount > 0 && list.joinedClientOrderIds.equals(joinedIds));
+    return listsByIdHash.values().stream()
+        .anyMatch(list -> list.copyCount > 0 && list.joinedClientOrderIds.equals(joinedIds));
   }
 
   /** Returns an empty list if they are unknown. */

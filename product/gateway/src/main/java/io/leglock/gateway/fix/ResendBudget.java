@@ -1,8 +1,9 @@
 package io.leglock.gateway.fix;
-import java.util.Comparator;
-import java.util.WeakHashMap;
+
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Set;
+import java.util.WeakHashMap;
 
 /** Bounds the memory of a process's resend stores. The largest one loses its oldest messages. */
 final class ResendBudget {
@@ -17,7 +18,8 @@ final class ResendBudget {
   synchronized void onStoreGrown(ResendStore store) {
     stores.add(store);
     while (stores.stream().mapToLong(ResendStore::getCapacityBytes).sum() > maxBytes) {
-      Collections.max(stores, Comparator.comparingInt(ResendStore::getCapacityBytes)).removeOldestChunk();
+      Collections.max(stores, Comparator.comparingInt(ResendStore::getCapacityBytes))
+          .removeOldestChunk();
     }
   }
 }

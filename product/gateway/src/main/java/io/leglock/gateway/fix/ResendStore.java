@@ -1,5 +1,4 @@
 package io.leglock.gateway.fix;
-import org.jspecify.annotations.Nullable;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quickfix.MessageStore;
 
 /**
@@ -57,7 +57,9 @@ final class ResendStore implements MessageStore {
     int recordBytes = RECORD_HEADER_BYTES + message.length;
     int previousCapacityBytes = capacityBytes;
     if (chunks.isEmpty() || chunks.getLast().remaining() < recordBytes) {
-      addChunk(Math.max(Math.max(recordBytes, MIN_CHUNK_BYTES), Math.min(capacityBytes, MAX_CHUNK_BYTES)));
+      addChunk(
+          Math.max(
+              Math.max(recordBytes, MIN_CHUNK_BYTES), Math.min(capacityBytes, MAX_CHUNK_BYTES)));
     }
     chunks.getLast().putInt(sequence).putInt(message.length).put(message);
     return capacityBytes > previousCapacityBytes;
@@ -68,7 +70,10 @@ final class ResendStore implements MessageStore {
     while (capacityBytes + chunkBytes > MAX_BYTES) {
       removed = removeOldestChunk();
     }
-    chunks.add(removed != null && removed.capacity() == chunkBytes ? removed.clear() : ByteBuffer.allocate(chunkBytes));
+    chunks.add(
+        removed != null && removed.capacity() == chunkBytes
+            ? removed.clear()
+            : ByteBuffer.allocate(chunkBytes));
     capacityBytes += chunkBytes;
   }
 
@@ -151,7 +156,7 @@ final class ResendStore implements MessageStore {
   @Override
   public synchronized void reset() {
     chunks.clear();
-capacityBytes = 0;
+    capacityBytes = 0;
     nextSenderSequence = 1;
     nextTargetSequence = 1;
   }

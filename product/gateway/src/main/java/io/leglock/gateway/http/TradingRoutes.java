@@ -1,3 +1,5 @@
+package io.leglock.gateway.http;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.FeedBatch;
@@ -24,10 +26,7 @@ import io.leglock.runtime.tcp.InputDelay;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.format.DateTimeParseException;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,7 +36,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-package io.leglock.gateway.http;
 /**
  * Submission, status, the outcome feed and the kill switch. The client's own token covers every
  * account, so each handler checks the caller's grant.
@@ -157,7 +155,8 @@ final class TradingRoutes {
 
   private CompletableFuture<ApiResponse> haltTrading(ApiRequest request) {
     request.validateParameters("account");
-    return client.haltTrading(parseSwitchAccount(request))
+    return client
+        .haltTrading(parseSwitchAccount(request))
         .thenApply(halt -> ApiResponse.ofJson(out -> writeHalt(out, halt, true)));
   }
 
@@ -172,7 +171,9 @@ final class TradingRoutes {
               .formatted(haltId.isEmpty() ? "missing" : '"' + haltId + '"', KILL_SWITCH_PATH));
     }
     Halt halt = new Halt(account, Long.parseLong(haltId));
-    return client.liftHalt(halt).thenApply(unused -> ApiResponse.ofJson(out -> writeHalt(out, halt, false)));
+    return client
+        .liftHalt(halt)
+        .thenApply(unused -> ApiResponse.ofJson(out -> writeHalt(out, halt, false)));
   }
 
   private int parseSwitchAccount(ApiRequest request) {
@@ -196,7 +197,9 @@ final class TradingRoutes {
     out.writeStartObject();
     out.writeStringField(
         "account",
-        halt.account() == LeglockClient.ALL_ACCOUNTS ? null : policy.getMarkets().formatAccount(halt.account()));
+        halt.account() == LeglockClient.ALL_ACCOUNTS
+            ? null
+            : policy.getMarkets().formatAccount(halt.account()));
     out.writeBooleanField("halted", halted);
     out.writeNumberField("haltId", halt.haltId());
     out.writeEndObject();

@@ -26,8 +26,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 class FixSessionTest {
   private static final String LOGON = "35=A|34=1|98=0|108=300|141=Y|554=secret";
-  private static final String LIST = "66=a|394=3|68=2|73=2|11=a1|67=1|1=A0007|100=V00|55=S0001|54=1|38=1|40=2|44=100"
- + "|11=a2|67=2|1=A0007|100=V01|55=S0001|54=2|38=1|40=2|44=100";
+  private static final String LIST =
+      "66=a|394=3|68=2|73=2|11=a1|67=1|1=A0007|100=V00|55=S0001|54=1|38=1|40=2|44=100"
+          + "|11=a2|67=2|1=A0007|100=V01|55=S0001|54=2|38=1|40=2|44=100";
   private static final AccessPolicy POLICY =
       new AccessPolicy(
           Map.of(
@@ -50,10 +51,16 @@ class FixSessionTest {
             new Endpoint("127.0.0.1", 0),
             null,
             new PolicySource() {
- @Override public AccessPolicy getPolicy() { return POLICY; }
+              @Override
+              public AccessPolicy getPolicy() {
+                return POLICY;
+              }
 
- @Override public boolean hasLease() { return hasLease; }
-},
+              @Override
+              public boolean hasLease() {
+                return hasLease;
+              }
+            },
             Duration.ofMinutes(1));
     gateway = new FixGateway(settings, client, new Metrics());
   }
@@ -167,8 +174,14 @@ class FixSessionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"A0008, |97=Y, FORBIDDEN", "nobody, |97=Y, INVALID", "A0008, '', FORBIDDEN", "nobody, '', INVALID"})
-  void rejectsNoOrderOfCopyWithOtherAccount(String account, String flag, String expectedCode) throws Exception {
+  @CsvSource({
+    "A0008, |97=Y, FORBIDDEN",
+    "nobody, |97=Y, INVALID",
+    "A0008, '', FORBIDDEN",
+    "nobody, '', INVALID"
+  })
+  void rejectsNoOrderOfCopyWithOtherAccount(String account, String flag, String expectedCode)
+      throws Exception {
     try (FixPeer peer = openSession("A")) {
       peer.sendMessage("35=E|34=2|" + LIST);
       String reply;
@@ -185,7 +198,8 @@ class FixSessionTest {
   /** The list may be an unflagged repeat of one that filled through another gateway. */
   @Test
   void servesNothingAndRejectsNoOrderWithoutConfigLease() throws Exception {
-    try (FixPeer peer = openSession("A"); FixPeer latePeer = new FixPeer(gateway.getPort(), "B")) {
+    try (FixPeer peer = openSession("A");
+        FixPeer latePeer = new FixPeer(gateway.getPort(), "B")) {
       hasLease = false;
 
       peer.sendMessage("35=E|34=2|" + LIST);

@@ -1,3 +1,5 @@
+package io.leglock.gateway.http;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -11,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-package io.leglock.gateway.http;
 class TradingRoutesTest extends GatewayFixture {
   @Test
   void submitsAndReadsAGroupWhoseIdNeedsEscaping() throws IOException {
@@ -121,10 +122,16 @@ class TradingRoutesTest extends GatewayFixture {
     assertProblem(sendRequest("PUT", "/v1/kill-switch", ADMIN, "account=A0007"), 400, "body");
     assertThat(sendRequest("PUT", "/v1/kill-switch?account=A0007", ADMIN, "").statusCode())
         .isEqualTo(200);
-    assertThat(sendRequest("DELETE", "/v1/kill-switch?haltId=" + FakeCoordinator.HALT_ID, ADMIN, "").statusCode()).isEqualTo(200);
+    assertThat(
+            sendRequest("DELETE", "/v1/kill-switch?haltId=" + FakeCoordinator.HALT_ID, ADMIN, "")
+                .statusCode())
+        .isEqualTo(200);
     assertThat(coordinator.haltRequests)
         .extracting(request -> request.halt().account(), HaltRequest::action)
-        .containsOnly(tuple(7, HaltRequest.Action.ON), tuple(-1, HaltRequest.Action.READ), tuple(-1, HaltRequest.Action.OFF_BY_ID));
+        .containsOnly(
+            tuple(7, HaltRequest.Action.ON),
+            tuple(-1, HaltRequest.Action.READ),
+            tuple(-1, HaltRequest.Action.OFF_BY_ID));
   }
 
   private static void assertProblem(HttpResponse<String> response, int status, String expectedText)

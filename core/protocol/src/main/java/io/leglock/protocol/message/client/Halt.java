@@ -1,7 +1,8 @@
 package io.leglock.protocol.message.client;
+
 import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoder;
 
 /**
  * A kill switch that is on.

@@ -1,11 +1,14 @@
 package io.leglock.protocol.message.client;
-import java.util.List;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.MessageType;
+import java.util.List;
 
-/** The request is durable and applied, after which {@code halts} are the shard's switches that are on. */
+/**
+ * The request is durable and applied, after which {@code halts} are the shard's switches that are
+ * on.
+ */
 public record HaltReply(long requestId, List<Halt> halts) implements ClientReply {
   @Override
   public MessageType getType() {

@@ -36,6 +36,10 @@ public record HaltRequest(long requestId, int shard, Action action, Halt halt, l
 
   public static HaltRequest decode(Decoder in) {
     return new HaltRequest(
-        in.readLong(), in.readInt(), in.readEnum(Action.values()), Halt.decode(in), in.readFixedLong());
+        in.readLong(),
+        in.readInt(),
+        in.readEnum(Action.values()),
+        Halt.decode(in),
+        in.readFixedLong());
   }
 }
