@@ -289,6 +289,9 @@ final class ShardReplica implements ReplicatedStateMachine {
     archiveTransfer.setSourceNodes(lane.topology.shards().get(index).nodes(), status.votingNodes());
     archiveTransfer.requestPageIfDue();
     localStop = status.stop() != null ? status.stop() : archiveTransfer.findStop();
+    if (state.hasDivergedArchive()) {
+      localStop = ShardStop.LOG_BEHIND_ARCHIVE;
+    }
     updateStop();
     boolean isIntact = archive.isIntact();
     if (!isIntact) {
@@ -343,7 +346,9 @@ final class ShardReplica implements ReplicatedStateMachine {
     byte[] data = state.encodeSnapshot();
     Map<Integer, Long> partitionSizes = ShardState.readPartitionSizes(data);
     archive.flush();
-    return new Snapshot(data, () -> archive.isDurable(partitionSizes));
+    // Without a snapshot, a restart finds a divergence again.
+    return new Snapshot(
+        data, () -> !state.hasDivergedArchive() && archive.isDurable(partitionSizes));
   }
 
   @Override

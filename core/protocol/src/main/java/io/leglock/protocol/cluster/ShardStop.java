@@ -18,6 +18,9 @@ public record ShardStop(Cause cause, String detail) implements Encodable {
     DATA_LOST
   }
 
+  public static final ShardStop LOG_BEHIND_ARCHIVE =
+      new ShardStop(Cause.DATA_LOST, "the logs have lost entries whose outcomes are in an archive");
+
   public String describeShard(int shard) {
     return "shard " + shard + " is stopped (" + cause + "): " + detail;
   }

@@ -6,7 +6,7 @@ import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 
 /**
- * When an outcome was logged, and which submission began its group.
+ * When a group was decided, and which submission began its group.
  *
  * @param decidedAtMs Unix time on the clock of the shard's leader
  */

@@ -4,6 +4,7 @@ import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
+import io.leglock.storage.log.CorruptLogException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -81,6 +82,17 @@ public final class ShardArchive {
     }
     if (recordIndex == currentPartition.getSize()) {
       currentPartition.append(id, payload);
+    }
+  }
+
+  /** Returns whether {@link #appendIfAbsent} would skip the new {@code id}, or store it twice. */
+  public boolean contradictsIndex(GroupId id, long recordIndex) {
+    OutcomeArchive partition = findPartition(id.epochDay());
+    try {
+      return partition != null
+          && (partition.find(id) == null) == (recordIndex < partition.getSize());
+    } catch (CorruptLogException e) {
+      return false; // The damage is recorded for repair.
     }
   }
 

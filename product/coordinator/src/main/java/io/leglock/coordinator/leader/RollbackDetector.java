@@ -50,6 +50,9 @@ final class RollbackDetector {
     coldStartSequence = context.state().getVenueBounds().mergeColdStartSequence(newBounds);
     logonDeadlineNs = context.lane().getNowNs() + LOGON_WAIT_NS;
     log.append(new Command.StartTerm(newBounds));
+    if (context.state().isArchiveAhead()) {
+      log.append(new Command.SetStop(ShardStop.LOG_BEHIND_ARCHIVE));
+    }
   }
 
   /** No earlier leader's watermark has passed a group of its venue that has no outcome. */

@@ -44,6 +44,9 @@ public final class OpenGroup implements Encodable {
   /** The outcome if the COMMIT decision stands, and null before that decision. */
   @Nullable Encoded<Outcome> commitOutcome;
 
+  /** The time of the COMMIT decision, so that a lost OUTCOME is logged again unchanged. */
+  long decidedAtMs = CommandBatch.NO_TIME;
+
   OpenGroup(long sequence, Encoded<Group> group, Encoded<Submitter> submitter, int beginTerm) {
     this.sequence = sequence;
     this.group = group;
@@ -83,7 +86,7 @@ public final class OpenGroup implements Encodable {
   @Override
   public void encode(Encoder out) {
     out.writeLong(sequence).write(group).write(submitter).writeInt(beginTerm);
-    out.writeEnum(phase).write(acceptor).writeNullable(commitOutcome);
+    out.writeEnum(phase).write(acceptor).writeNullable(commitOutcome).writeLong(decidedAtMs);
   }
 
   static OpenGroup decode(Decoder in, int snapshotVersion) {
@@ -96,6 +99,7 @@ public final class OpenGroup implements Encodable {
     open.phase = in.readEnum(PHASES);
     open.acceptor = Acceptor.decode(in);
     open.commitOutcome = in.readNullable(Encoded::decode);
+    open.decidedAtMs = snapshotVersion >= 3 ? in.readLong() : CommandBatch.NO_TIME;
     return open;
   }
 }

@@ -55,6 +55,7 @@ public final class ShardState {
   private @Nullable ShardStop stop;
   private VenueBounds venueBounds = new VenueBounds();
   private TradeDateTable tradeDates = new TradeDateTable();
+  private boolean hasDivergedArchive;
   private long batchTimeMs;
   private long maxDecidedAtMs;
 
@@ -108,6 +109,7 @@ public final class ShardState {
     open.phase = Phase.COMMIT_DECIDED;
     open.acceptor = Acceptor.COMMIT_DECIDED;
     open.commitOutcome = outcome;
+    open.decidedAtMs = batchTimeMs;
     listener.onCommitDecided(open);
   }
 
@@ -197,6 +199,21 @@ public final class ShardState {
     this.stop = stop;
   }
 
+  /**
+   * Returns whether this replica's archive has outcomes in the order of a log that was rolled back.
+   */
+  public boolean hasDivergedArchive() {
+    return hasDivergedArchive;
+  }
+
+  /** On a leader, which has applied every committed entry, this proves a rollback of the log. */
+  public boolean isArchiveAhead() {
+    return archive.getSize()
+        > tradeDates.computePartitionSizes(outcomeCount).values().stream()
+            .mapToLong(Long::longValue)
+            .sum();
+  }
+
   public VenueBounds getVenueBounds() {
     return venueBounds;
   }
@@ -216,13 +233,17 @@ public final class ShardState {
   }
 
   private void archiveOutcome(OpenGroup open, GroupId id, Encoded<Outcome> outcome) {
-    maxDecidedAtMs = Math.max(maxDecidedAtMs, batchTimeMs);
-    archive.appendIfAbsent(
-        id,
-        tradeDates.addOutcome(id.epochDay(), outcomeCount),
-        out -> writeRecord(out, open, outcome));
+    if (open.phase != Phase.COMMITTED || open.decidedAtMs == CommandBatch.NO_TIME) {
+      open.decidedAtMs = batchTimeMs;
+    }
+    maxDecidedAtMs = Math.max(maxDecidedAtMs, open.decidedAtMs);
+    long recordIndex = tradeDates.addOutcome(id.epochDay(), outcomeCount);
+    if (venueBounds.precedesColdStart(open.getSequence())) {
+      hasDivergedArchive |= archive.contradictsIndex(id, recordIndex);
+    }
+    archive.appendIfAbsent(id, recordIndex, out -> writeRecord(out, open, outcome));
     outcomeCount++;
-    listener.onOutcome(open, outcome, batchTimeMs);
+    listener.onOutcome(open, outcome, open.decidedAtMs);
   }
 
   /**
@@ -235,8 +256,9 @@ public final class ShardState {
       outcome.copyTo(out);
       return;
     }
-    outcome.copyTo(Provenance.writeParts(out, batchTimeMs, open.submitter));
-    ArchivedGroup.writeKeys(out, outcomeCount - open.getSequence(), maxDecidedAtMs - batchTimeMs);
+    outcome.copyTo(Provenance.writeParts(out, open.decidedAtMs, open.submitter));
+    ArchivedGroup.writeKeys(
+        out, outcomeCount - open.getSequence(), maxDecidedAtMs - open.decidedAtMs);
   }
 
   private void closeGroup(OpenGroup open) {

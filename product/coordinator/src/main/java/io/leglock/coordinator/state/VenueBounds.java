@@ -23,6 +23,10 @@ public final class VenueBounds implements Encodable {
     boundByVenue.putAll(mergeBounds(newBounds));
   }
 
+  boolean precedesColdStart(long sequence) {
+    return sequence < coldStartSequence;
+  }
+
   void removeBound(int venue) {
     boundByVenue.remove(venue);
   }
