@@ -58,6 +58,11 @@ A group that was open in the copy is another matter. With one of its venues sile
 venue is dead" and "all disks are old and that venue has executed" look the same. P3 demands an abort in the first, within
 the tolerance, so the shard waits one recovery step and no longer.
 
+With every seed ending in damage to all logs, and no wait for a watermark, 58 of 4,000 failed. In 56, a lost OUTCOME was
+logged again with other bytes or at another position. In one, an archive kept the first order, so a new outcome took a used
+position and read NOT_FOUND. A commit now has the time of its decision, and an archive that is ahead of the log stops the
+shard. Then 5 of 4,000 failed: four with other bytes or positions, and one that neither elected a leader nor stopped.
+
 ## Evidence
 
 `RollbackEndToEndTest` runs the restored and the emptied case on real processes. `RollbackTest` scripts the

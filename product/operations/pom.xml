@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.leglock</groupId>
+      <artifactId>leglock-participant</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.leglock.product</groupId>
       <artifactId>leglock-server</artifactId>
       <version>${project.version}</version>

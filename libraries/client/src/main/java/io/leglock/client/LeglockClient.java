@@ -15,6 +15,9 @@ import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltRequest;
+import io.leglock.protocol.message.client.RecoveryChange;
+import io.leglock.protocol.message.client.RecoveryReply;
+import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
@@ -269,6 +272,17 @@ public final class LeglockClient implements AutoCloseable {
                 epochDay,
                 TradeDateStatus.State.DROPPED,
                 exported.getShardStatus(shard, epochDay).outcomeCount()));
+  }
+
+  /** Sends a {@link RecoveryRequest}. It serves the operator commands, and is not a stable API. */
+  public CompletableFuture<RecoveryReply> sendRecoveryRequest(
+      int shard, long position, @Nullable RecoveryChange change) {
+    return startClusterRequest(
+            new ClusterRequest(
+                shard,
+                (attemptId, link) -> new RecoveryRequest(attemptId, shard, position, change),
+                ActorHost.getNowNs() + resultTimeoutNs))
+        .thenApply(RecoveryReply.class::cast);
   }
 
   /** Completes the open requests at once, as UNKNOWN if they may have started, and disconnects. */

@@ -30,6 +30,10 @@ import picocli.CommandLine.Command;
       MarketsCommand.class,
       KillSwitchCommand.class,
       TradeDateCommand.class,
+      RecoveryCommand.BackupCommand.class,
+      RecoveryCommand.RestoreCommand.class,
+      RecoveryCommand.RebuildCommand.class,
+      RecoveryCommand.ReconcileCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class LeglockCommand {

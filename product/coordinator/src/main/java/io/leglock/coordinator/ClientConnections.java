@@ -22,6 +22,7 @@ import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.MarketTableQuery;
 import io.leglock.protocol.message.client.MarketTableReply;
+import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.Submit;
@@ -163,6 +164,11 @@ final class ClientConnections {
     } else if (!grant.admin()) {
       requester.sendError(
           ErrorCode.FORBIDDEN, "token \"" + grant.name() + "\" is not an admin token");
+    } else if (request instanceof RecoveryRequest recovery) {
+      ShardReplica shard = findReplicaOrRedirect(requester, recovery.shard());
+      if (shard != null) {
+        shard.onRecoveryRequest(requester, recovery);
+      }
     } else if (request instanceof HaltRequest halt) {
       if (lane.policy
               .markets()
@@ -228,11 +234,18 @@ final class ClientConnections {
     return findShardOrReply(requester, id.computeShard(lane.topology.shards().size()));
   }
 
-  private @Nullable ShardReplica findShardOrReply(Requester requester, int index) {
+  private @Nullable ShardReplica findReplicaOrRedirect(Requester requester, int index) {
     requireInRange("shard", index, 0, lane.topology.shards().size() - 1L);
     ShardReplica shard = isPolicyExpired() ? null : shards.get(index);
     if (shard == null) {
       requester.sendReply(new Redirect(requester.requestId(), index, -1));
+    }
+    return shard;
+  }
+
+  private @Nullable ShardReplica findShardOrReply(Requester requester, int index) {
+    ShardReplica shard = findReplicaOrRedirect(requester, index);
+    if (shard == null) {
       return null;
     }
     ShardStop stop = shard.getStop();

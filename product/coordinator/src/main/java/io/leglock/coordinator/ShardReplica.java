@@ -1,5 +1,3 @@
-package io.leglock.coordinator;
-
 import io.leglock.consensus.Replica;
 import io.leglock.consensus.ReplicaHost;
 import io.leglock.consensus.ReplicatedStateMachine;
@@ -14,6 +12,8 @@ import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
@@ -22,6 +22,7 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.LeaderNotice;
+import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.replica.ArchivePage;
@@ -38,6 +39,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
+package io.leglock.coordinator;
 /**
  * This node's replica of one shard. Any replica that has caught up serves archived outcomes, which
  * never change. Everything else goes to the {@link ShardLeader}, here or on another node.
@@ -139,11 +141,16 @@ final class ShardReplica implements ReplicatedStateMachine {
         // The client retries, and reports NO_QUORUM at its timeout.
         LeaderMetrics.countNoQuorum(lane.getMetrics());
       }
-    } else if (lane.policy.markets().haveSameTerms(archived.group(), submit.group())) {
+    } else if (lane.policy.markets().haveSameTerms(archived.group(), submit.group()) || mayLackLegs(archived)) {
       requester.sendOutcome(archived.outcome());
     } else {
       requester.sendConflict(submit.group().id());
     }
+  }
+
+  /** A rebuilt abort has only the legs that reached a ledger. */
+  private static boolean mayLackLegs(FinalGroup archived) {
+    return AbortReason.of(AbortCode.REASON_LOST).equals(archived.outcome().abortReason());
   }
 
   void readStatus(Requester requester, GroupId id) {
@@ -186,6 +193,17 @@ final class ShardReplica implements ReplicatedStateMachine {
     ShardLeader localLeader = getLeaderOrRedirect(requester);
     if (localLeader != null) {
       localLeader.changeTradeDate(requester, change);
+    }
+  }
+
+  void onRecoveryRequest(Requester requester, RecoveryRequest request) {
+    if (localStop != null) {
+      requester.sendError(ErrorCode.SHARD_STOPPED, localStop.describeShard(index));
+    } else if (hasLeadership && replica != null) {
+      new RecoveryService(new ShardContext(index, lane, replica, state, archive))
+          .onRequest(requester, request);
+    } else {
+      requester.sendReply(new Redirect(requester.requestId(), index, getRemoteLeaderNode()));
     }
   }
 

@@ -5,8 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.coordinator.state.SequenceGaps;
 import io.leglock.protocol.cluster.ShardStop;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.RecoveryChange;
+import io.leglock.protocol.message.client.RecoveryRequest;
+import io.leglock.protocol.message.client.ShardControls;
+import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Reserve;
@@ -128,6 +135,52 @@ class RollbackTest {
     script.advanceTime(300);
     script.commitLog();
     assertThat(script.shard.getOutcomeCount()).isOne();
+  }
+
+  @Test
+  void rebuiltShardSendsFillsToTheVenueThatStillHoldsItsLock() {
+    rebuildShard();
+    script.answerLogon(1, script.term, new ShardProgress(6, 5));
+    script.commitLog();
+    script.advanceTime(300);
+
+    assertThat(script.shard.getOutcomeCount()).isOne();
+    assertThat(script.takeVenueMessages(1)).isNotEmpty().hasOnlyElementsOfType(Execution.class);
+    assertThat(script.lastLogonByVenue.get(1).watermark()).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void shardThatWasRebuiltFromAnOldLedgerCopyStopsAgain() {
+    rebuildShard();
+    script.answerLogon(1, script.term, new ShardProgress(7, 5));
+    script.commitLog();
+
+    assertStopped(script, "venue V01 knows that the shard began 7 groups, but its replicas had 6");
+  }
+
+  private void rebuildShard() {
+    script.startNextTerm();
+    script.answerLogon(0, script.term, new ShardProgress(6, 5));
+    script.commitLog();
+    List<FinalGroup> lost =
+        List.of(
+            new FinalGroup(
+                5,
+                createGroup(0, "lost"),
+                Outcome.ofCommit(List.of(new Fill(0, 1, 1), new Fill(1, 1, 1)))));
+    RecoveryChange outcomes = new RecoveryChange(ShardControls.NONE, lost, lost, List.of());
+    for (int copy = 0; copy < 2; copy++) {
+      script.shard.onRecoveryRequest(
+          script.createRequester(), new RecoveryRequest(1, 0, 0, outcomes));
+    }
+    script.commitLog();
+    RecoveryChange resumption =
+        new RecoveryChange(ShardControls.NONE, lost, lost, List.of(6L, 6L, 0L));
+    script.shard.onRecoveryRequest(
+        script.createRequester(), new RecoveryRequest(2, 0, 0, resumption));
+    script.commitLog();
+    assertThat(script.shard.getStop()).isNull();
+    script.startNextTerm();
   }
 
   private void restartWithUndecidedGroup() {

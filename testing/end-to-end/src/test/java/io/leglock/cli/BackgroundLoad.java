@@ -75,6 +75,15 @@ final class BackgroundLoad implements AutoCloseable {
     }
   }
 
+  /** Asserts the part of every reported outcome that a rebuild preserves. */
+  void assertFillsUnchanged() {
+    outcomes.forEach(
+        (group, expected) ->
+            assertThat(client.submit(group).join().outcome().fills())
+                .as("%s", group)
+                .containsExactlyInAnyOrderElementsOf(expected.fills()));
+  }
+
   @Override
   public void close() {
     stopping = true;

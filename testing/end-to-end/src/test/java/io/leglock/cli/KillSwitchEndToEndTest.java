@@ -79,7 +79,15 @@ class KillSwitchEndToEndTest {
     try (Socket earlierOff = sendText("C2", delete)) {
       cluster.runCommand("kill-switch on");
       CliProcess.sendSignal("CONT", pid);
-      assertThat(readToEnd(earlierOff)).contains("CONFLICT");
+      String response = readToEnd(earlierOff);
+      if (response.contains("NO_QUORUM")) {
+        // The pause outlasted the node's config lease, so the caller repeats the request.
+        cluster.runCommand("cluster status --wait");
+        try (Socket retry = sendText("C2", delete)) {
+          response = readToEnd(retry);
+        }
+      }
+      assertThat(response).contains("CONFLICT");
     } finally {
       CliProcess.sendSignal("CONT", pid);
     }

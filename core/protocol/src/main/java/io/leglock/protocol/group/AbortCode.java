@@ -29,7 +29,9 @@ public enum AbortCode implements Encodable {
   /** The fills would have exceeded the account's notional limit. */
   LIMIT_EXCEEDED,
   /** The fills would have cost more than the group's {@code maxNetCost}. */
-  NET_LIMIT_EXCEEDED;
+  NET_LIMIT_EXCEEDED,
+  /** The outcome was rebuilt from the venues' ledgers, which have no reason. */
+  REASON_LOST;
 
   private static final AbortCode[] VALUES = values();
 

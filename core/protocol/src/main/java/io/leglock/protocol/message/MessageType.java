@@ -12,6 +12,8 @@ import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.LeaderTiming;
 import io.leglock.protocol.message.client.MarketTableQuery;
 import io.leglock.protocol.message.client.MarketTableReply;
+import io.leglock.protocol.message.client.RecoveryReply;
+import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.StatusQuery;
@@ -96,7 +98,9 @@ public enum MessageType {
   TRADE_DATE_REQUEST(TradeDateRequest::decode),
   TRADE_DATE_REPLY(TradeDateReply::decode),
   MARKET_TABLE_QUERY(MarketTableQuery::decode),
-  MARKET_TABLE_REPLY(MarketTableReply::decode);
+  MARKET_TABLE_REPLY(MarketTableReply::decode),
+  RECOVERY_REQUEST(RecoveryRequest::decode),
+  RECOVERY_REPLY(RecoveryReply::decode);
 
   private static final MessageType[] VALUES = values();
 

@@ -4,6 +4,9 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.storage.log.LogReader;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -18,6 +21,7 @@ public final class LedgerReader {
   private final Consumer<LedgerEvent> eventConsumer;
   private final Int2ObjectHashMap<Long2ObjectHashMap<LockTerms>> openLocksByShard =
       new Int2ObjectHashMap<>();
+  private final Map<Integer, Long> nextSequenceByShard = new HashMap<>();
   private final LedgerDecoder decoder = new LedgerDecoder(new EventVisitor());
 
   public LedgerReader(Consumer<LedgerEvent> eventConsumer) {
@@ -52,7 +56,17 @@ public final class LedgerReader {
     decoder.readRecord(in);
   }
 
+  /** Returns the sequence number after every group and watermark of {@code shard} read so far. */
+  public long getNextSequence(int shard) {
+    return nextSequenceByShard.getOrDefault(shard, 0L);
+  }
+
   private final class EventVisitor implements LedgerVisitor {
+    @Override
+    public void onWatermark(int shard, long watermark, List<Long> unsettledSequences) {
+      nextSequenceByShard.merge(shard, watermark, Math::max);
+    }
+
     @Override
     public void onCheckpoint(int venue) {
       openLocksByShard.clear();
@@ -60,6 +74,7 @@ public final class LedgerReader {
 
     @Override
     public void onTerms(EntryType type, int shard, long sequence, LockTerms terms) {
+      nextSequenceByShard.merge(shard, sequence + 1, Math::max);
       if (type == EntryType.RESERVED || type == EntryType.OPEN_LOCK) {
         getOpenLocks(shard).put(sequence, terms);
       }
@@ -73,6 +88,7 @@ public final class LedgerReader {
 
     @Override
     public void onKey(EntryType type, int shard, long sequence) {
+      nextSequenceByShard.merge(shard, sequence + 1, Math::max);
       Long2ObjectHashMap<LockTerms> locks = getOpenLocks(shard);
       switch (type) {
         case IN_DOUBT -> emitEvent(LockEvent.IN_DOUBT, shard, sequence, locks.get(sequence));

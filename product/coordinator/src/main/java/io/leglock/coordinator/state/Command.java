@@ -2,6 +2,7 @@ package io.leglock.coordinator.state;
 
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.TradeDateChange;
+import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
@@ -12,8 +13,10 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.paxos.Ballot;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,7 @@ public sealed interface Command extends Encodable {
       case SetHalted.VERSION_1_CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean(), 0);
       case SetHalted.CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean(), in.readLong());
       case SkipSequences.CODE -> new SkipSequences(in.readLong());
+      case Recover.CODE -> new Recover(in.readLong(), RecoveryChange.decode(in), in.readLong());
       case SetStop.CODE -> new SetStop(in.readNullable(ShardStop::decode));
       case StartTerm.CODE -> new StartTerm(in.readList(ShardProgress::decode));
       case VerifyVenue.CODE -> new VerifyVenue(in.readInt());
@@ -190,6 +194,54 @@ public sealed interface Command extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.writeInt(CODE).writeLong(count);
+    }
+  }
+
+  /**
+   * Applies {@code change} to a stopped shard.
+   *
+   * @param expectedOutcomeCount the outcomes among which the leader found none of the groups
+   * @param gapLength the random count of sequence numbers to skip if the stop is lifted
+   */
+  record Recover(long expectedOutcomeCount, RecoveryChange change, long gapLength)
+      implements Command {
+    private static final int CODE = 14;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      if (state.getStop() == null || state.getOutcomeCount() != expectedOutcomeCount) {
+        return;
+      }
+      change.controls().halts().forEach(halt -> state.restoreHalt(halt.account()));
+      for (TradeDateStatus date : change.controls().tradeDates()) {
+        if (date.state() != TradeDateStatus.State.OPEN) {
+          state.changeTradeDate(
+              new TradeDateChange(date.epochDay(), TradeDateStatus.State.CLOSED, 0));
+          state.changeTradeDate(new TradeDateChange(date.epochDay(), date.state(), 0));
+        }
+      }
+      change.groups().forEach(state::restoreOutcome);
+      change.unsettledGroups().forEach(state::reopenCommittedGroup);
+      if (!change.ledgerEnds().isEmpty()) {
+        state.skipSequences(
+            Math.max(0, Collections.max(change.ledgerEnds()) - state.getNextSequence())
+                + gapLength);
+        state.getVenueBounds().resetBounds(change.ledgerEnds());
+        // No ledger shows whether a kill switch was turned on in the lost history.
+        state.restoreHalt(ShardState.ALL_ACCOUNTS);
+        state.setStop(null);
+      }
+      state.recoveryListener.accept(this);
+    }
+
+    @Override
+    public boolean appliesWhileStopped() {
+      return true;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeLong(expectedOutcomeCount).write(change).writeLong(gapLength);
     }
   }
 

@@ -23,7 +23,7 @@ public final class SequenceGaps implements Encodable {
 
   /** A shorter gap counts as pending groups, which only makes a replay start earlier. */
   void addGap(long startSequence, long length) {
-    if (length >= MIN_LENGTH) {
+    if (length > ShardState.MAX_OPEN_GROUPS) {
       lengthByStart.put(startSequence, length);
     }
   }

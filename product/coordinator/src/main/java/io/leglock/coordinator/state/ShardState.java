@@ -9,6 +9,7 @@ import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,7 @@ public final class ShardState {
   /** The most groups that had no outcome when another began. */
   private long maxPendingCount;
 
+  Consumer<Command.Recover> recoveryListener = applied -> {};
   private GroupListener listener = GroupListener.NONE;
 
   public ShardState(ShardArchive archive, Metrics metrics) {
@@ -71,6 +74,10 @@ public final class ShardState {
 
   public void setListener(GroupListener listener) {
     this.listener = listener;
+  }
+
+  public void setRecoveryListener(Consumer<Command.Recover> recoveryListener) {
+    this.recoveryListener = recoveryListener;
   }
 
   public void applyBatch(CommandBatch batch) {
@@ -133,12 +140,68 @@ public final class ShardState {
     open.phase = Phase.COMMITTED;
     Group group = open.getGroup();
     archiveOutcome(open, group.id(), Objects.requireNonNull(open.commitOutcome));
+    extendReplays(group);
+  }
+
+  private void extendReplays(Group group) {
     for (Leg leg : group.legs()) {
       if (leg.venue() >= replayEndByVenue.length) {
         replayEndByVenue = Arrays.copyOf(replayEndByVenue, leg.venue() + 1);
       }
       replayEndByVenue[leg.venue()] = outcomeCount;
     }
+  }
+
+  /**
+   * Archives a lost outcome. An open group with its sequence number has the terms that no ledger
+   * has.
+   */
+  void restoreOutcome(FinalGroup lost) {
+    long sequence = lost.sequence();
+    OpenGroup open = openGroups.get(sequence);
+    openGroups.remove(sequence);
+    if (sequence >= nextSequence) {
+      gaps.addGap(nextSequence, sequence - nextSequence);
+      nextSequence = sequence + 1;
+    }
+    maxPendingCount = Math.max(maxPendingCount, gaps.countGroupsBelow(sequence) - outcomeCount);
+    Group group =
+        open != null && open.getGroup().legs().equals(lost.group().legs())
+            ? open.getGroup()
+            : lost.group();
+    Provenance provenance =
+        Objects.requireNonNullElse(
+            lost.outcome().provenance(), new Provenance(0, Submitter.UNKNOWN));
+    FinalGroup restored =
+        new FinalGroup(sequence, group, lost.outcome().withProvenance(provenance));
+    maxDecidedAtMs = Math.max(maxDecidedAtMs, provenance.decidedAtMs());
+    archive.appendIfAbsent(
+        group.id(),
+        tradeDates.addOutcome(group.id().epochDay(), outcomeCount),
+        out ->
+            ArchivedGroup.writeKeys(
+                out.write(restored),
+                outcomeCount - sequence,
+                maxDecidedAtMs - provenance.decidedAtMs()));
+    outcomeCount++;
+    extendReplays(group);
+  }
+
+  /** Makes the next leader send the fills. A closed group's lock would be released. */
+  void reopenCommittedGroup(FinalGroup committed) {
+    if (openGroups.get(committed.sequence()) == null) {
+      OpenGroup open =
+          new OpenGroup(
+              committed.sequence(), Encoded.of(committed.group()), OpenGroup.UNKNOWN_SUBMITTER, 0);
+      open.phase = Phase.COMMITTED;
+      open.commitOutcome = Encoded.of(Outcome.ofCommit(committed.outcome().fills()));
+      openGroups.put(open.getSequence(), open);
+    }
+  }
+
+  /** The time as an ID is above those of the lost history, so no earlier "off" applies. */
+  void restoreHalt(int account) {
+    setHalted(account, true, Math.max(lastHaltId + 1, batchTimeMs));
   }
 
   void settleGroup(long sequence) {

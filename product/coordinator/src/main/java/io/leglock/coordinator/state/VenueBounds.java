@@ -27,6 +27,13 @@ public final class VenueBounds implements Encodable {
     return sequence < coldStartSequence;
   }
 
+  /** A venue that has seen more than its ledger's copy showed stops the shard again. */
+  void resetBounds(List<Long> ledgerEnds) {
+    for (int venue = 0; venue < ledgerEnds.size(); venue++) {
+      boundByVenue.put(venue, new ShardProgress(ledgerEnds.get(venue), ledgerEnds.get(venue)));
+    }
+  }
+
   void removeBound(int venue) {
     boundByVenue.remove(venue);
   }

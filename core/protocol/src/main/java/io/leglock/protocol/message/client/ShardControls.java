@@ -1,0 +1,22 @@
+package io.leglock.protocol.message.client;
+
+import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoder;
+import java.util.List;
+
+/** What operators have set on a shard. */
+public record ShardControls(List<Halt> halts, List<TradeDateStatus> tradeDates)
+    implements Encodable {
+  public static final ShardControls NONE = new ShardControls(List.of(), List.of());
+
+  @Override
+  public void encode(Encoder out) {
+    out.writeList(halts).writeList(tradeDates);
+  }
+
+  public static ShardControls decode(Decoder in) {
+    return new ShardControls(in.readList(Halt::decode), in.readList(TradeDateStatus::decode));
+  }
+}

@@ -1,0 +1,96 @@
+package io.leglock.operations.recovery;
+
+import io.leglock.operations.ClusterException;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.message.client.RecoveryChange;
+import io.leglock.protocol.message.client.ShardControls;
+import io.leglock.storage.disk.DurableFiles;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/** A directory with one gzip file for each shard. docs/storage.md has the format. */
+public record Backup(Path directory, String clusterId) {
+  private static final int FORMAT_VERSION = 1;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Copies {@code shard}. Its file has its name only once it is complete and durable. */
+  public void saveShard(ShardClient shard) throws IOException {
+    DurableFiles.createPrivateDirectories(directory.toAbsolutePath());
+    Path file = getFile(shard.index());
+    if (Files.exists(file)) {
+      throw new ClusterException(file + " exists: give each backup a new directory");
+    }
+    Path partialFile = DurableFiles.createPrivateFile(Path.of(file + ".partial"));
+    try (DataOutputStream out =
+        new DataOutputStream(
+            new GZIPOutputStream(Files.newOutputStream(partialFile), BUFFER_BYTES))) {
+      out.writeUTF(formatHeader(shard.index()));
+      writeBlock(out, new Encoder().write(shard.readState().controls()));
+      shard.readOutcomes(groups -> writeBlock(out, new Encoder().writeList(groups)));
+      writeBlock(out, new Encoder());
+    }
+    DurableFiles.syncPath(partialFile);
+    Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncPath(directory);
+  }
+
+  /** Verifies the whole file, and then adds to the stopped {@code shard} what it lacks. */
+  public void restoreShard(ShardClient shard) {
+    readFile(shard.index(), block -> {}, block -> {});
+    readFile(
+        shard.index(),
+        block -> shard.applyChange(RecoveryChange.ofControls(ShardControls.decode(block))),
+        block -> shard.writeOutcomes(block.readList(FinalGroup::decode)));
+  }
+
+  private void readFile(
+      int shard, Consumer<Decoder> controlsConsumer, Consumer<Decoder> pageConsumer) {
+    try (DataInputStream in =
+        new DataInputStream(
+            new GZIPInputStream(Files.newInputStream(getFile(shard)), BUFFER_BYTES))) {
+      String header = in.readUTF();
+      if (!header.equals(formatHeader(shard))) {
+        throw new IOException(
+            "the header is \"%.100s\": expected \"%s\"".formatted(header, formatHeader(shard)));
+      }
+      controlsConsumer.accept(new Decoder(in.readNBytes(in.readInt())));
+      for (int length = in.readInt(); length != 0; length = in.readInt()) {
+        pageConsumer.accept(new Decoder(in.readNBytes(length)));
+      }
+      // The stream verifies its checksum at its end.
+      if (in.read() >= 0) {
+        throw new IOException("data follows the last block");
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      throw new ClusterException("cannot read " + getFile(shard) + ": " + e, e);
+    }
+  }
+
+  private static void writeBlock(DataOutputStream out, Encoder block) {
+    try {
+      byte[] bytes = block.toByteArray();
+      out.writeInt(bytes.length);
+      out.write(bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private String formatHeader(int shard) {
+    return "leglock backup " + FORMAT_VERSION + ", cluster " + clusterId + ", shard " + shard;
+  }
+
+  private Path getFile(int shard) {
+    return directory.resolve("shard-" + shard + ".gz");
+  }
+}

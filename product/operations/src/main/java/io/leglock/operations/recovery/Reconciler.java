@@ -1,0 +1,200 @@
+package io.leglock.operations.recovery;
+
+import io.leglock.operations.ClusterException;
+import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.LedgerReader;
+import io.leglock.participant.ledger.LockEvent;
+import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.group.Units;
+import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.market.Markets;
+import io.leglock.storage.log.LogReader;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * Compares shards with the venues' ledgers. The first pass keeps only a checksum and a bit set for
+ * each range of sequence numbers. The second loads the ranges that differ.
+ */
+public final class Reconciler {
+  private static final int RANGE_SIZE = 1_024;
+
+  private final List<ShardClient> shards;
+  private final List<Path> ledgerByVenue;
+  private final Map<Integer, ShardScan> scanByShard = new HashMap<>();
+  private final List<LedgerReader> readerByVenue = new ArrayList<>();
+
+  /** One venue's part of a committed group, with the fills in lots and ticks. */
+  record VenueExecution(VenueOrder order, List<Fill> fills) {
+    static VenueExecution of(VenueOrder order, List<Fill> groupFills) {
+      return new VenueExecution(
+          order,
+          order.legs().stream()
+              .flatMap(leg -> groupFills.stream().filter(fill -> fill.legIndex() == leg.index()))
+              .map(fill -> fill.withUnits(Units.NUMBERED))
+              .toList());
+    }
+
+    long computeChecksum() {
+      CRC32C checksum = new CRC32C();
+      checksum.update(new Encoder().write(order).writeList(fills).toByteArray());
+      return checksum.getValue() + 1;
+    }
+  }
+
+  private static final class Range {
+    final BitSet storedSequences = new BitSet(RANGE_SIZE);
+    long checksumDifference;
+    int openLockCount;
+    boolean hasUnknownGroup;
+
+    boolean hasDifference() {
+      return checksumDifference != 0 || openLockCount != 0 || hasUnknownGroup;
+    }
+  }
+
+  private static final class ShardScan {
+    final Map<Long, Range> ranges = new HashMap<>();
+    final Set<Integer> droppedEpochDays = new HashSet<>();
+    final SortedMap<Long, GroupEvidence> evidenceBySequence = new TreeMap<>();
+    long maxSequence = -1;
+
+    Range getRange(long sequence) {
+      maxSequence = Math.max(maxSequence, sequence);
+      return ranges.computeIfAbsent(sequence / RANGE_SIZE, unused -> new Range());
+    }
+
+    void addEvidence(long sequence, Consumer<GroupEvidence> update) {
+      if (sequence <= maxSequence && getRange(sequence).hasDifference()) {
+        update.accept(evidenceBySequence.computeIfAbsent(sequence, unused -> new GroupEvidence()));
+      }
+    }
+  }
+
+  public Reconciler(List<ShardClient> shards, List<Path> ledgerByVenue) {
+    this.shards = shards;
+    this.ledgerByVenue = ledgerByVenue;
+  }
+
+  /**
+   * Runs the first pass, and returns the outcome count. Groups that begin later are not compared.
+   */
+  public long scanRanges() {
+    for (ShardClient shard : shards) {
+      ShardScan scan = getScan(shard);
+      shard.readState().controls().tradeDates().stream()
+          .filter(date -> date.state() == TradeDateStatus.State.DROPPED)
+          .forEach(date -> scan.droppedEpochDays.add(date.epochDay()));
+      shard.readOutcomes(
+          groups -> groups.forEach(group -> addOutcome(scan.getRange(group.sequence()), group)));
+    }
+    readLedgers((scan, event) -> addEvent(scan.getRange(event.sequence()), event));
+    return scanByShard.values().stream()
+        .flatMap(scan -> scan.ranges.values().stream())
+        .mapToLong(range -> range.storedSequences.cardinality())
+        .sum();
+  }
+
+  /** Runs the second pass. */
+  public void loadEvidence() {
+    readLedgers(
+        (scan, event) ->
+            scan.addEvidence(
+                event.sequence(),
+                evidence ->
+                    evidence
+                        .eventsByVenue
+                        .computeIfAbsent(event.venue(), unused -> new ArrayList<>())
+                        .add(event)));
+    for (ShardClient shard : shards) {
+      ShardScan scan = getScan(shard);
+      shard.readOutcomes(
+          groups ->
+              groups.forEach(
+                  group ->
+                      scan.addEvidence(group.sequence(), evidence -> evidence.stored = group)));
+    }
+  }
+
+  public List<GroupEvidence> listDifferences(ShardClient shard, Markets markets) {
+    return getScan(shard).evidenceBySequence.values().stream()
+        .filter(evidence -> evidence.findDifference(markets) != null)
+        .toList();
+  }
+
+  List<Long> listLedgerEnds(ShardClient shard) {
+    return readerByVenue.stream().map(reader -> reader.getNextSequence(shard.index())).toList();
+  }
+
+  /** Returns what the ledgers must have for {@code stored}, in venue order. */
+  static List<VenueExecution> listExecutions(FinalGroup stored) {
+    return stored.outcome().isCommitted()
+        ? stored.group().listVenues().stream()
+            .sorted()
+            .map(
+                venue ->
+                    VenueExecution.of(stored.group().toVenueOrder(venue), stored.outcome().fills()))
+            .toList()
+        : List.of();
+  }
+
+  private static void addOutcome(Range range, FinalGroup group) {
+    range.storedSequences.set((int) (group.sequence() % RANGE_SIZE));
+    listExecutions(group)
+        .forEach(execution -> range.checksumDifference += execution.computeChecksum());
+  }
+
+  private static void addEvent(Range range, LedgerEvent event) {
+    range.hasUnknownGroup |= !range.storedSequences.get((int) (event.sequence() % RANGE_SIZE));
+    range.openLockCount +=
+        switch (event.event()) {
+          case RESERVED -> 1;
+          case REJECTED, IN_DOUBT -> 0;
+          case EXECUTED, RELEASED, EXPIRED -> event.venues().isEmpty() ? 0 : -1;
+        };
+    if (event.event() == LockEvent.EXECUTED) {
+      range.checksumDifference -= VenueExecution.of(event.order(), event.fills()).computeChecksum();
+    }
+  }
+
+  private void readLedgers(BiConsumer<ShardScan, LedgerEvent> eventConsumer) {
+    readerByVenue.clear();
+    for (Path ledger : ledgerByVenue) {
+      int venue = readerByVenue.size();
+      LedgerReader reader =
+          new LedgerReader(
+              event -> {
+                if (event.venue() != venue) {
+                  throw new ClusterException(
+                      ledger + " is the ledger of " + NameFormat.VENUE.format(event.venue()));
+                }
+                ShardScan scan = scanByShard.get(event.shard());
+                if (scan != null
+                    && !scan.droppedEpochDays.contains(event.order().id().epochDay())) {
+                  eventConsumer.accept(scan, event);
+                }
+              });
+      LogReader.readRecords(ledger, reader::readRecord);
+      readerByVenue.add(reader);
+    }
+  }
+
+  private ShardScan getScan(ShardClient shard) {
+    return scanByShard.computeIfAbsent(shard.index(), unused -> new ShardScan());
+  }
+}

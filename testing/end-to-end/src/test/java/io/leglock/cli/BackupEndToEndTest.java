@@ -1,0 +1,100 @@
+package io.leglock.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.leglock.operations.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The runbook's backup, restore, rebuild and reconciliation, under load. */
+class BackupEndToEndTest {
+  private static final String[] NODES = {"C0", "C1", "C2"};
+
+  @Test
+  void recoversEveryOutcomeAfterAllCoordinatorsLoseTheirDisks(@TempDir Path root)
+      throws IOException {
+    try (CliCluster cluster = new CliCluster(root)) {
+      cluster.runCommand("cluster up --shards 2 " + CliCluster.SIZE_OPTIONS);
+      Path backup = root.resolve("backup");
+      try (BackgroundLoad load = new BackgroundLoad(cluster.directory)) {
+        load.awaitCommits();
+        JsonNode saved = submitGroup(cluster, "saved", "100.25");
+        cluster.runCommand("backup " + backup);
+        cluster.assertCommandError("restore " + backup, "no shard is stopped");
+        JsonNode lost = submitGroup(cluster, "lost", "100.25");
+        assertThat(submitGroup(cluster, "aborted", "1.00").toString()).contains("NO_LIQUIDITY");
+        load.awaitCommits();
+
+        // The venues die too, so that their open locks stay open.
+        cluster.killProcesses("V00", "C0", "C1", "C2", "V01");
+        for (String node : NODES) {
+          IoUtil.delete(root.resolve("data").resolve(node).toFile(), false);
+        }
+        cluster.tryCommand("cluster up");
+        Polling.waitUntilClear(
+            CliCluster.TIMEOUT,
+            () -> {
+              String status = cluster.runCommand("cluster status --json");
+              return status.split("\"STOPPED\"", -1).length == 3 ? null : status;
+            });
+        assertDamageRefused(cluster, backup);
+        cluster.runCommand("restore " + backup);
+        CliProcess.Result comparison = cluster.tryCommand("reconcile");
+        assertThat(comparison.stdout())
+            .contains("\"lost\"", "no outcome")
+            .doesNotContain("\"saved\"");
+        assertThat(comparison.exitCode()).isOne();
+
+        cluster.runCommand("cluster down --only V00,V01");
+        assertThat(cluster.runCommand("rebuild"))
+            .contains(
+                "\"lost\",\"finding\":\"rebuilt as COMMITTED",
+                "\"aborted\",\"finding\":\"rebuilt as ABORTED")
+            .doesNotContain("\"saved\"", "ran twice");
+        cluster.runCommand("cluster up");
+        assertThat(cluster.runCommand("cluster status")).containsIgnoringCase("kill switch");
+        cluster.runCommand("kill-switch off");
+        assertThat(submitGroup(cluster, "saved", "100.25").get("legs"))
+            .isEqualTo(saved.get("legs"));
+        assertThat(submitGroup(cluster, "lost", "100.25").get("legs")).isEqualTo(lost.get("legs"));
+        assertThat(submitGroup(cluster, "aborted", "1.00").toString())
+            .contains("REASON_LOST");
+        load.awaitCommits();
+        assertThat(cluster.runCommand("reconcile")).isEmpty();
+        load.stopLoad();
+        load.assertFillsUnchanged();
+      }
+      cluster.runCommand("cluster down");
+      assertThat(
+              cluster
+                  .runCommand("ledger export")
+                  .lines()
+                  .filter(line -> line.contains("RESERVED"))
+                  .map(line -> line.substring(0, line.indexOf("RESERVED"))))
+          .isNotEmpty()
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  private static void assertDamageRefused(CliCluster cluster, Path backup) throws IOException {
+    Path file = backup.resolve("shard-0.gz");
+    byte[] intact = Files.readAllBytes(file);
+    byte[] damaged = intact.clone();
+    damaged[damaged.length - 5] ^= 1;
+    Files.write(file, damaged);
+    assertThat(cluster.tryCommand("restore " + backup).stderr()).contains("cannot read " + file);
+    Files.write(file, intact);
+  }
+
+  private static JsonNode submitGroup(CliCluster cluster, String id, String buyLimit) {
+    String body = HttpEndToEndTest.formatGroup(id, "A0007").replace("100.25", buyLimit);
+    return cluster
+        .sendUntilAnswered("C0", cluster.directory.readAdminToken(), "/v1/groups", body)
+        .body();
+  }
+}
