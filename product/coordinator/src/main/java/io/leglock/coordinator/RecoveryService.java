@@ -1,10 +1,8 @@
-package io.leglock.coordinator;
-import io.leglock.protocol.cluster.ShardStop;
-
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.SequenceGaps;
 import io.leglock.coordinator.state.ShardState;
+import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
@@ -20,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
+package io.leglock.coordinator;
 /** Serves backups and restores on a shard's Raft leader, which a stopped shard has too. */
 record RecoveryService(ShardContext context) {
   private static final int PAGE_GROUPS = 1_024;
