@@ -80,6 +80,13 @@ class SafetyRulesTest {
   }
 
   @Test
+  void notFoundNeedsAQuorum() {
+    RunBuilder run =
+        new RunBuilder().addFault(PAUSE, "C0 C1", 50, 1_000).addStatus(0, 100, NOT_FOUND);
+    assertThat(run.findBrokenRules()).containsExactly(Rule.READ_WITHOUT_QUORUM);
+  }
+
+  @Test
   void allowsNetCostThatEqualsTheLimit() {
     assertThat(createWithNetLimit("5").findBrokenRules()).isEmpty();
   }
