@@ -1,3 +1,5 @@
+package io.leglock.coordinator;
+
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.SequenceGaps;
@@ -6,6 +8,7 @@ import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
@@ -18,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-package io.leglock.coordinator;
 /** Serves backups and restores on a shard's Raft leader, which a stopped shard has too. */
 record RecoveryService(ShardContext context) {
   private static final int PAGE_GROUPS = 1_024;
@@ -68,7 +70,9 @@ record RecoveryService(ShardContext context) {
       return;
     }
     if (state.isArchiveAhead()) {
-      requester.sendError(ErrorCode.SHARD_STOPPED, ShardStop.LOG_BEHIND_ARCHIVE.detail() + ": rebuild on empty data directories");
+      requester.sendError(
+          ErrorCode.SHARD_STOPPED,
+          ShardStop.LOG_BEHIND_ARCHIVE.detail() + ": rebuild on empty data directories");
       return;
     }
     Command.Recover command =

@@ -1,3 +1,5 @@
+package io.leglock.coordinator;
+
 import io.leglock.consensus.Replica;
 import io.leglock.consensus.ReplicaHost;
 import io.leglock.consensus.ReplicatedStateMachine;
@@ -20,6 +22,7 @@ import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.RecoveryRequest;
@@ -39,7 +42,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-package io.leglock.coordinator;
 /**
  * This node's replica of one shard. Any replica that has caught up serves archived outcomes, which
  * never change. Everything else goes to the {@link ShardLeader}, here or on another node.
@@ -141,7 +143,8 @@ final class ShardReplica implements ReplicatedStateMachine {
         // The client retries, and reports NO_QUORUM at its timeout.
         LeaderMetrics.countNoQuorum(lane.getMetrics());
       }
-    } else if (lane.policy.markets().haveSameTerms(archived.group(), submit.group()) || mayLackLegs(archived)) {
+    } else if (lane.policy.markets().haveSameTerms(archived.group(), submit.group())
+        || mayLackLegs(archived)) {
       requester.sendOutcome(archived.outcome());
     } else {
       requester.sendConflict(submit.group().id());
@@ -299,7 +302,7 @@ final class ShardReplica implements ReplicatedStateMachine {
     updateColdStart();
     ShardStatus status =
         replica == null ? ShardStatus.ofOpening(index, lane.getNode()) : replica.getStatus();
-    status = status.withHaltedAccounts(state.listHaltedAccounts());
+    status = status.withHaltedAccounts(state.listHalts().stream().map(Halt::account).toList());
     caughtUp |= status.waitReason() == null;
     if (status.appliedIndex() > Replica.EMPTY_LOG_INDEX) {
       archive.markJoined();

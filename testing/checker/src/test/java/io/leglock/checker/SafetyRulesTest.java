@@ -82,7 +82,13 @@ class SafetyRulesTest {
   @Test
   void notFoundNeedsAQuorum() {
     RunBuilder run =
-        new RunBuilder().addFault(PAUSE, "C0 C1", 50, 1_000).addStatus(0, 100, NOT_FOUND);
+        new RunBuilder()
+            .addSubmit(0, REFUSED)
+            .addSubmit(2_000, UNKNOWN)
+            .addEvents(RESERVED, 2_005)
+            .addEvents(EXECUTED, 2_020)
+            .addFault(PAUSE, "C0 C1", 50, 1_000)
+            .addStatus(0, 100, NOT_FOUND);
     assertThat(run.findBrokenRules()).containsExactly(Rule.READ_WITHOUT_QUORUM);
   }
 

@@ -62,8 +62,7 @@ class BackupEndToEndTest {
         assertThat(submitGroup(cluster, "saved", "100.25").get("legs"))
             .isEqualTo(saved.get("legs"));
         assertThat(submitGroup(cluster, "lost", "100.25").get("legs")).isEqualTo(lost.get("legs"));
-        assertThat(submitGroup(cluster, "aborted", "1.00").toString())
-            .contains("REASON_LOST");
+        assertThat(submitGroup(cluster, "aborted", "1.00").toString()).contains("REASON_LOST");
         load.awaitCommits();
         assertThat(cluster.runCommand("reconcile")).isEmpty();
         load.stopLoad();

@@ -165,7 +165,7 @@ public final class Reconciler {
         switch (event.event()) {
           case RESERVED -> 1;
           case REJECTED, IN_DOUBT -> 0;
-          case EXECUTED, RELEASED, EXPIRED -> event.venues().isEmpty() ? 0 : -1;
+          case EXECUTED, RELEASED, EXPIRED, DISCARDED -> event.venues().isEmpty() ? 0 : -1;
         };
     if (event.event() == LockEvent.EXECUTED) {
       range.checksumDifference -= VenueExecution.of(event.order(), event.fills()).computeChecksum();
