@@ -148,8 +148,9 @@ abstract class RecoveryCommand implements Callable<Integer> {
       AdminClient admin = new AdminClient(cluster.getDirectory());
       List<Boolean> runningByVenue =
           config.venues().stream().map(venue -> admin.isListening(venue.name())).toList();
-      Reconciler reconciler =
-          new Reconciler(stopped, ledgers.listLedgers(cluster.getDirectory(), config));
+      List<Path> ledgerByVenue = ledgers.listLedgers(cluster.getDirectory(), config);
+      stopped.forEach(shard -> ShardRebuilder.dropTradeDates(shard, ledgerByVenue));
+      Reconciler reconciler = new Reconciler(stopped, ledgerByVenue);
       reconciler.scanRanges();
       reconciler.loadEvidence();
       ShardRebuilder rebuilder =

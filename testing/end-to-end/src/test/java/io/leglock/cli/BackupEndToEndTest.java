@@ -28,6 +28,14 @@ class BackupEndToEndTest {
         cluster.assertCommandError("restore " + backup, "no shard is stopped");
         JsonNode lost = submitGroup(cluster, "lost", "100.25");
         assertThat(submitGroup(cluster, "aborted", "1.00").toString()).contains("NO_LIQUIDITY");
+        String dated =
+            HttpEndToEndTest.formatGroup("dated", "A0007")
+                .replaceFirst("\\{", "{\"tradeDate\": \"2027-01-04\", ");
+        assertThat(submitJson(cluster, dated).toString()).contains("COMMITTED");
+        cluster.runCommand("trade-date close 2027-01-04");
+        cluster.runCommand("trade-date export 2027-01-04 --output " + root.resolve("export"));
+        cluster.runCommand("trade-date drop 2027-01-04 --export " + root.resolve("export"));
+        cluster.runCommand("ledger drop 2027-01-04 --output " + root.resolve("export"));
         load.awaitCommits();
 
         // The venues die too, so that their open locks stay open.
@@ -59,6 +67,7 @@ class BackupEndToEndTest {
         cluster.runCommand("cluster up");
         assertThat(cluster.runCommand("cluster status")).containsIgnoringCase("kill switch");
         cluster.runCommand("kill-switch off");
+        assertThat(submitJson(cluster, dated).toString()).contains("TRADE_DATE_DROPPED");
         assertThat(submitGroup(cluster, "saved", "100.25").get("legs"))
             .isEqualTo(saved.get("legs"));
         assertThat(submitGroup(cluster, "lost", "100.25").get("legs")).isEqualTo(lost.get("legs"));
@@ -92,6 +101,10 @@ class BackupEndToEndTest {
 
   private static JsonNode submitGroup(CliCluster cluster, String id, String buyLimit) {
     String body = HttpEndToEndTest.formatGroup(id, "A0007").replace("100.25", buyLimit);
+    return submitJson(cluster, body);
+  }
+
+  private static JsonNode submitJson(CliCluster cluster, String body) {
     return cluster
         .sendUntilAnswered("C0", cluster.directory.readAdminToken(), "/v1/groups", body)
         .body();

@@ -63,6 +63,12 @@ public final class LedgerReader {
 
   private final class EventVisitor implements LedgerVisitor {
     @Override
+    public void onVerdictWord(int shard, long firstSequence, long word) {
+      int groupCount = (Long.SIZE - Long.numberOfLeadingZeros(word) + 1) / 2;
+      nextSequenceByShard.merge(shard, firstSequence + groupCount, Math::max);
+    }
+
+    @Override
     public void onWatermark(int shard, long watermark, List<Long> unsettledSequences) {
       nextSequenceByShard.merge(shard, watermark, Math::max);
     }

@@ -2,7 +2,6 @@ package io.leglock.coordinator.state;
 
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.TradeDateChange;
-import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
@@ -213,13 +212,7 @@ public sealed interface Command extends Encodable {
         return;
       }
       change.controls().halts().forEach(halt -> state.restoreHalt(halt.account()));
-      for (TradeDateStatus date : change.controls().tradeDates()) {
-        if (date.state() != TradeDateStatus.State.OPEN) {
-          state.changeTradeDate(
-              new TradeDateChange(date.epochDay(), TradeDateStatus.State.CLOSED, 0));
-          state.changeTradeDate(new TradeDateChange(date.epochDay(), date.state(), 0));
-        }
-      }
+      change.controls().tradeDates().forEach(state::restoreTradeDate);
       change.groups().forEach(state::restoreOutcome);
       change.unsettledGroups().forEach(state::reopenCommittedGroup);
       if (!change.ledgerEnds().isEmpty()) {

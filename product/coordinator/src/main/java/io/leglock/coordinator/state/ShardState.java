@@ -199,6 +199,15 @@ public final class ShardState {
     }
   }
 
+  void restoreTradeDate(TradeDateStatus date) {
+    if (date.state() != TradeDateStatus.State.OPEN) {
+      changeTradeDate(new TradeDateChange(date.epochDay(), TradeDateStatus.State.CLOSED, 0));
+      long storedCount =
+          tradeDates.computePartitionSizes(outcomeCount).getOrDefault(date.epochDay(), 0L);
+      changeTradeDate(new TradeDateChange(date.epochDay(), date.state(), storedCount));
+    }
+  }
+
   /** The time as an ID is above those of the lost history, so no earlier "off" applies. */
   void restoreHalt(int account) {
     setHalted(account, true, Math.max(lastHaltId + 1, batchTimeMs));

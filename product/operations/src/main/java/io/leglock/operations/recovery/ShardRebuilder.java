@@ -1,12 +1,15 @@
 package io.leglock.operations.recovery;
 
 import io.leglock.operations.ClusterException;
+import io.leglock.participant.ledger.LedgerRetention;
+import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.ShardControls;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +30,17 @@ public record ShardRebuilder(
     Markets markets,
     IntPredicate isVenueRunning,
     BiConsumer<GroupId, String> reporter) {
+  /** Drops the dates that any ledger has dropped, whose IDs could otherwise trade again. */
+  public static void dropTradeDates(ShardClient shard, List<Path> ledgers) {
+    List<TradeDateStatus> dates =
+        ledgers.stream()
+            .flatMap(ledger -> LedgerRetention.readDroppedEpochDays(ledger).stream())
+            .distinct()
+            .map(epochDay -> new TradeDateStatus(epochDay, TradeDateStatus.State.DROPPED, 0, 0))
+            .toList();
+    shard.applyChange(RecoveryChange.ofControls(new ShardControls(List.of(), dates)));
+  }
+
   public void rebuildShard(ShardClient shard) {
     List<GroupEvidence> differences = reconciler.listDifferences(shard, markets);
     differences.forEach(this::requireFinalEvidence);
