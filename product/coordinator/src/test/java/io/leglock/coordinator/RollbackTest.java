@@ -48,7 +48,8 @@ class RollbackTest {
     script.answerLogon(2, script.term, new ShardProgress(1, 0));
     script.commitLog();
 
-    assertStopped(script, "venue V02 knows that the shard began 1 groups, but its replicas had 0");
+    assertStopped(
+        script, "venue V02 knows that the shard reached sequence 1, but its replicas were at 0");
     assertThat(script.takeVenueMessages(2)).isEmpty();
     assertThat(script.lastLogonByVenue.get(0).watermark()).isEqualTo(firstSequence + 3);
     assertThat(script.lastLogonByVenue.get(2).watermark()).isZero();
@@ -83,7 +84,7 @@ class RollbackTest {
 
     assertStopped(
         restartFromSnapshot(restarted),
-        "venue V02 knows that the shard began 1 groups, but its replicas had 0");
+        "venue V02 knows that the shard reached sequence 1, but its replicas were at 0");
   }
 
   @Test
@@ -155,7 +156,8 @@ class RollbackTest {
     script.answerLogon(1, script.term, new ShardProgress(7, 5));
     script.commitLog();
 
-    assertStopped(script, "venue V01 knows that the shard began 7 groups, but its replicas had 6");
+    assertStopped(
+        script, "venue V01 knows that the shard reached sequence 7, but its replicas were at 6");
   }
 
   private void rebuildShard() {

@@ -53,8 +53,18 @@ class RollbackEndToEndTest {
     assertThat(sendRequest(LOST_GROUP_PATH, null).body().toString())
         .contains("UNKNOWN", "V00 has not logged on");
 
+    String lostLine =
+        cluster
+            .runCommand("ledger export")
+            .lines()
+            .filter(line -> line.contains("\"lost\""))
+            .findFirst()
+            .orElseThrow();
+    long lostSequence = CliCluster.JSON.readTree(lostLine).get("sequence").asLong();
     assertThat(cluster.tryCommand("cluster up").stderr())
-        .contains("BEHIND_VENUE", "began 2 groups, but its replicas had 1");
+        .contains(
+            "BEHIND_VENUE",
+            "reached sequence " + (lostSequence + 1) + ", but its replicas were at 1");
     assertShardStopped();
     assertThat(cluster.fetchStatus().findValues("pid")).hasSize(7).noneMatch(JsonNode::isNull);
 

@@ -164,7 +164,7 @@ final class RollbackDetector {
 
   private static @Nullable String findEvidence(ShardProgress progress, ShardProgress bound) {
     if (progress.nextSequence() > bound.nextSequence()) {
-      return "knows that the shard began %d groups, but its replicas had %d"
+      return "knows that the shard reached sequence %d, but its replicas were at %d"
           .formatted(progress.nextSequence(), bound.nextSequence());
     }
     return progress.watermark() > bound.watermark()
