@@ -79,3 +79,35 @@ applies six 21 MB logs in 1.4 CPU seconds. Reading the config costs a venue more
 | Default compile thresholds in a quiet venue. The same runs. | 3.0, 3.3, 2.3 CPU seconds | 2.0, 2.4, 2.0 | Rejected: it only moves that compilation to after the start |
 
 The restart of 43 processes at 150,000 groups/s was not repeated after these changes.
+
+## With TLS
+
+The target is 5 s from the kill until every shard commits. A profile of 40 starting venues showed 7 CPU seconds each,
+60% of it in the compilers. A third of the main thread's time went to TLS keys: Netty loaded Bouncy Castle, verified its
+signed JAR, and derived a PKCS12 key for each of three contexts.
+
+CPU seconds until one venue listens, on a loaded machine. One or two starts each; each row adds to the one above.
+
+| Change | CPU seconds | Decision |
+|---|---|---|
+| Before | 7.3, 7.2 | |
+| No Bouncy Castle | 6.3 | Adopted: `TlsIdentity` parses the key with the JDK |
+| Default compile thresholds | 4.7, 5.0 | Adopted. At peak, quiet venues use 6.7 to 7.0 cores against 6.6 to 7.0. |
+| A class-data archive | 4.0, 3.8 | Still rejected: about one second of the outage, for a 40 MB file per build |
+| No PKCS12 key derivation | 3.4, 3.2 | Adopted |
+
+A coordinator also spent 2.9 s pre-touching its heap on one thread. It now uses up to four, which may bring back
+[a short dip](node-return.md) where a whole cluster shares 8 cores.
+
+All 43 processes were killed at 150,000 groups/s on 32 vCPUs, and started a second later. One run each; times are from the kill.
+
+| Build | All listen | Every shard commits | Over 80% of the load commits | Audit |
+|---|---|---|---|---|
+| `c7b7ceb` | 14.1 s | 19.2 s | 23 s | Failed: 4,254 late locks and 287 refused resubmissions |
+| With the adopted changes | 9.5 s | 13.4 s | 22 s | Passed |
+| `c03a1aa`: also a checkpoint every 16 MiB, not 64, and [default inlining](leader-cpu.md) | 9.6 s | 13.4 s | 22 s | Passed |
+
+The target is missed. The shorter checkpoint interval showed no gain, and was reverted. The quiet venues' compilers still
+use over 200 CPU seconds in a restart, and their main threads about 70. The 4 s after the last process listens were not
+broken down. They include over 1,100 TLS handshakes in code that is not yet compiled, 780 of them for standby connections.
+A lower priority for the compilers was not tried here.

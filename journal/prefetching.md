@@ -29,3 +29,5 @@ profile showed the same stalls, moved into the prefetch methods. The likely reas
 and map lookups put too many instructions between two misses for the processor to overlap them.
 Separate tight loops for each level of indirection might work, but would have to know every layer's
 layout. [More threads](threads.md) gave a factor of two for less code.
+
+[A later attempt](leader-cpu.md) with such loops saved a tenth in a benchmark of the leader, and was kept.
