@@ -2,7 +2,6 @@ package io.leglock.transport;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.actor.Batch;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.concurrent.Executor;
@@ -27,11 +26,6 @@ final class ActorProxy implements Actor {
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
     mailbox.send(sender, message);
-  }
-
-  @Override
-  public void onMessages(Batch<Message> batch, long nowNs) {
-    mailbox.sendBatch(batch);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.leglock.transport;
 
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.actor.Batch;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
@@ -9,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 
 /**
  * Carries messages from one actor's thread to another's, in order and a batch at a time. Only the
@@ -26,29 +24,13 @@ public final class Mailbox implements Network {
     void onMessage(Address peer, Message message, long sentNs);
   }
 
-  private record ListBatch(List<Address> peers, List<Message> messages) implements Batch<Message> {
-    ListBatch(int capacity) {
-      this(new ArrayList<>(capacity), new ArrayList<>(capacity));
-    }
-
-    @Override
-    public int getSize() {
-      return peers.size();
-    }
-
-    @Override
-    public void forEach(BiConsumer<Address, Message> receiver) {
-      for (int index = 0; index < peers.size(); index++) {
-        receiver.accept(peers.get(index), messages.get(index));
-      }
-    }
-  }
+  private record Item(Address peer, Message message) {}
 
   private final Executor executor;
   private final Receiver receiver;
   private final Metrics metrics;
   private final AtomicInteger pendingCount = new AtomicInteger();
-  private ListBatch openBatch = new ListBatch(0);
+  private List<Item> openBatch = new ArrayList<>();
 
   public Mailbox(Executor executor, Receiver receiver, Metrics metrics) {
     this.executor = executor;
@@ -58,38 +40,35 @@ public final class Mailbox implements Network {
 
   @Override
   public void send(Address peer, Message message) {
-    openBatch.peers().add(peer);
-    openBatch.messages().add(message);
-    if (openBatch.getSize() == MAX_BATCH_SIZE) {
+    openBatch.add(new Item(peer, message));
+    if (openBatch.size() == MAX_BATCH_SIZE) {
       flush();
     }
   }
 
   /** Hands the messages since the last call to the receiving thread. */
   public void flush() {
-    if (openBatch.getSize() > 0) {
-      submitBatch(openBatch);
-      openBatch = new ListBatch(Math.min(MAX_BATCH_SIZE, 2 * openBatch.getSize()));
+    if (!openBatch.isEmpty()) {
+      submitBatch();
     }
   }
 
-  void sendBatch(Batch<Message> batch) {
-    flush();
-    submitBatch(batch);
-  }
-
-  private void submitBatch(Batch<Message> batch) {
-    if (pendingCount.get() + batch.getSize() > CAPACITY) {
+  private void submitBatch() {
+    List<Item> batch = openBatch;
+    openBatch = new ArrayList<>(batch.size() * 2);
+    if (pendingCount.get() + batch.size() > CAPACITY) {
       metrics.countEvent("mailbox_overflow");
       return;
     }
-    pendingCount.addAndGet(batch.getSize());
+    pendingCount.addAndGet(batch.size());
     long sentNs = ActorHost.getNowNs();
     executor.execute(() -> deliverBatch(batch, sentNs));
   }
 
-  private void deliverBatch(Batch<Message> batch, long sentNs) {
-    batch.forEach((peer, message) -> receiver.onMessage(peer, message, sentNs));
-    pendingCount.addAndGet(-batch.getSize());
+  private void deliverBatch(List<Item> batch, long sentNs) {
+    for (Item item : batch) {
+      receiver.onMessage(item.peer(), item.message(), sentNs);
+    }
+    pendingCount.addAndGet(-batch.size());
   }
 }

@@ -19,11 +19,6 @@ public interface Actor {
 
   void onMessage(Address sender, Message message, long nowNs);
 
-  /** A proxy passes {@code batch} on unread, so that the thread that needs a message decodes it. */
-  default void onMessages(Batch<Message> batch, long nowNs) {
-    batch.forEach((sender, message) -> onMessage(sender, message, nowNs));
-  }
-
   /** Hints that the connection to {@code peer} closed or could not be opened. */
   void onDisconnect(Address peer, long nowNs);
 

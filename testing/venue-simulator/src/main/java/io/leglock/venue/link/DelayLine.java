@@ -2,11 +2,11 @@ package io.leglock.venue.link;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.actor.Batch;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueSettings;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,42 +26,22 @@ final class DelayLine<T> {
   /** Beyond this many messages in flight, the line drops new ones, as a full network queue does. */
   static final int CAPACITY = 1 << 20;
 
-  /** Gets the messages of a tick as one batch, and a message with no delay by itself. */
-  interface Receiver<T> {
-    void acceptMessage(Address peer, T message);
-
-    default void acceptBatch(Batch<T> batch) {
-      batch.forEach(this::acceptMessage);
-    }
-  }
+  private static final int MAX_SPARE_BUFFER_COUNT = 32;
 
   /** The messages of one tick. Only buckets are sorted, so adding a message takes constant time. */
-  private record Bucket<T>(long dueNs, List<Address> peers, Encoder messages, Codec<T> codec)
-      implements Batch<T> {
-    @Override
-    public int getSize() {
-      return peers.size();
-    }
-
-    @Override
-    public void forEach(BiConsumer<Address, T> receiver) {
-      Decoder in = new Decoder(messages.getBuffer(), 0, messages.getLength());
-      for (Address peer : peers) {
-        receiver.accept(peer, codec.decoder().apply(in));
-      }
-    }
-  }
+  private record Bucket(long dueNs, List<Address> peers, Encoder messages) {}
 
   /** Converts a message to bytes and back. */
   record Codec<T>(BiConsumer<T, Encoder> encoder, Function<Decoder, T> decoder) {}
 
-  private final Long2ObjectHashMap<Bucket<T>> bucketsByDueNs = new Long2ObjectHashMap<>();
-  private final PriorityQueue<Bucket<T>> buckets =
+  private final Long2ObjectHashMap<Bucket> bucketsByDueNs = new Long2ObjectHashMap<>();
+  private final PriorityQueue<Bucket> buckets =
       new PriorityQueue<>(Comparator.comparingLong(Bucket::dueNs));
+  private final ArrayDeque<Encoder> spareBuffers = new ArrayDeque<>();
   private final Codec<T> codec;
   private final DeliverySchedule schedule;
   private final Metrics metrics;
-  private final Receiver<T> receiver;
+  private final BiConsumer<Address, T> receiver;
   private int messageCount;
 
   DelayLine(
@@ -70,7 +50,7 @@ final class DelayLine<T> {
       SplittableRandom random,
       Metrics metrics,
       Codec<T> codec,
-      Receiver<T> receiver) {
+      BiConsumer<Address, T> receiver) {
     this.schedule = new DeliverySchedule(settings, ticks, random);
     this.codec = codec;
     this.metrics = metrics;
@@ -85,11 +65,11 @@ final class DelayLine<T> {
   /** Returns the delay that {@code message} got. */
   long addMessage(Address peer, T message, long nowNs) {
     if (!schedule.hasDelay()) {
-      receiver.acceptMessage(peer, message);
+      receiver.accept(peer, message);
     } else if (messageCount == CAPACITY) {
       metrics.countEvent("delay_line_overflow");
     } else {
-      Bucket<T> bucket = getBucket(schedule.computeDueNs(nowNs));
+      Bucket bucket = getBucket(schedule.computeDueNs(nowNs));
       bucket.peers().add(peer);
       codec.encoder().accept(message, bucket.messages());
       messageCount++;
@@ -100,22 +80,29 @@ final class DelayLine<T> {
 
   void deliverDueMessages(long nowNs) {
     while (getDeadlineNs() <= nowNs) {
-      Bucket<T> bucket = buckets.remove();
+      Bucket bucket = buckets.remove();
       bucketsByDueNs.remove(bucket.dueNs());
-      messageCount -= bucket.getSize();
-      receiver.acceptBatch(bucket);
+      messageCount -= bucket.peers().size();
+      Decoder in = new Decoder(bucket.messages().getBuffer(), 0, bucket.messages().getLength());
+      for (Address peer : bucket.peers()) {
+        receiver.accept(peer, codec.decoder().apply(in));
+      }
+      if (spareBuffers.size() < MAX_SPARE_BUFFER_COUNT) {
+        spareBuffers.push(bucket.messages().clear());
+      }
     }
   }
 
   long getDeadlineNs() {
-    Bucket<T> first = buckets.peek();
+    Bucket first = buckets.peek();
     return first == null ? Actor.NO_DEADLINE : first.dueNs();
   }
 
-  private Bucket<T> getBucket(long dueNs) {
-    Bucket<T> bucket = bucketsByDueNs.get(dueNs);
+  private Bucket getBucket(long dueNs) {
+    Bucket bucket = bucketsByDueNs.get(dueNs);
     if (bucket == null) {
-      bucket = new Bucket<>(dueNs, new ArrayList<>(), new Encoder(), codec);
+      Encoder buffer = spareBuffers.isEmpty() ? new Encoder() : spareBuffers.pop();
+      bucket = new Bucket(dueNs, new ArrayList<>(), buffer);
       bucketsByDueNs.put(dueNs, bucket);
       buckets.add(bucket);
     }

@@ -2,7 +2,6 @@ package io.leglock.venue.link;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.actor.Batch;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
@@ -21,19 +20,6 @@ public final class LatencyInjector implements LinkFilter {
   /** News of a connection, which crosses the same slow link as a message. */
   private enum LinkEvent {
     DISCONNECTED
-  }
-
-  /** An engine on another thread reads bytes faster than objects from this core's cache. */
-  private final class EngineInput implements DelayLine.Receiver<Message> {
-    @Override
-    public void acceptMessage(Address sender, Message message) {
-      engine.onMessage(sender, message, deliveryNs);
-    }
-
-    @Override
-    public void acceptBatch(Batch<Message> batch) {
-      engine.onMessages(batch, deliveryNs);
-    }
   }
 
   private static final DelayLine.Codec<Message> MESSAGE_CODEC =
@@ -67,7 +53,13 @@ public final class LatencyInjector implements LinkFilter {
         new DelayLine<>(
             latency, ticks, seeds.split(), metrics, MESSAGE_CODEC, this::deliverOutbound);
     inbound =
-        new DelayLine<>(latency, ticks, seeds.split(), metrics, MESSAGE_CODEC, new EngineInput());
+        new DelayLine<>(
+            latency,
+            ticks,
+            seeds.split(),
+            metrics,
+            MESSAGE_CODEC,
+            (sender, message) -> engine.onMessage(sender, message, deliveryNs));
     disconnects =
         new DelayLine<>(
             latency,
