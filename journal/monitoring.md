@@ -28,11 +28,19 @@ too, but would report each retry of an ordinary failover as a refusal, although 
 
 The first plan was for the venue to publish only shard and sequence number, and for the shard to add the account
 and ID. But a lock is often overdue because that shard is down. So the venue names the group. Its status is
-public, so it adds the locks only for its own token. The engine hands at most 100 locks at a time to a monitoring
+public, so it adds the locks only for its own token, or for a read-only hash of it that coordinators' hosts keep.
+The engine hands at most 100 locks at a time to a monitoring
 thread through a bounded queue, and that thread writes the history. The ledger format is unchanged.
 
 The first version advised "return the shard to service, or start V01". A browser test with a stopped shard showed
 both venues running and the lock still open: a restarted venue counts only in a quorum with the shard.
+
+## Where kill switch changes are recorded
+
+The config log already had authors and times, but a kill switch must work while that log has no leader, and a second
+write could fail after the first. So each shard records the change in its own log, and the client merges the shards'
+lists. An admin token can name another author, as a gateway does for its caller: the history is no defence against
+an admin.
 
 ## Renewing a CA
 

@@ -12,11 +12,17 @@ final class KillSwitchRequest extends ClusterRequest {
   private int conflictCount;
 
   KillSwitchRequest(
-      int shard, HaltRequest.Action action, Halt halt, long issuedNs, long resultDeadlineNs) {
+      int shard,
+      HaltRequest.Action action,
+      Halt halt,
+      long issuedNs,
+      String author,
+      long resultDeadlineNs) {
     super(
         shard,
         (attemptId, link) ->
-            new HaltRequest(attemptId, shard, action, halt, link.clock.toNodeDeadlineNs(issuedNs)),
+            new HaltRequest(
+                attemptId, shard, action, halt, link.clock.toNodeDeadlineNs(issuedNs), author),
         resultDeadlineNs);
     this.action = action;
   }

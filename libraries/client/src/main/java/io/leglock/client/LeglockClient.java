@@ -14,6 +14,7 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryReply;
@@ -196,22 +197,33 @@ public final class LeglockClient implements AutoCloseable {
     }
     return halted
         ? haltTrading(account).thenAccept(halt -> {})
-        : sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs)
+        : sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs, "")
             .thenAccept(halts -> {});
   }
 
   /** Like {@code setHalted(account, true)}, and returns the argument for {@link #liftHalt}. */
   public CompletableFuture<Halt> haltTrading(int account) {
-    return sendHaltRequest(HaltRequest.Action.ON, new Halt(account, 0), 0)
+    return haltTradingOnBehalfOf("", account);
+  }
+
+  /** For gateways: the history names {@code tokenName} as the author. */
+  public CompletableFuture<Halt> haltTradingOnBehalfOf(String tokenName, int account) {
+    return sendHaltRequest(HaltRequest.Action.ON, new Halt(account, 0), 0, tokenName)
         .thenCompose(
             halts -> {
               Halt halt = halts.findLatest(account).orElse(new Halt(account, 0));
               // Once every shard has this ID, each gives a later halt a higher one.
               return halts.isOnEveryShard(halt)
                   ? CompletableFuture.completedFuture(halt)
-                  : sendHaltRequest(HaltRequest.Action.ON_WITH_ID, halt, 0)
+                  : sendHaltRequest(HaltRequest.Action.ON_WITH_ID, halt, 0, tokenName)
                       .thenApply(unused -> halt);
             });
+  }
+
+  /** Reads who changed which kill switch, oldest first. It needs an admin token. */
+  public CompletableFuture<List<HaltChange>> listHaltChanges() {
+    return sendHaltRequest(HaltRequest.Action.READ_HISTORY, new Halt(ALL_ACCOUNTS, 0), 0, "")
+        .thenApply(ShardHalts::mergeHistories);
   }
 
   /** Reads the kill switches that are on at any shard. It needs an admin token. */
@@ -224,6 +236,11 @@ public final class LeglockClient implements AutoCloseable {
    * Repeating the call, from any process and at any time, never undoes a later halt.
    */
   public CompletableFuture<Void> liftHalt(Halt halt) {
+    return liftHaltOnBehalfOf("", halt);
+  }
+
+  /** For gateways: the history names {@code tokenName} as the author. */
+  public CompletableFuture<Void> liftHaltOnBehalfOf(String tokenName, Halt halt) {
     return readHalts()
         .thenCompose(
             halts -> {
@@ -236,7 +253,7 @@ public final class LeglockClient implements AutoCloseable {
                     "the kill switch stays on: its haltId is %d, not %d"
                         .formatted(latest.haltId(), halt.haltId()));
               }
-              return sendHaltRequest(HaltRequest.Action.OFF_BY_ID, halt, 0);
+              return sendHaltRequest(HaltRequest.Action.OFF_BY_ID, halt, 0, tokenName);
             })
         .thenAccept(halts -> {});
   }
@@ -335,11 +352,11 @@ public final class LeglockClient implements AutoCloseable {
   }
 
   private CompletableFuture<ShardHalts> readHalts() {
-    return sendHaltRequest(HaltRequest.Action.READ, new Halt(ALL_ACCOUNTS, 0), 0);
+    return sendHaltRequest(HaltRequest.Action.READ, new Halt(ALL_ACCOUNTS, 0), 0, "");
   }
 
   private CompletableFuture<ShardHalts> sendHaltRequest(
-      HaltRequest.Action action, Halt halt, long issuedNs) {
+      HaltRequest.Action action, Halt halt, long issuedNs, String author) {
     if (halt.account() < ALL_ACCOUNTS || halt.account() == Integer.MAX_VALUE) {
       return CompletableFuture.failedFuture(
           new RequestFailedException(
@@ -351,7 +368,7 @@ public final class LeglockClient implements AutoCloseable {
                 askAllShards(
                     topology,
                     (shard, deadlineNs) ->
-                        new KillSwitchRequest(shard, action, halt, issuedNs, deadlineNs)))
+                        new KillSwitchRequest(shard, action, halt, issuedNs, author, deadlineNs)))
         .thenApply(ShardHalts::new);
   }
 

@@ -2,12 +2,18 @@ package io.leglock.client;
 
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.message.client.HaltReply;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 
 /** The {@link HaltReply} of every shard. They differ after a change that reached only some. */
@@ -30,5 +36,34 @@ record ShardHalts(List<ClientReply> replies) {
 
   boolean isOnEveryShard(Halt halt) {
     return replies.stream().allMatch(reply -> ((HaltReply) reply).halts().contains(halt));
+  }
+
+  /** Lists each change once, however many shards and retries logged it. */
+  List<HaltChange> mergeHistories() {
+    List<HaltChange> merged = new ArrayList<>();
+    for (ClientReply reply : replies) {
+      Deque<HaltChange> unmatched = new ArrayDeque<>(merged);
+      Map<Integer, HaltChange> previousByAccount = new HashMap<>();
+      for (HaltChange change : ((HaltReply) reply).history()) {
+        HaltChange previous = previousByAccount.put(change.account(), change);
+        if (previous != null && isSameChange(previous, change)) {
+          continue;
+        }
+        unmatched.stream()
+            .filter(known -> isSameChange(known, change))
+            .findFirst()
+            .ifPresentOrElse(unmatched::remove, () -> merged.add(change));
+      }
+    }
+    merged.sort(Comparator.comparingLong(HaltChange::unixTimeMs));
+    return merged;
+  }
+
+  /** The times differ by the leaders' clocks and by the retries of one call. */
+  private static boolean isSameChange(HaltChange first, HaltChange second) {
+    return first.account() == second.account()
+        && first.halted() == second.halted()
+        && first.author().equals(second.author())
+        && Math.abs(first.unixTimeMs() - second.unixTimeMs()) <= TimeUnit.MINUTES.toMillis(1);
   }
 }

@@ -82,10 +82,14 @@ public final class ClusterHttpClient {
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + path));
     if (process.isCoordinator() && path.startsWith("/v1/")) {
       request.header("Authorization", "Bearer " + coordinatorToken.get());
-    } else if (!process.isCoordinator()
-        && (body != null
-            || (path.startsWith("/v1/") && directory.findVenueToken(process.name()) != null))) {
-      request.header("Authorization", "Bearer " + directory.readVenueToken(process.name()));
+    } else if (!process.isCoordinator() && path.startsWith("/v1/")) {
+      String token =
+          body == null
+              ? directory.findStatusToken(process.name())
+              : directory.readVenueToken(process.name());
+      if (token != null) {
+        request.header("Authorization", "Bearer " + token);
+      }
     }
     if (body != null) {
       request.POST(HttpRequest.BodyPublishers.ofString(body));

@@ -186,6 +186,10 @@ public final class ServerContext implements AutoCloseable {
     } catch (IOException e) {
       LOG.warn("{}", e.getMessage());
     }
+    String statusToken = directory.findStatusToken(self.name());
+    if (statusToken != null) {
+      grants.put(AccessPolicy.hashToken(statusToken), new Grant("status", List.of(), false));
+    }
     return new PolicySource.Fixed(new AccessPolicy(grants, List.of()));
   }
 
@@ -226,7 +230,7 @@ public final class ServerContext implements AutoCloseable {
                     new ClusterMonitor.Member(
                         process.name(),
                         URI.create(config.getHttpUrl(process)),
-                        directory.findVenueToken(process.name())))
+                        directory.findStatusToken(process.name())))
             .toList(),
         config.shards().stream().map(ShardConfig::nodes).toList());
   }

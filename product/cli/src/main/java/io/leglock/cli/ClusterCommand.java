@@ -9,7 +9,6 @@ import io.leglock.operations.Provisioner;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.runtime.control.ConfigChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -148,18 +147,9 @@ final class ClusterCommand {
 
   @Command(
       name = "history",
-      description = "Prints the time and the author of each config revision.")
+      description = "Prints who changed the config or a kill switch, when, and how.")
   void printHistory(@Mixin OperatorOptions options) {
-    for (ConfigChange change : options.createConfigClient().fetchHistory()) {
-      System.out.println(
-          change.revision()
-              + "\t"
-              + change.time()
-              + "\t"
-              + change.author()
-              + "\t"
-              + change.description());
-    }
+    ClusterHistory.printChanges(options);
   }
 
   @Command(

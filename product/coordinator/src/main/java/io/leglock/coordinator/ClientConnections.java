@@ -170,6 +170,7 @@ final class ClientConnections {
         shard.onRecoveryRequest(requester, recovery);
       }
     } else if (request instanceof HaltRequest halt) {
+      requireInRange("the length of author", halt.author().length(), 0, Submitter.MAX_NAME_LENGTH);
       if (lane.policy
               .markets()
               .getAccounts()
@@ -180,7 +181,7 @@ final class ClientConnections {
       }
       ShardReplica shard = findShardOrReply(requester, halt.shard());
       if (shard != null) {
-        shard.setHalted(requester, halt);
+        shard.setHalted(requester, halt.withDefaultAuthor(grant.name()));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.leglock.operations;
 
+import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
@@ -68,6 +69,9 @@ public final class HostBundles {
     if (isOperator) {
       config.venues().forEach(venue -> files.add(directory.getVenueTokenFile(venue.name())));
     }
+    if (isTrusted && !isOperator) {
+      writeStatusTokens(directory, config, new ClusterDirectory(getBundlePath(directory, host)));
+    }
     for (ProcessConfig process : config.listProcesses()) {
       if (process.host().equals(host)) {
         String name = process.name();
@@ -89,6 +93,16 @@ public final class HostBundles {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void writeStatusTokens(
+      ClusterDirectory directory, ClusterConfig config, ClusterDirectory bundle) {
+    for (ProcessConfig venue : config.venues()) {
+      String token = directory.findStatusToken(venue.name());
+      if (token != null) {
+        AtomicFiles.writeSecret(bundle.getStatusTokenFile(venue.name()), token);
+      }
     }
   }
 }

@@ -51,10 +51,20 @@ class ProvisionerTest {
     assertThat(config.usesTls()).isTrue();
     assertThat(config.venues()).extracting(ProcessConfig::host).containsExactly("hot", "c", "c");
     assertThat(listSecrets(directory, "a"))
-        .containsOnly("credentials/C0/key.pem", "credentials/C0/service.token", "audit.token");
+        .containsOnly(
+            "credentials/C0/key.pem",
+            "credentials/C0/service.token",
+            "audit.token",
+            "credentials/V00/status.token",
+            "credentials/V01/status.token",
+            "credentials/V02/status.token");
     assertThat(listSecrets(directory, "hot"))
         .containsOnly("credentials/V00/key.pem", "credentials/V00/venue.token", "audit.token");
     assertThat(listSecrets(directory, "desk")).isEmpty();
+    assertThat(
+            new ClusterDirectory(HostBundles.getBundlePath(directory, "a")).findStatusToken("V00"))
+        .isEqualTo(directory.findStatusToken("V00"))
+        .isNotEqualTo(directory.readVenueToken("V00"));
     assertThat(listSecrets(directory, "ops"))
         .containsOnly(
             "admin.token",

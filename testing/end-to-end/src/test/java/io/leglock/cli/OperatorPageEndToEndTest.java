@@ -71,6 +71,9 @@ class OperatorPageEndToEndTest {
         load.awaitCommits();
         load.stopWorkers();
         load.assertOutcomesUnchanged(1);
+        assertThat(operator.runCommand("cluster history"))
+            .containsPattern(
+                "initial config\n-\t\\S+Z\tadmin\tkill switch for A0007: on\n-\t.*A0007: off$");
       }
     }
   }

@@ -2,6 +2,7 @@ package io.leglock.runtime.config;
 
 import io.leglock.client.ClientSettings;
 import io.leglock.client.LeglockClient;
+import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.market.Manifest;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
@@ -191,12 +192,17 @@ public record ClusterDirectory(Path root, Path configFile) {
     }
   }
 
-  /**
-   * Returns null if this host cannot read the token, which a venue's public status does not need.
-   */
-  public @Nullable String findVenueToken(String name) {
+  /** Returns where a coordinator's host keeps the token that only reads the venue's status. */
+  public Path getStatusTokenFile(String name) {
+    return getCredentialDirectory(name).resolve("status.token");
+  }
+
+  /** Derives the status token from the venue's token, else reads it, else returns null. */
+  public @Nullable String findStatusToken(String name) {
     try {
-      return readVenueToken(name);
+      return Files.exists(getVenueTokenFile(name))
+          ? "llk_" + AccessPolicy.hashToken("status:" + readVenueToken(name))
+          : Files.readString(getStatusTokenFile(name)).strip();
     } catch (IOException e) {
       return null;
     }

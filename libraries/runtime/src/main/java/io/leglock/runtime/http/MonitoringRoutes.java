@@ -92,7 +92,7 @@ public final class MonitoringRoutes {
             shardStatuses.get(),
             NodeStatus.sampleMetrics(node.metrics()),
             node.monitor().listRecentCounts(),
-            node.accessPolicy().getPolicy().isAdmin(token)
+            node.accessPolicy().getPolicy().findGrant(token) != null
                 ? node.monitor().listOverdueLocks()
                 : List.of());
     return ApiResponse.ofBytes(ApiResponse.JSON_TYPE, status.toJson());

@@ -29,8 +29,8 @@ public final class ClusterMonitor {
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(1);
   private static final long MAX_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** A process. {@code venueToken} is the one that only this venue accepts. */
-  public record Member(String name, URI httpUrl, @Nullable String venueToken) {}
+  /** A process. {@code statusToken} is the one that only this venue accepts. */
+  public record Member(String name, URI httpUrl, @Nullable String statusToken) {}
 
   /** The configured processes, and the node names of each shard. */
   public record Members(List<Member> processes, List<List<String>> placement) {}
@@ -111,7 +111,7 @@ public final class ClusterMonitor {
     String role = isCoordinator ? "coordinator" : "venue";
     HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(NodeStatus.PATH));
     // A venue is another party, so it never sees a token that can trade.
-    String token = isCoordinator ? adminToken : member.venueToken;
+    String token = isCoordinator ? adminToken : member.statusToken;
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }

@@ -9,6 +9,7 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -55,8 +56,11 @@ final class KillSwitches {
     int account = request.halt().account();
     ActiveHalt active = haltByAccount.get(account);
     switch (request.action()) {
-      case READ -> {}
-      case ON -> addHalt(account, lastHaltId + 1);
+      case READ, READ_HISTORY -> {}
+      case ON -> {
+        addHalt(account, lastHaltId + 1);
+        log.append(new Command.RecordHaltChange(account, true, request.author()));
+      }
       case ON_WITH_ID ->
           addHalt(account, Math.max(request.halt().haltId(), active == null ? 0 : active.haltId()));
       case OFF_BY_ID, OFF_BY_TIME -> {
@@ -69,10 +73,20 @@ final class KillSwitches {
         }
         haltByAccount.remove(account);
         log.append(new Command.SetHalted(account, false, 0));
+        if (active != null) {
+          log.append(new Command.RecordHaltChange(account, false, request.author()));
+        }
       }
     }
     log.runAfterApply(
-        () -> requester.sendReply(new HaltReply(request.requestId(), state.listHalts())));
+        () ->
+            requester.sendReply(
+                new HaltReply(
+                    request.requestId(),
+                    state.listHalts(),
+                    request.action() == HaltRequest.Action.READ_HISTORY
+                        ? state.getHaltHistory().listChanges()
+                        : List.of())));
   }
 
   private void addHalt(int account, long haltId) {

@@ -53,6 +53,8 @@ public sealed interface Command extends Encodable {
       case StartTerm.CODE -> new StartTerm(in.readList(ShardProgress::decode));
       case VerifyVenue.CODE -> new VerifyVenue(in.readInt());
       case ChangeTradeDate.CODE -> new ChangeTradeDate(TradeDateChange.decode(in));
+      case RecordHaltChange.CODE ->
+          new RecordHaltChange(in.readOptionalIndex(), in.readBoolean(), in.readString());
       default -> throw new MalformedDataException("unknown shard command code " + code);
     };
   }
@@ -286,6 +288,21 @@ public sealed interface Command extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.writeInt(CODE).write(change);
+    }
+  }
+
+  /** Adds a change of a kill switch to the history. */
+  record RecordHaltChange(int account, boolean halted, String author) implements Command {
+    private static final int CODE = 15;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.recordHaltChange(account, halted, author);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeOptionalIndex(account).writeBoolean(halted).writeString(author);
     }
   }
 }

@@ -18,6 +18,7 @@ import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
@@ -49,6 +50,7 @@ public final class ShardState {
   private SequenceMap<OpenGroup> openGroups = new SequenceMap<>();
   private final SortedMap<Integer, Halt> haltByAccount = new TreeMap<>();
   private long lastHaltId;
+  private HaltHistory haltHistory = new HaltHistory();
   private @Nullable Long lastHaltNs;
   private long[] replayEndByVenue = new long[0];
   private long nextSequence;
@@ -371,6 +373,14 @@ public final class ShardState {
     return List.copyOf(haltByAccount.values());
   }
 
+  void recordHaltChange(int account, boolean halted, String author) {
+    haltHistory.addChange(new HaltChange(account, halted, author, batchTimeMs));
+  }
+
+  public HaltHistory getHaltHistory() {
+    return haltHistory;
+  }
+
   public long getLastHaltId() {
     return lastHaltId;
   }
@@ -398,7 +408,7 @@ public final class ShardState {
     out.writeList(listHalts()).writeLong(lastHaltId);
     out.writeInt(replayEndByVenue.length);
     Arrays.stream(replayEndByVenue).forEach(out::writeLong);
-    return out.writeNullable(stop).write(venueBounds).write(gaps).toByteArray();
+    return out.writeNullable(stop).write(venueBounds).write(gaps).write(haltHistory).toByteArray();
   }
 
   /** Returns the size that each partition needs before {@code snapshot} is restored. */
@@ -442,5 +452,6 @@ public final class ShardState {
     stop = version >= 3 ? in.readNullable(ShardStop::decode) : null;
     venueBounds = version >= 3 ? VenueBounds.decode(in) : new VenueBounds();
     gaps = version >= 3 ? SequenceGaps.decode(in) : new SequenceGaps();
+    haltHistory = version >= 3 ? HaltHistory.decode(in) : new HaltHistory();
   }
 }

@@ -62,7 +62,8 @@ class ShardStateTest {
         createBegin("b", 1, 2),
         new Command.DecideCommit(0, FILLS),
         new Command.JoinBallot(0, new Ballot(1, 1, -5), Verdict.COMMIT),
-        new Command.SetHalted(ShardState.ALL_ACCOUNTS, true, 3));
+        new Command.SetHalted(ShardState.ALL_ACCOUNTS, true, 3),
+        new Command.RecordHaltChange(ShardState.ALL_ACCOUNTS, true, "risk"));
     byte[] snapshot = state.encodeSnapshot();
     Command outcome = new Command.RecordOutcome(0, null);
     applyCommands(1, outcome);
@@ -71,6 +72,9 @@ class ShardStateTest {
     restored.restoreSnapshot(snapshot);
     restored.applyBatch(new CommandBatch(1, TIME_MS, List.of(outcome)));
     assertThat(archive.getSize()).isOne();
+    assertThat(restored.getHaltHistory().listChanges())
+        .hasSize(1)
+        .isEqualTo(state.getHaltHistory().listChanges());
     assertThat(restored.listHalts()).containsExactly(new Halt(ShardState.ALL_ACCOUNTS, 3));
     assertThat(restored.getLastHaltId()).isEqualTo(3);
     assertThat(restored.encodeSnapshot()).isEqualTo(state.encodeSnapshot());

@@ -157,7 +157,7 @@ final class TradingRoutes {
   private CompletableFuture<ApiResponse> haltTrading(ApiRequest request) {
     request.validateParameters("account");
     return client
-        .haltTrading(parseSwitchAccount(request))
+        .haltTradingOnBehalfOf(request.grant.name(), parseSwitchAccount(request))
         .thenApply(halt -> ApiResponse.ofJson(out -> writeHalt(out, halt, true)));
   }
 
@@ -173,7 +173,7 @@ final class TradingRoutes {
     }
     Halt halt = new Halt(account, Long.parseLong(haltId));
     return client
-        .liftHalt(halt)
+        .liftHaltOnBehalfOf(request.grant.name(), halt)
         .thenApply(unused -> ApiResponse.ofJson(out -> writeHalt(out, halt, false)));
   }
 

@@ -9,7 +9,12 @@ import java.util.List;
  * The request is durable and applied, after which {@code halts} are the shard's switches that are
  * on.
  */
-public record HaltReply(long requestId, List<Halt> halts) implements ClientReply {
+public record HaltReply(long requestId, List<Halt> halts, List<HaltChange> history)
+    implements ClientReply {
+  public HaltReply(long requestId, List<Halt> halts) {
+    this(requestId, halts, List.of());
+  }
+
   @Override
   public MessageType getType() {
     return MessageType.HALT_REPLY;
@@ -17,10 +22,10 @@ public record HaltReply(long requestId, List<Halt> halts) implements ClientReply
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).writeList(halts);
+    out.writeLong(requestId).writeList(halts).writeList(history);
   }
 
   public static HaltReply decode(Decoder in) {
-    return new HaltReply(in.readLong(), in.readList(Halt::decode));
+    return new HaltReply(in.readLong(), in.readList(Halt::decode), in.readList(HaltChange::decode));
   }
 }

@@ -8,8 +8,10 @@ import io.leglock.protocol.message.MessageType;
  * Reads one shard's replicated kill switches, or sets that of {@code halt.account()}.
  *
  * @param issuedNs a lower bound, on the receiver's clock, on when the caller asked
+ * @param author the token name of a gateway's caller, or empty for the sender's own
  */
-public record HaltRequest(long requestId, int shard, Action action, Halt halt, long issuedNs)
+public record HaltRequest(
+    long requestId, int shard, Action action, Halt halt, long issuedNs, String author)
     implements ClientRequest {
   /** What to do. Each "off" says which halt it lifts, and leaves a later one in force. */
   public enum Action {
@@ -21,7 +23,18 @@ public record HaltRequest(long requestId, int shard, Action action, Halt halt, l
     /** Lifts a halt whose ID is at most that of {@code halt}. */
     OFF_BY_ID,
     /** Lifts a halt from before {@code issuedNs}. */
-    OFF_BY_TIME
+    OFF_BY_TIME,
+    READ_HISTORY
+  }
+
+  public HaltRequest(long requestId, int shard, Action action, Halt halt, long issuedNs) {
+    this(requestId, shard, action, halt, issuedNs, "");
+  }
+
+  public HaltRequest withDefaultAuthor(String tokenName) {
+    return author.isEmpty()
+        ? new HaltRequest(requestId, shard, action, halt, issuedNs, tokenName)
+        : this;
   }
 
   @Override
@@ -31,7 +44,12 @@ public record HaltRequest(long requestId, int shard, Action action, Halt halt, l
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).writeInt(shard).writeEnum(action).write(halt).writeFixedLong(issuedNs);
+    out.writeLong(requestId)
+        .writeInt(shard)
+        .writeEnum(action)
+        .write(halt)
+        .writeFixedLong(issuedNs)
+        .writeString(author);
   }
 
   public static HaltRequest decode(Decoder in) {
@@ -40,6 +58,7 @@ public record HaltRequest(long requestId, int shard, Action action, Halt halt, l
         in.readInt(),
         in.readEnum(Action.values()),
         Halt.decode(in),
-        in.readFixedLong());
+        in.readFixedLong(),
+        in.readString());
   }
 }

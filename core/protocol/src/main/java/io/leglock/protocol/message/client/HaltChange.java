@@ -1,0 +1,23 @@
+package io.leglock.protocol.message.client;
+
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoder;
+
+/**
+ * One change of a kill switch at one shard.
+ *
+ * @param author the name of an admin token
+ * @param unixTimeMs by the clock of the shard's leader
+ */
+public record HaltChange(int account, boolean halted, String author, long unixTimeMs)
+    implements Encodable {
+  @Override
+  public void encode(Encoder out) {
+    out.writeOptionalIndex(account).writeBoolean(halted).writeString(author).writeLong(unixTimeMs);
+  }
+
+  public static HaltChange decode(Decoder in) {
+    return new HaltChange(in.readOptionalIndex(), in.readBoolean(), in.readString(), in.readLong());
+  }
+}
