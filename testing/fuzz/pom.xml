@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>leglock-fuzz</artifactId>
-  <description>Jazzer fuzz targets for the wire and disk formats</description>
+  <description>Fixed byte fixtures and Jazzer fuzz targets for the wire and disk formats</description>
 
   <dependencies>
     <dependency>
@@ -18,7 +18,13 @@
     </dependency>
     <dependency>
       <groupId>io.leglock.product</groupId>
-      <artifactId>leglock-server</artifactId>
+      <artifactId>leglock-operations</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.leglock.testing</groupId>
+      <artifactId>leglock-checker</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -53,7 +53,7 @@ public record Backup(Path directory, String clusterId) {
         block -> shard.writeOutcomes(block.readList(FinalGroup::decode)));
   }
 
-  private void readFile(
+  void readFile(
       int shard, Consumer<Decoder> controlsConsumer, Consumer<Decoder> pageConsumer) {
     try (DataInputStream in =
         new DataInputStream(

@@ -1,0 +1,37 @@
+package io.leglock.operations.recovery;
+
+import io.leglock.formats.Fixtures;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.message.client.ShardControls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class BackupFixtureTest {
+  @Test
+  void readsABackup(@TempDir Path directory) throws IOException {
+    byte[] bytes = HexFormat.of().parseHex(Fixtures.readText("backup.txt").strip());
+    Files.write(directory.resolve("shard-9.gz"), bytes);
+    List<Object> values = new ArrayList<>();
+
+    new Backup(directory, "fixture")
+        .readFile(9, block -> values.add(ShardControls.decode(block)), block -> values.addAll(block.readList(FinalGroup::decode)));
+
+    Group group = new Group(new GroupId(7, "a"), List.of(new Leg(3, 11, Side.BUY, 10, 100)), null);
+    Outcome outcome = Outcome.ofCommit(List.of(new Fill(0, 10, 99)));
+    assertThat(values).containsExactly(ShardControls.NONE, new FinalGroup(5, group, outcome));
+  }
+}

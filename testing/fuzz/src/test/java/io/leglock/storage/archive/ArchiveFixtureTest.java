@@ -1,0 +1,65 @@
+package io.leglock.storage.archive;
+
+
+import io.leglock.formats.Fixtures;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.Submitter;
+import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.LockedDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveFixtureTest {
+  @TempDir Path directory;
+
+  @Test
+  void writesAGroupFile() throws IOException {
+    Group group = new Group(new GroupId(7, "basket-1"), List.of(new Leg(3, 11, Side.BUY, 10, 10_025)), null);
+    Outcome outcome =
+        Outcome.ofCommit(List.of(new Fill(0, 10, 10_001)))
+            .withProvenance(new Provenance(1_800_000_000_000L, new Submitter("desk", 4)));
+    Encoder payload = new Encoder().write(new FinalGroup(300, group, outcome));
+    ArchivedGroup.writeKeys(payload, -2, 5);
+    Encoder record = new Encoder();
+    GroupFile.encodeRecord(payload, record);
+    Path path = directory.resolve("shard-9.groups");
+    try (LockedDirectory locked = LockedDirectory.open(directory, new DiskFaults());
+        GroupFile file = new GroupFile(locked, path, 9, new Random(1))) {
+      file.writeBytes(GroupFile.DATA_OFFSET, record.toByteArray());
+      file.syncPrefix(GroupFile.DATA_OFFSET + (long) record.getLength());
+    }
+
+    Fixtures.assertBytes("group-file", Files.readAllBytes(path));
+  }
+
+  @Test
+  void writesAnIndexRun() throws IOException {
+    IndexBatch batch = new IndexBatch(2);
+    batch.addOffset(0x0123_4567_89AB_CDEFL, 512);
+    batch.addOffset(0xFEDC_BA98_7654_3210L, 560);
+    EntryCursor entries = new EntryCursor(List.of(batch.sortEntries()).iterator());
+    IndexRun.Footer footer = new IndexRun.Footer(2, 77, 3, new ArchivePrefix(5, 608));
+    Path path = directory.resolve("3-5.run");
+    try (RunWriter writer = new RunWriter(path, footer, List.of(entries))) {
+      while (!writer.isComplete()) {
+        writer.writeStep();
+      }
+      writer.publishRun().close();
+    }
+
+    Fixtures.assertBytes("index-run", Files.readAllBytes(path));
+  }
+}

@@ -1,0 +1,26 @@
+package io.leglock.transport;
+
+
+import io.leglock.formats.Fixtures;
+import io.leglock.protocol.message.commit.Confirm;
+import io.leglock.protocol.message.commit.Release;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
+
+class FrameFixtureTest {
+  @Test
+  void writesAFrameOfTwoMessages() throws IOException {
+    FrameWriter writer = new FrameWriter();
+    writer.appendMessage(new Confirm(9, 300));
+    writer.appendMessage(new Release(9, 301));
+    ByteBuf frame = writer.drainFrames(UnpooledByteBufAllocator.DEFAULT);
+    byte[] bytes = ByteBufUtil.getBytes(frame);
+    frame.release();
+
+    Fixtures.assertBytes("wire-frame", bytes);
+  }
+}
