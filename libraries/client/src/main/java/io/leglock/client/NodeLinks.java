@@ -36,11 +36,11 @@ final class NodeLinks {
   private static final int INITIAL_SEED_COUNT = 5;
 
   /** A seed that needs this many Hellos causes one more seed to be tried. */
-  private static final int HELLOS_PER_SPARE_SEED = 3;
+  private static final int HELLOS_BEFORE_NEXT_SEED = 3;
 
   private final Map<Address, NodeLink> links = new LinkedHashMap<>();
   private final BitSet connectedShards = new BitSet();
-  private final List<Address> spareSeeds;
+  private final List<Address> untriedSeeds;
   private final Random random;
   private final String token;
   private final Network network;
@@ -53,12 +53,12 @@ final class NodeLinks {
     this.network = network;
     this.backoff = new Backoff(2 * MIN_HELLO_GAP_NS, random);
     this.random = random;
-    spareSeeds = new ArrayList<>(seeds);
+    untriedSeeds = new ArrayList<>(seeds);
     if (seeds.size() > INITIAL_SEED_COUNT) {
-      Collections.shuffle(spareSeeds, random);
+      Collections.shuffle(untriedSeeds, random);
     }
     for (int count = 0; count < INITIAL_SEED_COUNT; count++) {
-      addSpareSeed();
+      addNextSeed();
     }
   }
 
@@ -144,7 +144,7 @@ final class NodeLinks {
         if (link.hostsReplica || link.isRequested || (link.isSeed && needsSeeds)) {
           if (nowNs >= link.nextHelloNs) {
             sendHello(link, nowNs);
-            if (link.isSeed && link.unansweredHelloCount == HELLOS_PER_SPARE_SEED) {
+            if (link.isSeed && link.unansweredHelloCount == HELLOS_BEFORE_NEXT_SEED) {
               silentSeedCount++;
             }
           }
@@ -152,15 +152,15 @@ final class NodeLinks {
         }
       }
       for (int count = 0; count < silentSeedCount; count++) {
-        addSpareSeed();
+        addNextSeed();
       }
     }
     return nextHelloNs;
   }
 
-  private void addSpareSeed() {
-    if (!spareSeeds.isEmpty()) {
-      getLink(spareSeeds.remove(0)).isSeed = true;
+  private void addNextSeed() {
+    if (!untriedSeeds.isEmpty()) {
+      getLink(untriedSeeds.remove(0)).isSeed = true;
       nextHelloNs = 0;
     }
   }

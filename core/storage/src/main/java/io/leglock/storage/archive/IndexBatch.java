@@ -15,7 +15,7 @@ import org.agrona.collections.LongArrayList;
  * <p>Once the batch is full, the index thread may call {@link #sortEntries}.
  */
 final class IndexBatch {
-  private static final int SPARE_ENTRY_COUNT = 16;
+  private static final int EXTRA_CAPACITY = 16;
 
   private long[] keys;
   private long[] offsets;
@@ -30,7 +30,7 @@ final class IndexBatch {
   private int hashedCount;
 
   IndexBatch(int expectedKeyCount) {
-    keys = new long[expectedKeyCount + SPARE_ENTRY_COUNT];
+    keys = new long[expectedKeyCount + EXTRA_CAPACITY];
     offsets = new long[keys.length];
   }
 

@@ -57,7 +57,7 @@ public final class ApiResponse {
     return ofBytes(JSON_TYPE, encodeJson(writer));
   }
 
-  /** The connection's event loop runs {@code writer}, which spares the client's single thread. */
+  /** The connection's event loop runs {@code writer}, which offloads the client's single thread. */
   public static ApiResponse ofDeferredJson(
       JsonWriter writer, Map<CharSequence, String> extraHeaders) {
     return new ApiResponse(

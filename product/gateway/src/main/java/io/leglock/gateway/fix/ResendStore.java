@@ -23,7 +23,7 @@ final class ResendStore implements MessageStore {
 
   private static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
 
-  /** Reused buffers of (sequence, length, text), which spare the garbage collector any copying. */
+  /** Reused buffers of (sequence, length, text), which the garbage collector need not copy. */
   private final ArrayDeque<ByteBuffer> chunks = new ArrayDeque<>();
 
   private final Instant creationTime = Instant.now();

@@ -23,15 +23,15 @@ public final class LockDeadlines {
 
   private final AuditSettings settings;
   private final long toleranceMicros;
-  private final List<Epoch> epochs;
+  private final List<FaultInterval> intervals;
   private final Map<String, List<Fault>> restartsByName = new HashMap<>();
   private final Map<List<String>, ShardContact> contactsByReplicas = new ConcurrentHashMap<>();
 
   public LockDeadlines(AuditSettings settings) {
     this.settings = settings;
     this.toleranceMicros = settings.clockToleranceMs() * 1000L;
-    this.epochs =
-        Epoch.divideTime(
+    this.intervals =
+        FaultInterval.divideTime(
             settings.faults(),
             fault -> fault.startMicros() - toleranceMicros,
             fault -> settings.computeExcusedEndMicros(fault) + toleranceMicros);
@@ -66,12 +66,12 @@ public final class LockDeadlines {
       }
     }
     for (int index = 0;
-        index < epochs.size() && epochs.get(index).startMicros() < contactMicros + RECOVERY_MICROS;
+        index < intervals.size() && intervals.get(index).startMicros() < contactMicros + RECOVERY_MICROS;
         index++) {
-      long endMicros = epochs.get(index).endMicros();
+      long endMicros = intervals.get(index).endMicros();
       if (endMicros > contactMicros) {
         long ableMicros = findAbleMicros(group, legs, lock.venue(), firstReservedMicros, index);
-        if (ableMicros > epochs.get(index).startMicros()) {
+        if (ableMicros > intervals.get(index).startMicros()) {
           contactMicros = Math.max(contactMicros, Math.min(ableMicros, endMicros));
         }
       }
@@ -87,25 +87,25 @@ public final class LockDeadlines {
   }
 
   /**
-   * Returns from when the connections of one epoch let {@code venue} finish: 0 means throughout.
+   * Returns from when the connections of one interval let {@code venue} finish: 0 means throughout.
    */
   private long findAbleMicros(
       GroupRecords group,
       List<OrderLeg> legs,
       int venue,
       long firstReservedMicros,
-      int epochIndex) {
-    Epoch epoch = epochs.get(epochIndex);
+      int intervalIndex) {
+    FaultInterval interval = intervals.get(intervalIndex);
     String name = Names.formatVenue(venue);
-    IntPredicate isReachable = peer -> epoch.areConnected(name, Names.formatVenue(peer));
+    IntPredicate isReachable = peer -> interval.areConnected(name, Names.formatVenue(peer));
     IntPredicate hasRestarted =
         peer ->
             listRestarts(peer).stream()
                 .anyMatch(
-                    fault -> overlapsInterval(fault, firstReservedMicros, epoch.startMicros()));
+                    fault -> overlapsInterval(fault, firstReservedMicros, interval.startMicros()));
     IntPredicate canVote = isReachable.and(hasRestarted.negate());
-    boolean reachesShard = isShardReachable(group.findShard(), name, epochIndex);
-    if (!epoch.isRunning(name) || (hasRestarted.test(venue) && !reachesShard)) {
+    boolean reachesShard = isShardReachable(group.findShard(), name, intervalIndex);
+    if (!interval.isRunning(name) || (hasRestarted.test(venue) && !reachesShard)) {
       return Fault.NEVER;
     }
     int[] venues = legs.stream().mapToInt(OrderLeg::venue).toArray();
@@ -135,7 +135,7 @@ public final class LockDeadlines {
   }
 
   /** An unknown shard is proved unreachable only if every shard is. */
-  private boolean isShardReachable(int shard, String venue, int epochIndex) {
+  private boolean isShardReachable(int shard, String venue, int intervalIndex) {
     List<List<String>> shards = settings.shardReplicas();
     return shards.isEmpty()
         || (shard < 0 ? shards : List.of(shards.get(shard)))
@@ -143,8 +143,8 @@ public final class LockDeadlines {
                 .map(
                     replicas ->
                         contactsByReplicas.computeIfAbsent(
-                            replicas, unused -> new ShardContact(epochs, replicas)))
-                .anyMatch(contact -> contact.isReachable(venue, epochIndex));
+                            replicas, unused -> new ShardContact(intervals, replicas)))
+                .anyMatch(contact -> contact.isReachable(venue, intervalIndex));
   }
 
   private List<Fault> listRestarts(int venue) {

@@ -14,17 +14,17 @@ public final class QuorumLosses {
 
   public QuorumLosses(AuditSettings settings) {
     long toleranceMicros = settings.clockToleranceMs() * 1000L;
-    List<Epoch> epochs =
-        Epoch.divideTime(
+    List<FaultInterval> intervals =
+        FaultInterval.divideTime(
             settings.faults(),
             fault -> fault.activeMicros() + toleranceMicros,
             fault -> fault.healMicros() - toleranceMicros);
     periodsByShard =
         settings.shardReplicas().stream()
-            .map(replicas -> findPeriods(epochs, List.of(replicas)))
+            .map(replicas -> findPeriods(intervals, List.of(replicas)))
             .toList();
     periodsOfAllShards =
-        periodsByShard.isEmpty() ? new TreeMap<>() : findPeriods(epochs, settings.shardReplicas());
+        periodsByShard.isEmpty() ? new TreeMap<>() : findPeriods(intervals, settings.shardReplicas());
   }
 
   /**
@@ -38,14 +38,14 @@ public final class QuorumLosses {
   }
 
   @SuppressWarnings("NonApiType")
-  private static TreeMap<Long, Long> findPeriods(List<Epoch> epochs, List<List<String>> shards) {
+  private static TreeMap<Long, Long> findPeriods(List<FaultInterval> intervals, List<List<String>> shards) {
     TreeMap<Long, Long> periods = new TreeMap<>();
-    for (Epoch epoch : epochs) {
+    for (FaultInterval interval : intervals) {
       if (shards.stream()
-          .allMatch(replicas -> epoch.listPossibleLeaders(replicas, replicas.size()).isEmpty())) {
+          .allMatch(replicas -> interval.listPossibleLeaders(replicas, replicas.size()).isEmpty())) {
         Map.Entry<Long, Long> last = periods.lastEntry();
-        boolean extendsLast = last != null && last.getValue() == epoch.startMicros();
-        periods.put(extendsLast ? periods.lastKey() : epoch.startMicros(), epoch.endMicros());
+        boolean extendsLast = last != null && last.getValue() == interval.startMicros();
+        periods.put(extendsLast ? periods.lastKey() : interval.startMicros(), interval.endMicros());
       }
     }
     return periods;

@@ -88,7 +88,7 @@ public final class ScriptedFaults {
     }
   }
 
-  /** A node and its disk die. A spare node replaces it, or else it returns empty. */
+  /** A node and its disk die. An unused node replaces it, or else it returns empty. */
   public void runNodeReplacement() {
     workload.sendRandomRequests();
     CoordinatorProcess deadNode = random.pickElement(cluster.listReplicas(SHARD));
@@ -100,12 +100,12 @@ public final class ScriptedFaults {
     context.metrics().countEvent("script_node_replacement");
     for (int shard = 0; shard < cluster.getShape().shardCount(); shard++) {
       List<CoordinatorProcess> replicas = cluster.listReplicas(shard);
-      CoordinatorProcess spare =
+      CoordinatorProcess replacement =
           random.pickElement(
               cluster.getCoordinators().stream().filter(node -> !replicas.contains(node)).toList());
       cluster.moveShard(
           shard,
-          replicas.stream().map(node -> (node == deadNode ? spare : node).getIndex()).toList());
+          replicas.stream().map(node -> (node == deadNode ? replacement : node).getIndex()).toList());
     }
     workload.sendRandomRequests();
     liveness.awaitRecovery(cluster::findUnreadyShard);

@@ -10,7 +10,7 @@ import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 
 /** A period in which the same faults are in effect. */
-record Epoch(
+record FaultInterval(
     long startMicros,
     long endMicros,
     Set<String> stoppedNames,
@@ -23,8 +23,8 @@ record Epoch(
     }
   }
 
-  /** Divides all time into epochs, given when each fault starts and ends. */
-  static List<Epoch> divideTime(
+  /** Divides all time into intervals, given when each fault starts and ends. */
+  static List<FaultInterval> divideTime(
       List<Fault> allFaults, ToLongFunction<Fault> start, ToLongFunction<Fault> end) {
     List<Fault> faults = allFaults.stream().filter(fault -> fault.kind().breaksContact()).toList();
     TreeSet<Long> boundaries = new TreeSet<>(List.of(Fault.NEVER));
@@ -32,19 +32,19 @@ record Epoch(
       boundaries.add(start.applyAsLong(fault));
       boundaries.add(end.applyAsLong(fault));
     }
-    List<Epoch> epochs = new ArrayList<>();
+    List<FaultInterval> intervals = new ArrayList<>();
     for (long endMicros : boundaries.subSet(0L, false, Fault.NEVER, true)) {
-      long startMicros = epochs.isEmpty() ? 0 : epochs.get(epochs.size() - 1).endMicros;
-      Epoch epoch =
-          new Epoch(startMicros, endMicros, new HashSet<>(), new HashSet<>(), new ArrayList<>());
+      long startMicros = intervals.isEmpty() ? 0 : intervals.get(intervals.size() - 1).endMicros;
+      FaultInterval interval =
+          new FaultInterval(startMicros, endMicros, new HashSet<>(), new HashSet<>(), new ArrayList<>());
       faults.stream()
           .filter(
               fault ->
                   start.applyAsLong(fault) <= startMicros && startMicros < end.applyAsLong(fault))
-          .forEach(epoch::addFault);
-      epochs.add(epoch);
+          .forEach(interval::addFault);
+      intervals.add(interval);
     }
-    return epochs;
+    return intervals;
   }
 
   boolean isRunning(String name) {
