@@ -72,3 +72,19 @@ committed ID refused, a venue's ledger left out, and a leg locked for ever all e
 | And a ledger from another source? | "Every venue of a started group has an event" is false, because RELEASE can overtake RESERVE. | Only a ledger that is empty or ends over 2 s early counts. |
 | How is a replaced disk audited? | Adding its events reports every replayed execution as a duplicate. Merging without duplicates hides an execution that the new disk never regained. | Both the merged and the current view must pass. |
 | How long may a restart excuse a lock? | Until `/ready`, so that a slow recovery excuses itself. Until the launch, which no JVM meets. | Until `/ready`, but at most 10 s after the launch. |
+
+## Repeating the scale measurement
+
+| Synthetic run at 150,000 groups/s | Input | Time | Peak temporary disk |
+|---|---|---|---|
+| 30 s: 4.5 million groups, three audits | 0.9 GB | 7.2 to 7.6 s | |
+| 10 min: 90 million groups, 227 million locks, one audit | 17.7 GB | 101 s, in two passes | 12 GB |
+
+Measured with JDK 17 and a 4 GiB heap on a 32-core AMD EPYC virtual machine that also ran other
+work (load average 65 for the first row, 33 for the second), with the input in the page cache. The
+long audit peaked at 4.4 GiB resident. To repeat it, with `LIB` the `lib` directory of a distribution:
+
+```sh
+java -cp "$LIB/*:$LIB/testing/*" experiments/checker-scale/GenerateRun.java big 90000000
+LEGLOCK_OPTIONS=-Xmx4g ./leglock check --dir big --history big/history
+```

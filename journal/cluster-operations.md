@@ -50,3 +50,10 @@ Three nodes, four venues and the clients shared 8 cores.
   with 41 threads and 280 MB. Only 11% of groups committed in the first 10 s, and 89% in the last.
   The 3,000 client threads on the nodes' cores are the suspected cause, so the figure needs a run
   with the clients on other machines.
+
+## Commit ratio through all operations
+
+With `load scenarios/peak.yaml --rate 5000 --duration 65 --set cluster.venueCount=4` running through
+an add, a drain, the replacement of a killed node and a rolling restart, 99.4% of groups commit, at
+a p99 of 71 ms. That is one run on a 32-core AMD EPYC machine, with each node pinned to 3 cores. If
+all processes share 8 cores, 97% commit, because a starting JVM delays the others.

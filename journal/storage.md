@@ -53,3 +53,22 @@ from the group file. It also removed the only native storage library.
 In a profile of design 3, the largest item is the probe of the in-memory hash table (8 MiB a shard),
 then the filters, then hashing the ID, which happens once per lookup and once per append. Huge pages
 and passing the hash along are untried.
+
+## Cost of the archive for each group
+
+From `ArchiveBenchmark DIRECTORY 15000000` in the module's tests: 6 shards, reference-shaped groups,
+`-Xmx1g -XX:+UseSerialGC`, JDK 17, a 32-vCPU AMD EPYC virtual machine, three runs.
+
+| Per group | |
+|---|---|
+| Append, on the actor's thread | 0.28 to 0.35 µs of CPU |
+| All other threads, GC and JIT included | 0.47 to 0.51 µs |
+| Lookup of a new ID | 0.49 to 0.54 µs |
+| Lookup of a recent ID | 2.6 to 3.0 µs |
+| Disk, fills and index included | 89 to 91 bytes |
+
+The benchmark's records have no provenance or feed keys. Those add 14 bytes and the token's name, and a
+trade date adds 3.
+
+[Performance](../docs/performance.md#memory-and-disk) has a node's memory and disk use, and its speed with 300 million
+outcomes.

@@ -105,3 +105,17 @@ Undated:
 | 8 | 150000 | 0.0 | 102.8 | 18.2 | 42.4 | 28.9 | 9.9 | 27.1 |
 | 9 | 150000 | 0.0 | 120.0 | 24.9 | 48.2 | 28.2 | 8.0 | 30.0 |
 | 10 | 150000 | 0.0 | 130.6 | 24.9 | 53.6 | 28.7 | 10.5 | 31.9 |
+
+## Disk, memory and restart time by day
+
+From `experiments/retention/ten_days.py`: 150,000 groups a day on one shard and two venues, on 4 shared
+cores. The dated run retires the previous date each day.
+
+| | Dated, days 1 to 10 | Undated, day 1 | Undated, day 10 |
+|---|---|---|---|
+| A replica's archive | 12.5 MB | 12.0 MB | 130.6 MB |
+| Its index, which is partly mapped to memory | 1.5 MB | 1.5 MB | 24.9 MB |
+| A node's live heap | 22 to 26 MB | 24 MB | 29 MB |
+| A venue's ledger | 6 to 12 MB | 5 MB | 54 MB |
+| Restart of the cluster | 7 to 12 s | 11 s | 11 s |
+| The same with an empty venue disk | 10 to 14 s | 13 s | 32 s |

@@ -66,3 +66,24 @@ sit just below it while healthy ones were cut off. It now closes the largest bac
   one node could be reported after `COMMITTED` from another.
 - **Only resends are paced.** Pacing new requests too would cap a client's throughput. The rate of
   50 a millisecond for each shard is a starting value, not a tuned one.
+
+## Reconnection time and cost of connections
+
+```sh
+mvn -q -pl core/transport -am test-compile dependency:build-classpath -Dmdep.outputFile=target/classpath
+export CLASSPATH=core/transport/target/test-classes:core/transport/target/classes:$(cat core/transport/target/classpath)
+java io.leglock.transport.TransportBenchmark restart
+unshare --net sh -c 'ip link set lo up && java io.leglock.transport.TransportBenchmark partition' # as root
+```
+
+JDK 17, loopback, on a 32-core AMD EPYC virtual machine that had other load:
+
+| Mode | Result |
+|---|---|
+| `restart` | A restarted peer answers 10 to 47 ms after it listens (11 restarts). |
+| `partition` | After 0.3 to 7 s of total packet loss, the first reply takes 57 to 445 ms (18 partitions). |
+| `clients 3000` | 2.8 KB of heap for each connection, both ends included. Idle, they use 1.2% of a core. |
+| `plain 100`, under `strace -f -c` | Three system calls for each batch: one wait, one read, one write. |
+
+`plain WINDOW` and `tls WINDOW DIRECTORY` print throughput, and `ClientBenchmark` in the client's
+tests does the same for `LeglockClient`.

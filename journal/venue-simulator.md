@@ -54,3 +54,22 @@ is random, because all JVMs of a host share one monotonic clock and would otherw
   the makers' delay, since makers would have replaced any older trade.
 - Lock timers ignore backward clock steps. Following a step of -5 s would hold every open lock for
   5 s, which no venue that uses a monotonic clock does.
+
+## CPU time of a whole venue
+
+Thread CPU time of a whole venue with its codecs, without sockets, disk or collector pauses. These
+are medians on a shared 32-core AMD EPYC virtual machine, and they vary with its other load. The JVM
+is JDK 25 with huge pages, compact object headers and reduced inlining.
+
+| Venue | CPU per group | Allocation per group |
+|---|---|---|
+| `hot 285000`: 2.5 legs per group | 2.3 to 5.8 µs | 1.7 kB |
+| `cold 6000`: 1 leg, with the L2 cache evicted between ticks | 2.1 to 4.3 µs | 1.2 to 1.7 kB |
+
+```sh
+mvn -q -Dquick -DskipTests -Ddistribution=dir package
+java -XX:+UseSerialGC -Xmn64m -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders \
+  -XX:InlineSmallCode=600 -XX:FreqInlineSize=100 -XX:MaxInlineLevel=6 \
+  -cp "testing/venue-simulator/target/test-classes:testing/venue-simulator/target/classes:$(echo distribution/target/*/*/lib)/*" \
+  io.leglock.venue.book.SimulatorBenchmark hot 285000
+```

@@ -25,7 +25,7 @@ import java.util.stream.LongStream;
 /**
  * Writes the ledgers and histories of a synthetic run at 150,000 groups/s in which every group
  * commits, to time the checker without a cluster. The arguments are a new directory and a group
- * count. docs/checker.md has the commands.
+ * count. journal/checker.md has the commands.
  */
 public final class GenerateRun {
   private static final int VENUE_COUNT = 40;

@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Measures the transport by itself. docs/wire-format.md has the commands and the figures. */
+/** Measures the transport by itself. journal/transport.md has the commands and the figures. */
 final class TransportBenchmark {
   private final TestHosts hosts = new TestHosts();
 

@@ -1,13 +1,14 @@
 package io.leglock.formats;
 
-
 import io.leglock.checker.format.ByteWriter;
 import io.leglock.checker.format.HistoryWriter;
 import io.leglock.checker.format.RecordCodec;
 import io.leglock.checker.model.GroupKey;
 import io.leglock.checker.model.LegFill;
 import io.leglock.checker.model.OrderLeg;
+import io.leglock.checker.model.Request;
 import io.leglock.checker.model.VenueEvent;
+import io.leglock.consensus.log.Entry;
 import io.leglock.consensus.log.LogPosition;
 import io.leglock.consensus.log.LogSummary;
 import io.leglock.consensus.log.Membership;
@@ -19,7 +20,6 @@ import io.leglock.coordinator.state.ShardState;
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockTerms;
-import io.leglock.participant.lock.FinishedGroups;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus;
@@ -54,10 +54,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import io.leglock.consensus.log.Entry;
-import io.leglock.checker.model.Request;
 
 /** Fixes the bytes of the disk formats whose writers are public. */
 class FileFixtureTest {
@@ -127,7 +123,9 @@ class FileFixtureTest {
             case IN_DOUBT, EXECUTED, RELEASED, EXPIRED, TOMBSTONE, ABORT_INTENT ->
                 () -> writer.appendKey(type, 9, 300);
             case ACCEPTOR ->
-                () -> writer.appendAcceptor(9, 300, Acceptor.INITIAL.joinBallot(BALLOT, Verdict.ABORT));
+                () ->
+                    writer.appendAcceptor(
+                        9, 300, Acceptor.INITIAL.joinBallot(BALLOT, Verdict.ABORT));
             case WATERMARK -> () -> writer.appendWatermark(9, 256, List.of(250L));
             case VERDICT_WORD -> () -> writer.appendVerdictWord(9, 256, 0b1001);
           };
@@ -137,7 +135,6 @@ class FileFixtureTest {
 
     Fixtures.assertBytes("ledger", syncRecords());
   }
-
 
   @Test
   void writesAndRestoresAShardSnapshot() throws IOException {
@@ -156,8 +153,9 @@ class FileFixtureTest {
             new Command.DecideCommit(1, outcome),
             new Command.JoinBallot(1, BALLOT, null),
             new Command.SetHalted(7, true, 1),
- new Command.RecordHaltChange(7, true, "risk"),
-            new Command.ChangeTradeDate(new TradeDateChange(epochDay, TradeDateStatus.State.CLOSED, 0)),
+            new Command.RecordHaltChange(7, true, "risk"),
+            new Command.ChangeTradeDate(
+                new TradeDateChange(epochDay, TradeDateStatus.State.CLOSED, 0)),
             new Command.SetStop(new ShardStop(ShardStop.Cause.DATA_LOST, "detail")));
     state.applyBatch(new CommandBatch(5, TIME_MS, commands));
     ShardState restored = new ShardState(archive, new Metrics());
@@ -172,7 +170,8 @@ class FileFixtureTest {
   void hashesGroupIds() throws IOException {
     Encoder out = new Encoder();
     for (GroupId id : List.of(new GroupId(7, "basket-1"), new GroupId(7, UUID_TEXT))) {
-      out.writeFixedLong(id.computeHash()).writeFixedLong(id.withTradeDate(TRADE_DATE).computeHash());
+      out.writeFixedLong(id.computeHash())
+          .writeFixedLong(id.withTradeDate(TRADE_DATE).computeHash());
     }
 
     Fixtures.assertBytes("group-id-hashes", out.toByteArray());
@@ -183,16 +182,59 @@ class FileFixtureTest {
     GroupKey key = GroupKey.of("desk/basis", "basket-1").withTradeDate(TRADE_DATE);
     List<OrderLeg> legs =
         List.of(
-            new OrderLeg(0, 3, "S0011", OrderLeg.Side.BUY, BigDecimal.TEN, new BigDecimal("100.25"), null, BigDecimal.ONE),
-            new OrderLeg(1, 3, "ESH7", OrderLeg.Side.SELL_SHORT, new BigDecimal("0.5"), new BigDecimal("-1.125"), null, BigDecimal.TEN));
-    List<LegFill> fills = List.of(new LegFill(0, 10, 10_001), new LegFill(1, new BigDecimal("0.5"), new BigDecimal("-1.125")));
+            new OrderLeg(
+                0,
+                3,
+                "S0011",
+                OrderLeg.Side.BUY,
+                BigDecimal.TEN,
+                new BigDecimal("100.25"),
+                null,
+                BigDecimal.ONE),
+            new OrderLeg(
+                1,
+                3,
+                "ESH7",
+                OrderLeg.Side.SELL_SHORT,
+                new BigDecimal("0.5"),
+                new BigDecimal("-1.125"),
+                null,
+                BigDecimal.TEN));
+    List<LegFill> fills =
+        List.of(
+            new LegFill(0, 10, 10_001),
+            new LegFill(1, new BigDecimal("0.5"), new BigDecimal("-1.125")));
     Path file = directory.resolve("client.history");
     try (HistoryWriter writer = new HistoryWriter(file)) {
-      writer.writeRequest(new Request(key, Request.Kind.SUBMIT, 1, 2, 9, legs, 100, 110, 130, Request.Result.COMMITTED, "", fills));
+      writer.writeRequest(
+          new Request(
+              key,
+              Request.Kind.SUBMIT,
+              1,
+              2,
+              9,
+              legs,
+              100,
+              110,
+              130,
+              Request.Result.COMMITTED,
+              "",
+              fills));
     }
     ByteWriter events = new ByteWriter();
     RecordCodec.writeEvents(
-        List.of(new VenueEvent(new GroupKey(7, UUID_TEXT), VenueEvent.Type.EXECUTED, 3, 9, 300, legs, fills, 120, 1)), events);
+        List.of(
+            new VenueEvent(
+                new GroupKey(7, UUID_TEXT),
+                VenueEvent.Type.EXECUTED,
+                3,
+                9,
+                300,
+                legs,
+                fills,
+                120,
+                1)),
+        events);
 
     Fixtures.assertBytes("checker-history", Files.readAllBytes(file));
     Fixtures.assertBytes("checker-events", Arrays.copyOf(events.getBytes(), events.getLength()));

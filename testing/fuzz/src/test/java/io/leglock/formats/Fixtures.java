@@ -1,7 +1,5 @@
 package io.leglock.formats;
 
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;

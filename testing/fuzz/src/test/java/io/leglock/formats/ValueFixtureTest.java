@@ -1,7 +1,7 @@
 package io.leglock.formats;
 
+import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leglock.checker.model.Names;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.GroupId;
@@ -23,8 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.platform.commons.support.ReflectionSupport;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Fixes the bytes of every message and command, and the code of every encoded enum constant. */
 class ValueFixtureTest {
@@ -98,7 +96,8 @@ class ValueFixtureTest {
     if (value == null) {
       return "null";
     }
-    visitedTypes.add(value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass());
+    visitedTypes.add(
+        value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass());
     if (value instanceof byte[] bytes) {
       return "0x" + HexFormat.of().formatHex(bytes);
     } else if (value instanceof Encoded<?> encoded) {

@@ -1,11 +1,9 @@
 package io.leglock.formats;
 
-
-import io.leglock.protocol.market.MarketTable;
-
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
 import java.lang.reflect.Method;

@@ -1,6 +1,5 @@
 package io.leglock.runtime;
 
-
 import io.leglock.formats.Fixtures;
 import io.leglock.runtime.config.ChecksummedYaml;
 import io.leglock.runtime.config.ClusterConfig;

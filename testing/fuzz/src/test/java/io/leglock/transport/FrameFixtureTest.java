@@ -1,15 +1,13 @@
 package io.leglock.transport;
 
-
 import io.leglock.formats.Fixtures;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Release;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
 
 class FrameFixtureTest {
   @Test

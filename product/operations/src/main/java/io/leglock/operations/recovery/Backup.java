@@ -53,8 +53,7 @@ public record Backup(Path directory, String clusterId) {
         block -> shard.writeOutcomes(block.readList(FinalGroup::decode)));
   }
 
-  void readFile(
-      int shard, Consumer<Decoder> controlsConsumer, Consumer<Decoder> pageConsumer) {
+  void readFile(int shard, Consumer<Decoder> controlsConsumer, Consumer<Decoder> pageConsumer) {
     try (DataInputStream in =
         new DataInputStream(
             new GZIPInputStream(Files.newInputStream(getFile(shard)), BUFFER_BYTES))) {

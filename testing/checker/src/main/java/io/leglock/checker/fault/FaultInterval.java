@@ -36,7 +36,8 @@ record FaultInterval(
     for (long endMicros : boundaries.subSet(0L, false, Fault.NEVER, true)) {
       long startMicros = intervals.isEmpty() ? 0 : intervals.get(intervals.size() - 1).endMicros;
       FaultInterval interval =
-          new FaultInterval(startMicros, endMicros, new HashSet<>(), new HashSet<>(), new ArrayList<>());
+          new FaultInterval(
+              startMicros, endMicros, new HashSet<>(), new HashSet<>(), new ArrayList<>());
       faults.stream()
           .filter(
               fault ->

@@ -66,7 +66,8 @@ public final class LockDeadlines {
       }
     }
     for (int index = 0;
-        index < intervals.size() && intervals.get(index).startMicros() < contactMicros + RECOVERY_MICROS;
+        index < intervals.size()
+            && intervals.get(index).startMicros() < contactMicros + RECOVERY_MICROS;
         index++) {
       long endMicros = intervals.get(index).endMicros();
       if (endMicros > contactMicros) {

@@ -24,7 +24,9 @@ public final class QuorumLosses {
             .map(replicas -> findPeriods(intervals, List.of(replicas)))
             .toList();
     periodsOfAllShards =
-        periodsByShard.isEmpty() ? new TreeMap<>() : findPeriods(intervals, settings.shardReplicas());
+        periodsByShard.isEmpty()
+            ? new TreeMap<>()
+            : findPeriods(intervals, settings.shardReplicas());
   }
 
   /**
@@ -38,11 +40,13 @@ public final class QuorumLosses {
   }
 
   @SuppressWarnings("NonApiType")
-  private static TreeMap<Long, Long> findPeriods(List<FaultInterval> intervals, List<List<String>> shards) {
+  private static TreeMap<Long, Long> findPeriods(
+      List<FaultInterval> intervals, List<List<String>> shards) {
     TreeMap<Long, Long> periods = new TreeMap<>();
     for (FaultInterval interval : intervals) {
       if (shards.stream()
-          .allMatch(replicas -> interval.listPossibleLeaders(replicas, replicas.size()).isEmpty())) {
+          .allMatch(
+              replicas -> interval.listPossibleLeaders(replicas, replicas.size()).isEmpty())) {
         Map.Entry<Long, Long> last = periods.lastEntry();
         boolean extendsLast = last != null && last.getValue() == interval.startMicros();
         periods.put(extendsLast ? periods.lastKey() : interval.startMicros(), interval.endMicros());

@@ -35,6 +35,7 @@ final class ShardContact {
   }
 
   boolean isReachable(String venue, int intervalIndex) {
-    return intervals.get(intervalIndex).countConnected(venue, relaysByInterval.get(intervalIndex)) > 0;
+    return intervals.get(intervalIndex).countConnected(venue, relaysByInterval.get(intervalIndex))
+        > 0;
   }
 }

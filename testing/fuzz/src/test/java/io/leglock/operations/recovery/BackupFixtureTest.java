@@ -1,5 +1,7 @@
 package io.leglock.operations.recovery;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leglock.formats.Fixtures;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
@@ -18,8 +20,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 class BackupFixtureTest {
   @Test
   void readsABackup(@TempDir Path directory) throws IOException {
@@ -28,7 +28,10 @@ class BackupFixtureTest {
     List<Object> values = new ArrayList<>();
 
     new Backup(directory, "fixture")
-        .readFile(9, block -> values.add(ShardControls.decode(block)), block -> values.addAll(block.readList(FinalGroup::decode)));
+        .readFile(
+            9,
+            block -> values.add(ShardControls.decode(block)),
+            block -> values.addAll(block.readList(FinalGroup::decode)));
 
     Group group = new Group(new GroupId(7, "a"), List.of(new Leg(3, 11, Side.BUY, 10, 100)), null);
     Outcome outcome = Outcome.ofCommit(List.of(new Fill(0, 10, 99)));

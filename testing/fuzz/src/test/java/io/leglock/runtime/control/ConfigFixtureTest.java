@@ -1,6 +1,5 @@
 package io.leglock.runtime.control;
 
-
 import io.leglock.formats.Fixtures;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -10,6 +9,7 @@ class ConfigFixtureTest {
   void parsesAndFormatsAStoredConfig() throws IOException {
     String fileName = "stored-config.yaml";
 
-    Fixtures.assertText(fileName, ConfigRecord.parseText(fileName, Fixtures.readText(fileName)).formatText());
+    Fixtures.assertText(
+        fileName, ConfigRecord.parseText(fileName, Fixtures.readText(fileName)).formatText());
   }
 }

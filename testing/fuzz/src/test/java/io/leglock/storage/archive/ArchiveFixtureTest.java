@@ -1,6 +1,5 @@
 package io.leglock.storage.archive;
 
-
 import io.leglock.formats.Fixtures;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Fill;
@@ -27,7 +26,8 @@ class ArchiveFixtureTest {
 
   @Test
   void writesAGroupFile() throws IOException {
-    Group group = new Group(new GroupId(7, "basket-1"), List.of(new Leg(3, 11, Side.BUY, 10, 10_025)), null);
+    Group group =
+        new Group(new GroupId(7, "basket-1"), List.of(new Leg(3, 11, Side.BUY, 10, 10_025)), null);
     Outcome outcome =
         Outcome.ofCommit(List.of(new Fill(0, 10, 10_001)))
             .withProvenance(new Provenance(1_800_000_000_000L, new Submitter("desk", 4)));

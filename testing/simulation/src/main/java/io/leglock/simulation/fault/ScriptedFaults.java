@@ -105,7 +105,9 @@ public final class ScriptedFaults {
               cluster.getCoordinators().stream().filter(node -> !replicas.contains(node)).toList());
       cluster.moveShard(
           shard,
-          replicas.stream().map(node -> (node == deadNode ? replacement : node).getIndex()).toList());
+          replicas.stream()
+              .map(node -> (node == deadNode ? replacement : node).getIndex())
+              .toList());
     }
     workload.sendRandomRequests();
     liveness.awaitRecovery(cluster::findUnreadyShard);

@@ -38,7 +38,7 @@ import java.util.UUID;
 
 /**
  * Measures the thread CPU time and allocation of a venue, decoding and encoding included, in
- * virtual time. docs/venue-simulator.md has the command.
+ * virtual time. journal/venue-simulator.md has the command.
  */
 final class SimulatorBenchmark {
   private static final int SHARD_COUNT = 12;
