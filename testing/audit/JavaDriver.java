@@ -16,10 +16,13 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -86,7 +89,10 @@ public class JavaDriver {
       legs.add(Leg.of(leg.get(0).asText(), leg.get(1).asText(), side, leg.get(3).asLong(), limit));
     }
     JsonNode key = request.get("key");
-    return Group.of(key.get(0).asText(), key.get(1).asText(), legs);
+    JsonNode netLimit = request.path("netLimitTicks");
+    return Group.of(key.get(0).asText(), key.get(1).asText(), legs)
+        .withTradeDate(key.hasNonNull(2) ? LocalDate.parse(key.get(2).asText()) : null)
+        .withMaxNetCost(netLimit.isNumber() ? BigDecimal.valueOf(netLimit.asLong(), 2) : null);
   }
 
   private static Map<String, Object> formatResult(GroupResult result) {
@@ -102,7 +108,8 @@ public class JavaDriver {
     for (var entry : batch.groups()) {
       GroupId id = entry.group().id();
       String status = entry.outcome().isCommitted() ? "COMMITTED" : "ABORTED";
-      List<String> key = List.of("A%04d".formatted(id.account()), id.text());
+      String tradeDate = Objects.toString(id.tradeDate(), null);
+      List<String> key = Arrays.asList("A%04d".formatted(id.account()), id.text(), tradeDate);
       outcomes.add(List.of(key, formatReply(status, entry.group(), entry.outcome())));
     }
     return Map.of("outcomes", outcomes, "cursor", batch.cursor(), "atEnd", batch.atEnd());

@@ -2,19 +2,18 @@
 
 from collections.abc import Iterator
 
-from evidence import GroupEvidence
-from records import FEED_INTERFACES, FINAL_STATUSES, Operation
+from evidence import GroupEvidence, LedgerEvent
+from records import CLOCK_MARGIN_S, FEED_INTERFACES, FINAL_STATUSES, Operation
+from restriction_checks import CODE_BY_KIND, check_restrictions
 from timeline import Timeline
 
 LOCK_TTL_S = 0.05
 TERMINATION_BOUND_S = LOCK_TTL_S + 2
 MAX_FIX_LIST_AGE_S = 5
-# Covers the difference between host clocks, where a ledger time is compared with a client time.
-CLOCK_MARGIN_S = 0.1
 # Covers the delay from the recorder's socket to a gateway, and from BEGIN to a venue.
 DELIVERY_MARGIN_S = 1
 RELEASE_EVENTS = ("RELEASED", "EXPIRED")
-ADMISSION_CODES = ("VENUE_UNAVAILABLE", "HALTED", "LIMIT_EXCEEDED", "DISK_FULL")
+ADMISSION_CODES = ("VENUE_UNAVAILABLE", "HALTED", "LIMIT_EXCEEDED", "DISK_FULL", "TRADE_DATE_CLOSED")
 LEGAL_EVENT_SEQUENCES = {
     ("REJECTED",),
     ("EXECUTED",),
@@ -49,14 +48,34 @@ def check_atomicity(group: GroupEvidence) -> Iterator[str]:
             yield "P1.limit_exceeded"
 
 
+def compute_net_cost_ticks(events: list[LedgerEvent]) -> int:
+    return sum(
+        (1 if event.order[2] == "BUY" else -1) * fill.quantity * fill.price_ticks
+        for event in {event.leg_index: event for event in events}.values()
+        for fill in event.fills
+    )
+
+
+def check_net_limit(group: GroupEvidence) -> Iterator[str]:
+    """Every submission of one ID has the same net limit."""
+    limit_ticks = next((submission.net_limit_ticks for submission in group.list_submissions()), None)
+    executions = group.list_executions()
+    if limit_ticks is not None and executions and compute_net_cost_ticks(executions) > limit_ticks:
+        yield "net.limit_exceeded"
+    if any(outcome.reply.code == "NET_LIMIT_EXCEEDED" for outcome in group.list_outcomes()):
+        if limit_ticks is None or compute_net_cost_ticks(group.list_events("RESERVED")) <= limit_ticks:
+            yield "net.spurious_abort"
+
+
 def check_ledger(group: GroupEvidence) -> Iterator[str]:
+    legal_sequences = LEGAL_EVENT_SEQUENCES | ({("RESERVED", "IN_DOUBT", "DISCARDED")} if group.is_dropped() else set())
     for leg_index in {event.leg_index for event in group.events}:
         events = [event for event in group.events if event.leg_index == leg_index]
         sequence = tuple(event.event for event in events if not event.is_discarded)
         reservations = [event for event in events if event.event == "RESERVED"]
         if sequence and sequence[-1] in ("RESERVED", "IN_DOUBT"):
             yield "P3.lock_still_open"
-        elif sequence and sequence not in LEGAL_EVENT_SEQUENCES:
+        elif sequence and sequence not in legal_sequences:
             yield "ledger.illegal_transition"
         if len({event.time_s for event in reservations}) > 1:
             yield "P2.reserved_twice"
@@ -114,8 +133,8 @@ def check_monotonicity(group: GroupEvidence) -> Iterator[str]:
             yield "P4.pending_after_final"
         if status == "NOT_FOUND" and operation.start_s > begun_s:
             yield "P4.not_found_after_begin"
-        if status == "REFUSED" and operation.start_s > begun_s:
-            if operation.kind == "resend":
+        if status in ("REFUSED", "REJECTED") and operation.start_s > begun_s:
+            if (operation.kind, status) == ("resend", "REFUSED"):
                 yield "fix.resend_refused_after_begin"
             elif operation.reply.code in ADMISSION_CODES:
                 yield "P2.known_id_refused"
@@ -124,17 +143,16 @@ def check_monotonicity(group: GroupEvidence) -> Iterator[str]:
 def check_replies(group: GroupEvidence) -> Iterator[str]:
     for operation in group.operations:
         expected = ("REFUSED",) if operation.sent_legs else ("PENDING", "NOT_FOUND", "REFUSED")
-        if operation.reply.status not in (*expected, *FINAL_STATUSES, "UNKNOWN") and operation.reply.code != "CONFLICT":
+        has_own_rule = operation.reply.code in ("CONFLICT", *CODE_BY_KIND.values())
+        if operation.reply.status not in (*expected, *FINAL_STATUSES, "UNKNOWN") and not has_own_rule:
             yield "reply.undocumented"
 
 
 def check_feed(group: GroupEvidence) -> Iterator[str]:
-    statuses = {operation.reply.status for operation in group.operations}
-    has_begun = group.events or statuses.intersection(("PENDING", *FINAL_STATUSES))
     interfaces = [operation.interface for operation in group.operations if operation.kind == "feed"]
     if len(set(interfaces)) < len(interfaces):
         yield "feed.duplicate"
-    if has_begun and set(interfaces) != set(FEED_INTERFACES):
+    if group.has_begun() and not group.is_dropped() and set(interfaces) != set(FEED_INTERFACES):
         yield "feed.missing"
 
 
@@ -206,6 +224,8 @@ def check_start_timeout(group: GroupEvidence, timeline: Timeline) -> Iterator[st
 def check_group(group: GroupEvidence, timeline: Timeline) -> set[str]:
     return {
         *check_atomicity(group),
+        *check_net_limit(group),
+        *check_restrictions(group),
         *check_ledger(group),
         *check_lease(group),
         *check_durability(group),

@@ -1,4 +1,4 @@
-"""Single requests that test the documented rules for input, tokens, limits and the kill switch."""
+"""Single requests that test the documented rules for input, tokens, limits, trade dates and the kill switch."""
 
 import asyncio
 import json
@@ -43,6 +43,8 @@ class ContractAudit:
         await self._check_input()
         await self._check_ids(own_key)
         await self._check_access(own_key, await self._commit_group(OTHER_ACCOUNT))
+        await self._check_trade_dates(own_key)
+        await self._check_net_limit(own_key)
         await self._check_pipelining()
         await self._check_stale_lists(own_key)
         await self._check_limits(own_key)
@@ -129,10 +131,26 @@ class ContractAudit:
         for process in self._deployment.processes:
             client = HttpClient(process, "", self._deployment.metrics_tls)
             http_code, body = await client.send_request("GET", "/metrics")
-            leaked_texts = [text for text in (*own_key, LEGS[0].symbol) if text.encode() in body]
+            leaked_texts = [text for text in (*own_key[:2], LEGS[0].symbol) if text.encode() in body]
             self._expect_equal(f"metrics of {process.name}", (http_code, leaked_texts), (200, []))
         for name in ("admin.token", "ca.key", "credentials/C0/key.pem", "credentials/C0/service.token"):
             self._expect_equal(f"mode of {name}", (self._deployment.directory / name).stat().st_mode & 0o077, 0)
+
+    async def _check_trade_dates(self, own_key: GroupKey) -> None:
+        legs = change_last_leg(limit_ticks=20_000)
+        dated_key = own_key._replace(trade_date="2027-01-08")
+        await self._expect_submissions("known ID with a trade date is new", dated_key, legs, "ABORTED")
+        await self._run_command(f"trade-date close {dated_key.trade_date}")
+        new_key = dated_key._replace(group_id="new")
+        await self._expect_submissions("closed trade date", new_key, legs, "REJECTED", "TRADE_DATE_CLOSED")
+        await self._expect_submissions("known ID of a closed trade date", dated_key, legs, "ABORTED")
+        await self._run_command(f"trade-date reopen {dated_key.trade_date}")
+        await self._expect_submissions("reopened trade date", new_key, legs, "ABORTED")
+
+    async def _check_net_limit(self, own_key: GroupKey) -> None:
+        for client in self._clients:
+            reply = await client.submit_group(own_key, LEGS, net_limit_ticks=-100_000)
+            self._expect_reply("known ID with another net limit", client, reply, "REJECTED", "CONFLICT")
 
     async def _check_pipelining(self) -> None:
         keys = [create_key() for _ in range(5)]

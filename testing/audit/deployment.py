@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import signal
 import socket
 import ssl
 import subprocess
@@ -84,6 +85,17 @@ class Deployment:
     def run_command(self, *arguments: str) -> str:
         return run_command(self.home, self.directory, *arguments)
 
+    def read_pid(self, name: str) -> int:
+        return int((self.directory / f"run/{name}.pid").read_text().split()[0])
+
+    def send_signal(self, names: list[str], signal_number: int) -> None:
+        for name in names:
+            os.kill(self.read_pid(name), signal_number)
+
+    def kill_processes(self, names: list[str]) -> None:
+        self.send_signal(names, signal.SIGKILL)
+        time.sleep(0.3)
+
 
 class LocalGateway:
     """Runs `leglock gateway` on two free loopback ports."""
@@ -130,7 +142,7 @@ class LocalGateway:
 @contextmanager
 def start_local_cluster(home: Path, directory: Path, *options: str) -> Iterator[tuple[Deployment, LocalGateway]]:
     try:
-        run_command(home, directory, "cluster", "up", "--fix", "--scenario", str(SCENARIO_FILE), *options)
+        run_command(home, directory, "cluster", "up", "--tls", "--fix", "--scenario", str(SCENARIO_FILE), *options)
         with closing(LocalGateway(home, directory)) as gateway:
             gateway.start_process()
             yield Deployment(home, directory, gateway.process), gateway

@@ -7,7 +7,18 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from records import FINAL_STATUSES, Fill, GroupKey, Json, Leg, Operation, Outage, parse_operation, parse_ticks
+from records import (
+    FINAL_STATUSES,
+    Fill,
+    GroupKey,
+    Json,
+    Leg,
+    Operation,
+    Outage,
+    Restriction,
+    parse_operation,
+    parse_ticks,
+)
 from timeline import Timeline
 
 
@@ -29,8 +40,17 @@ class LedgerEvent:
 
 @dataclass
 class GroupEvidence:
+    """`restrictions` are those whose subject is the group's account, trade date or token."""
+
     operations: list[Operation] = field(default_factory=list)
     events: list[LedgerEvent] = field(default_factory=list)
+    restrictions: list[Restriction] = field(default_factory=list)
+
+    def is_dropped(self) -> bool:
+        return any(restriction.kind == "drop" for restriction in self.restrictions)
+
+    def has_begun(self) -> bool:
+        return bool(self.events) or any(entry.reply.status in ("PENDING", *FINAL_STATUSES) for entry in self.operations)
 
     def list_outcomes(self) -> list[Operation]:
         return [operation for operation in self.operations if operation.reply.status in FINAL_STATUSES]
@@ -42,7 +62,13 @@ class GroupEvidence:
         return [event for event in self.events if event.event in names]
 
     def list_executions(self) -> list[LedgerEvent]:
-        return [event for event in self.list_events("EXECUTED") if not event.is_discarded]
+        """No shard replays a dropped trade date, so there a replaced disk may have a leg's only execution."""
+        events = self.list_events("EXECUTED")
+        executions = [event for event in events if not event.is_discarded]
+        if self.is_dropped():
+            current_indexes = {event.leg_index for event in executions}
+            executions += {event.leg_index: event for event in events if event.leg_index not in current_indexes}.values()
+        return executions
 
     def find_stored_legs(self) -> list[Leg] | None:
         """Returns the legs that the cluster reports for this ID, or None if it reports no outcome."""
@@ -61,11 +87,22 @@ def parse_ledger_event(line: Json, is_discarded: bool) -> LedgerEvent:
     return LedgerEvent(line["event"], line["legIndex"], order, fills, line["hostMicros"] / 1e6, is_discarded)
 
 
+def read_restrictions(directory: Path) -> list[Restriction]:
+    return [Restriction(**document) for document in read_documents(directory, "restrictions.jsonl*")]
+
+
 def load_evidence(directory: Path) -> tuple[dict[GroupKey, GroupEvidence], Timeline]:
     groups: dict[GroupKey, GroupEvidence] = defaultdict(GroupEvidence)
     for operation in map(parse_operation, read_documents(directory, "history-*.jsonl*")):
         groups[operation.key].operations.append(operation)
-    for pattern, is_discarded in (("discarded-*.jsonl*", True), ("ledger*.jsonl*", False)):
+    for pattern, is_discarded in (("discarded-*.jsonl*", True), ("dropped/*.jsonl", False), ("ledger*.jsonl*", False)):
         for line in read_documents(directory, pattern):
-            groups[GroupKey(line["account"], line["groupId"])].events.append(parse_ledger_event(line, is_discarded))
+            key = GroupKey(line["account"], line["groupId"], line.get("tradeDate"))
+            groups[key].events.append(parse_ledger_event(line, is_discarded))
+    restrictions_by_subject: dict[str | None, list[Restriction]] = defaultdict(list)
+    for restriction in read_restrictions(directory):
+        restrictions_by_subject[restriction.subject].append(restriction)
+    for key, group in groups.items():
+        for subject in {key.account, key.trade_date, *(operation.token_name for operation in group.operations)}:
+            group.restrictions += restrictions_by_subject[subject]
     return groups, Timeline([Outage(**document) for document in read_documents(directory, "outages*.jsonl*")])

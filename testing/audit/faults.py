@@ -1,7 +1,6 @@
 """The fault sequence of a cluster on this machine. It uses only signals, files, commands and `POST /v1/faults`."""
 
 import json
-import os
 import random
 import shutil
 import signal
@@ -10,7 +9,7 @@ import time
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
-from urllib.request import ProxyHandler, Request, build_opener
+from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
 from deployment import GATEWAY_NAME, Deployment, LocalGateway
 from records import Json, Outage, RecordWriter
@@ -83,8 +82,9 @@ class FaultInjector:
         token_file = f"credentials/{name}/venue.token" if name in self._deployment.venue_names else "admin.token"
         headers = {"Authorization": f"Bearer {(self._deployment.directory / token_file).read_text().strip()}"}
         body = None if document is None else json.dumps(document).encode()
-        request = Request(f"http://{process.host}:{process.http_port}{path}", body, headers)
-        with build_opener(ProxyHandler({})).open(request, timeout=10) as response:
+        request = Request(f"https://{process.host}:{process.http_port}{path}", body, headers)
+        opener = build_opener(ProxyHandler({}), HTTPSHandler(context=self._deployment.metrics_tls))
+        with opener.open(request, timeout=10) as response:
             return response.read()
 
     def _find_leader(self) -> str:
@@ -95,25 +95,14 @@ class FaultInjector:
             raise RuntimeError(f"node {self._nodes[0]} reports no leader: {counts}")
         return max(self._random.sample(self._nodes, len(self._nodes)), key=lambda name: counts[name])
 
-    def _read_pid(self, name: str) -> int:
-        return int((self._deployment.directory / f"run/{name}.pid").read_text().split()[0])
-
-    def _send_signal(self, names: list[str], signal_number: int) -> None:
-        for name in names:
-            os.kill(self._read_pid(name), signal_number)
-
     def _wait_until_stopped(self, names: list[str]) -> None:
         """SIGSTOP is asynchronous: on a busy machine, threads keep running for milliseconds after `kill` returns."""
         deadline_s = time.monotonic() + STOP_TIMEOUT_S
         for name in names:
-            while not is_process_stopped(self._read_pid(name)):
+            while not is_process_stopped(self._deployment.read_pid(name)):
                 if time.monotonic() > deadline_s:
                     raise TimeoutError(f"process {name} did not stop within {STOP_TIMEOUT_S} s of SIGSTOP")
                 time.sleep(0.001)
-
-    def _kill_processes(self, names: list[str]) -> None:
-        self._send_signal(names, signal.SIGKILL)
-        time.sleep(0.3)
 
     def _start_processes(self, names: list[str]) -> None:
         if server_names := [name for name in names if name != GATEWAY_NAME]:
@@ -122,12 +111,12 @@ class FaultInjector:
             self._gateway.start_process()
 
     def _crash_processes(self, names: list[str], duration_s: float = OUTAGE_DURATION_S) -> None:
-        self._kill_processes(names)
+        self._deployment.kill_processes(names)
         time.sleep(duration_s)
         self._start_processes(names)
 
     def _pause_processes(self, names: list[str], duration_s: float = OUTAGE_DURATION_S) -> None:
-        self._send_signal(names, signal.SIGSTOP)
+        self._deployment.send_signal(names, signal.SIGSTOP)
         start_s = time.time()
         self._wait_until_stopped(names)
         certain_start_s = time.time()
@@ -135,7 +124,7 @@ class FaultInjector:
         end_s = time.time()
         for name in names:
             self._outage_writer.write(Outage(name, start_s, certain_start_s, end_s, end_s, False))
-        self._send_signal(names, signal.SIGCONT)
+        self._deployment.send_signal(names, signal.SIGCONT)
 
     def _inject_short_pauses(self, names: list[str]) -> None:
         for _ in range(20):
@@ -165,11 +154,11 @@ class FaultInjector:
             time.sleep(0.1)
 
     def _copy_disk(self, name: str) -> Path:
-        self._send_signal([name], signal.SIGSTOP)
+        self._deployment.send_signal([name], signal.SIGSTOP)
         self._wait_until_stopped([name])
         backup_directory = self._output_directory / "backup"
         shutil.copytree(self._deployment.directory / "data" / name, backup_directory)
-        self._send_signal([name], signal.SIGCONT)
+        self._deployment.send_signal([name], signal.SIGCONT)
         return backup_directory
 
     def _replace_disk(self, name: str, backup_directory: Path | None) -> None:
@@ -187,14 +176,14 @@ class FaultInjector:
             backup_directory.rename(data_directory)
 
     def _erase_disk(self, name: str) -> None:
-        self._kill_processes([name])
+        self._deployment.kill_processes([name])
         self._replace_disk(name, None)
         self._start_processes([name])
 
     def _roll_back_disk(self, name: str, other_killed_names: list[str]) -> None:
         backup_directory = self._copy_disk(name)
         time.sleep(2)
-        self._kill_processes([name, *other_killed_names])
+        self._deployment.kill_processes([name, *other_killed_names])
         self._replace_disk(name, backup_directory)
         self._start_processes([name, *other_killed_names])
 
@@ -203,10 +192,10 @@ class FaultInjector:
         leader = self._find_leader()
         lagging_node, restored_node = (node for node in self._nodes if node != leader)
         backup_directory = self._copy_disk(restored_node)
-        self._send_signal([lagging_node], signal.SIGSTOP)
+        self._deployment.send_signal([lagging_node], signal.SIGSTOP)
         time.sleep(2)
         # Killing the paused node discards the appends in its socket buffers.
-        self._kill_processes(self._nodes)
+        self._deployment.kill_processes(self._nodes)
         self._replace_disk(restored_node, backup_directory)
         self._start_processes([lagging_node, restored_node])
         time.sleep(1)

@@ -28,6 +28,10 @@ def format_timestamp(time_s: float) -> str:
     return datetime.fromtimestamp(time_s, timezone.utc).strftime("%Y%m%d-%H:%M:%S.%f")[:-3]
 
 
+def format_trade_date(tag: int, key: GroupKey) -> Fields:
+    return [(tag, key.trade_date.replace("-", ""))] if key.trade_date else []
+
+
 async def read_message(reader: asyncio.StreamReader) -> Message:
     header = await reader.readuntil(b"\x01") + await reader.readuntil(b"\x01")
     body = await reader.readexactly(int(header[:-1].rpartition(b"=")[2]))
@@ -40,7 +44,7 @@ async def read_message(reader: asyncio.StreamReader) -> Message:
 
 def parse_list_status(message: Message, reports: list[Message]) -> Reply:
     status, code = re.findall(r"^(\w*)(?:: ([A-Z_]+))?", message.get(444, ""))[0]
-    reply = Reply("PENDING" if message[431] == "3" else status, code or None)
+    reply = Reply("PENDING" if message[431] == "3" and status != "REJECTED" else status, code or None)
     is_status_response = message[429] == "2"
     if status in FINAL_STATUSES and not is_status_response:
         trades = [report for report in reports if report[150] == "F"]
@@ -61,19 +65,24 @@ class FixClient:
         self._requests_by_list_id: dict[str, OpenRequest] = {}
         self._session_task = asyncio.create_task(self._maintain_session(process, token, tls))
 
-    async def submit_group(self, key: GroupKey, legs: list[Leg], created_s: float | None = None) -> Reply:
+    async def submit_group(
+        self, key: GroupKey, legs: list[Leg], created_s: float | None = None, net_limit_ticks: int | None = None
+    ) -> Reply:
         """Sends a NewOrderList. With `created_s`, it has PossResend=Y and that TransactTime."""
         fields: Fields = [] if created_s is None else [(97, "Y")]
+        fields += [] if net_limit_ticks is None else [(20010, format_price(net_limit_ticks))]
         fields += [(66, key.group_id), (394, 3), (68, len(legs)), (73, len(legs))]
         transact_time = format_timestamp(created_s or time.time())
         for index, leg in enumerate(legs):
-            fields += [(11, index), (67, index + 1), (1, key.account), (100, leg.venue), (55, leg.symbol)]
+            fields += [(11, index), (67, index + 1), *format_trade_date(75, key)]
+            fields += [(1, key.account), (100, leg.venue), (55, leg.symbol)]
             fields += [(54, 1 if leg.side == "BUY" else 2), (60, transact_time), (38, leg.quantity)]
             fields += [(40, 2), (44, format_price(leg.limit_ticks))]
         return await self._send_request(key.group_id, "E", fields)
 
     async def get_status(self, key: GroupKey) -> Reply:
-        return await self._send_request(key.group_id, "M", [(116, key.account), (66, key.group_id)])
+        fields: Fields = [(116, key.account), (66, key.group_id), *format_trade_date(20075, key)]
+        return await self._send_request(key.group_id, "M", fields)
 
     def close(self) -> None:
         if not self._session_task.cancel():
@@ -132,7 +141,8 @@ class FixClient:
                 self._complete_request(message[66], parse_list_status(message, request.execution_reports))
             case "j":
                 status = {"1": "NOT_FOUND", "4": "UNKNOWN"}.get(message[380], "REJECTED")
-                self._complete_request(message[379], Reply(status))
+                code = re.match(r"[A-Z_]+(?=:)", message.get(58, ""))
+                self._complete_request(message[379], Reply(status, code[0] if code else None))
             case _:
                 raise ValueError(f"unexpected FIX message from {self.node}: {message}")
 

@@ -14,17 +14,25 @@ from records import DEFAULT_START_TIMEOUT_MS, FeedPage, Fill, GroupKey, Json, Le
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 CONNECTION_ERRORS = (OSError, EOFError)
 STATUS_BY_HTTP_CODE = {
-    **dict.fromkeys((400, 401, 403, 413, 422), "REJECTED"),
+    **dict.fromkeys((400, 401, 403, 409, 410, 413, 422), "REJECTED"),
     **dict.fromkeys((429, 503), "REFUSED"),
     404: "NOT_FOUND",
     504: "UNKNOWN",
 }
 
 
+def format_key(key: GroupKey) -> Json:
+    return {"id": key.group_id, "account": key.account} | ({"tradeDate": key.trade_date} if key.trade_date else {})
+
+
+def parse_key(document: Json) -> GroupKey:
+    return GroupKey(document["account"], document["id"], document.get("tradeDate"))
+
+
 def format_group(key: GroupKey, legs: list[Leg]) -> Json:
     names = ("venue", "symbol", "side", "quantity", "limitPrice")
     documents = [dict(zip(names, (*leg[:4], format_price(leg.limit_ticks)))) for leg in legs]
-    return {"id": key.group_id, "account": key.account, "legs": documents}
+    return format_key(key) | {"legs": documents}
 
 
 def parse_group(document: Json) -> Reply:
@@ -92,12 +100,21 @@ class HttpClient:
             self._idle_connections.append((reader, writer))
             return response
 
-    async def submit_group(self, key: GroupKey, legs: list[Leg], timeout_ms: int = DEFAULT_START_TIMEOUT_MS) -> Reply:
-        options = {} if timeout_ms == DEFAULT_START_TIMEOUT_MS else {"timeoutMs": timeout_ms}
+    async def submit_group(
+        self,
+        key: GroupKey,
+        legs: list[Leg],
+        timeout_ms: int = DEFAULT_START_TIMEOUT_MS,
+        net_limit_ticks: int | None = None,
+    ) -> Reply:
+        options: Json = {} if timeout_ms == DEFAULT_START_TIMEOUT_MS else {"timeoutMs": timeout_ms}
+        if net_limit_ticks is not None:
+            options["maxNetCost"] = format_price(net_limit_ticks)
         return await self._request_group("POST", "/v1/groups", format_group(key, legs) | options)
 
     async def get_status(self, key: GroupKey) -> Reply:
-        return await self._request_group("GET", f"/v1/groups/{quote(key.group_id, safe='')}?account={key.account}")
+        query = format_key(key)
+        return await self._request_group("GET", f"/v1/groups/{quote(query.pop('id'), safe='')}?{urlencode(query)}")
 
     async def read_feed(self, cursor: str) -> FeedPage | None:
         query = "?" + urlencode({"cursor": cursor}) if cursor else ""
@@ -108,7 +125,7 @@ class HttpClient:
         if http_code != 200:
             return None
         page = json.loads(body)
-        outcomes = [(GroupKey(group["account"], group["id"]), parse_group(group)) for group in page["groups"]]
+        outcomes = [(parse_key(group), parse_group(group)) for group in page["groups"]]
         return FeedPage(outcomes, page["cursor"], page["atEnd"])
 
     def close(self) -> None:

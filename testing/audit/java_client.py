@@ -14,8 +14,9 @@ CALL_TIMEOUT_S = 60
 
 
 class JavaDriver:
-    def __init__(self, process: asyncio.subprocess.Process) -> None:
+    def __init__(self, process: asyncio.subprocess.Process, token: str) -> None:
         assert process.stdin and process.stdout
+        self.token = token
         self._process = process
         self._stdin = process.stdin
         self._request_ids = itertools.count()
@@ -29,12 +30,14 @@ class JavaDriver:
         source = Path(__file__).with_name("JavaDriver.java")
         pipe = asyncio.subprocess.PIPE
         driver = cls(
-            await asyncio.create_subprocess_exec(java, *options, source, stdin=pipe, stdout=pipe, limit=MAX_LINE_BYTES)
+            await asyncio.create_subprocess_exec(java, *options, source, stdin=pipe, stdout=pipe, limit=MAX_LINE_BYTES),
+            token,
         )
         seeds = [(node.host, node.port) for node in deployment.coordinators]
         ca_file = str(deployment.ca_file) if deployment.tls else None
         driver._write_line({"seeds": seeds, "token": token, "caFile": ca_file})
         if error := (await driver.call_method("connect")).get("error"):
+            await driver.close()
             raise ConnectionError(f"the Java client did not connect to the seeds {seeds}: {error}")
         return driver
 
@@ -69,8 +72,15 @@ class JavaClient:
         self.node = node
         self._driver = driver
 
-    async def submit_group(self, key: GroupKey, legs: list[Leg], timeout_ms: int = DEFAULT_START_TIMEOUT_MS) -> Reply:
-        return parse_reply(await self._driver.call_method("submit", key=key, legs=legs, timeoutMs=timeout_ms))
+    async def submit_group(
+        self,
+        key: GroupKey,
+        legs: list[Leg],
+        timeout_ms: int = DEFAULT_START_TIMEOUT_MS,
+        net_limit_ticks: int | None = None,
+    ) -> Reply:
+        options = {"timeoutMs": timeout_ms, "netLimitTicks": net_limit_ticks}
+        return parse_reply(await self._driver.call_method("submit", key=key, legs=legs, **options))
 
     async def get_status(self, key: GroupKey) -> Reply:
         return parse_reply(await self._driver.call_method("status", key=key, node=int(self.node[1:])))

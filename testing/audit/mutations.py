@@ -3,14 +3,17 @@
 from collections.abc import Iterator
 from dataclasses import replace
 
-from checks import check_group
+from checks import check_group, compute_net_cost_ticks
 from evidence import GroupEvidence, LedgerEvent
-from records import Leg, Operation, Outage, Reply
+from records import Leg, Operation, Outage, Reply, Restriction
+from restriction_checks import CODE_BY_KIND, exceeds_quantity_limit
 from timeline import Timeline
 
 
 def is_mutation_candidate(group: GroupEvidence) -> bool:
-    """Selects a committed group on two or more venues that no fault affected."""
+    """Selects a committed group on several venues that no fault affected, and that the quantity limit would refuse."""
+    if group.restrictions or not exceeds_quantity_limit(group.find_stored_legs()):
+        return False
     venues = {event.venue for event in group.list_executions()}
     has_two_events_per_leg = len(group.events) == 2 * len(group.list_executions())
     return len(venues) > 1 and has_two_events_per_leg and not check_group(group, Timeline([]))
@@ -39,6 +42,14 @@ def generate_mutants(group: GroupEvidence) -> Iterator[tuple[str, GroupEvidence,
     def create_outages(*names: str) -> list[Outage]:
         return [Outage(name, 0, 0, later_s + 9, later_s + 9, False) for name in names]
 
+    def set_net_limit(evidence: GroupEvidence, limit_ticks: int) -> GroupEvidence:
+        operations = [replace(operation, net_limit_ticks=limit_ticks) for operation in evidence.operations]
+        return replace(evidence, operations=operations)
+
+    def add_restriction(evidence: GroupEvidence, kind: str, start_s: float, end_s: float) -> GroupEvidence:
+        return replace(evidence, restrictions=[Restriction(kind, "", start_s, start_s, end_s, end_s)])
+
+    net_cost_ticks = compute_net_cost_ticks(group.list_executions())
     refused = [replace(entry, reply=Reply("REFUSED")) if entry.sent_legs else entry for entry in group.operations]
     reserved_s = min(event.time_s for event in group.events)
     mutants_by_rule = {
@@ -72,7 +83,18 @@ def generate_mutants(group: GroupEvidence) -> Iterator[tuple[str, GroupEvidence,
         "feed.missing": GroupEvidence([entry for entry in group.operations if entry is not feed_entry], group.events),
         "lease.committed_after_ttl": replace_event(reservation, replace(reservation, time_s=reserved_s - 0.16)),
         "timeout.aborted_group_reached_venue": add_replies(Reply("ABORTED", "START_TIMEOUT")),
+        "net.limit_exceeded": set_net_limit(group, net_cost_ticks - 1),
+        "net.spurious_abort": set_net_limit(add_replies(Reply("ABORTED", "NET_LIMIT_EXCEEDED")), net_cost_ticks),
+        "export.missing": add_restriction(group, "drop", later_s, later_s + 9),
+        "export.duplicate": add_replies(outcome, outcome, kind="export"),
     }
+    for kind, code in CODE_BY_KIND.items():
+        mutants_by_rule[f"{kind}.group_started"] = add_restriction(group, kind, 0, later_s)
+        late_refusal = add_replies(Reply("REFUSED", code), kind="submit", sent_legs=legs)
+        mutants_by_rule[f"{kind}.spurious_refusal"] = add_restriction(late_refusal, kind, later_s - 0.2, later_s - 0.1)
+    for kind in ("drop", "revocation"):
+        late_read = add_restriction(add_replies(outcome), kind, later_s - 0.1, later_s + 9)
+        mutants_by_rule[f"{kind}.request_answered"] = late_read
     for rule, mutant in mutants_by_rule.items():
         yield rule, mutant, []
     # Each reservation is 10 ms past its limit. Only FIX has an excuse in an outage, and only until the list is stale.

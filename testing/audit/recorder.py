@@ -1,4 +1,4 @@
-"""Runs the workloads and the outage monitor, each in its own process."""
+"""Runs the workloads, the operator's controls and the outage monitor, each in its own process."""
 
 import asyncio
 import gc
@@ -12,6 +12,7 @@ from contextlib import closing, contextmanager, suppress
 from multiprocessing.synchronize import Barrier, Event
 from pathlib import Path
 
+from controls import record_controls
 from deployment import Deployment, Process
 from http_client import CONNECTION_ERRORS, HttpClient
 from java_client import JavaDriver
@@ -115,9 +116,10 @@ def record_history(deployment: Deployment, output_directory: Path, rate: float, 
     """Offers `rate` groups/s for the duration of the `with` block."""
     context = multiprocessing.get_context("fork")
     workload_count = len(FEED_INTERFACES)
-    start, stop = context.Barrier(workload_count + 1, timeout=START_TIMEOUT_S), context.Event()
-    signals = (start, stop, context.Barrier(workload_count))
+    start, stop = context.Barrier(workload_count + 2, timeout=START_TIMEOUT_S), context.Event()
+    signals = (start, stop, context.Barrier(workload_count + 1))
     calls: list[tuple[object, ...]] = [(monitor_cluster, deployment, output_directory, stop)]
+    calls.append((record_controls, deployment, output_directory, seed, *signals))
     for index, interface in enumerate(FEED_INTERFACES):
         path, workload_seed = output_directory / f"history-{index}.jsonl", seed * workload_count + index
         calls.append((record_workload, deployment, path, rate / workload_count, workload_seed, interface, *signals))

@@ -10,11 +10,16 @@ Json = dict[str, Any]
 FINAL_STATUSES = ("COMMITTED", "ABORTED")
 FEED_INTERFACES = ("http", "java")
 DEFAULT_START_TIMEOUT_MS = 1000
+# Covers the difference between host clocks, where a ledger time is compared with a client time.
+CLOCK_MARGIN_S = 0.1
+ADMIN_TOKEN_NAME = "admin"
+LIMITED_LEG_QUANTITY = 20
 
 
 class GroupKey(NamedTuple):
     account: str
     group_id: str
+    trade_date: str | None = None
 
 
 class Leg(NamedTuple):
@@ -48,7 +53,7 @@ class Reply:
 
 @dataclass
 class Operation:
-    """One request and its reply. `kind` is submit, resend (FIX PossResend), status or feed.
+    """One request and its reply. `kind` is submit, resend (FIX PossResend), status, feed or export.
 
     `start_s` precedes the request and its connection setup. `created_s` is the TransactTime of a resend.
     """
@@ -63,6 +68,8 @@ class Operation:
     reply: Reply
     start_timeout_ms: int = DEFAULT_START_TIMEOUT_MS
     created_s: float | None = None
+    net_limit_ticks: int | None = None
+    token_name: str = ADMIN_TOKEN_NAME
 
 
 @dataclass
@@ -87,11 +94,27 @@ class Outage:
     is_restart: bool
 
 
+@dataclass
+class Restriction:
+    """An operator's change was possibly active from `start_s` to `end_s`, and certainly active in the inner interval.
+
+    `subject` is an account if `kind` is halt or limit, a trade date if it is close or drop, and a token name if it is
+    revocation.
+    """
+
+    kind: str
+    subject: str
+    start_s: float
+    certain_start_s: float
+    certain_end_s: float = float("inf")
+    end_s: float = float("inf")
+
+
 class RecordWriter:
     def __init__(self, path: Path) -> None:
         self._file = path.open("x")
 
-    def write(self, record: Operation | Outage) -> None:
+    def write(self, record: Operation | Outage | Restriction) -> None:
         self._file.write(json.dumps(record, default=vars, separators=(",", ":")) + "\n")
 
     def close(self) -> None:
@@ -106,7 +129,7 @@ def parse_ticks(price: str) -> int:
 
 
 def format_price(ticks: int) -> str:
-    return f"{ticks // 100}.{ticks % 100:02d}"
+    return str(Decimal(ticks).scaleb(-2))
 
 
 def parse_legs(rows: list[list[Any]] | None) -> list[Leg] | None:

@@ -3,17 +3,19 @@
 import gc
 import json
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 
 from checks import TERMINATION_BOUND_S, check_group, list_lock_intervals
 from deployment import GATEWAY_NAME
-from evidence import GroupEvidence, load_evidence
+from evidence import GroupEvidence, load_evidence, read_restrictions
 from mutations import generate_mutants, is_mutation_candidate
-from records import Json
+from records import GroupKey, Json
+from restriction_checks import CODE_BY_KIND
 from timeline import Timeline
 
 MAX_EXAMPLES_PER_RULE = 5
-REQUIRED_COUNTS = ("commitsAfterLastOutage", "gatewayProcessCommits", "mechanisms")
+REQUIRED_COUNTS = ("commitsAfterLastOutage", "gatewayProcessCommits", "mechanisms", "restrictionReplies", "netLimits")
 
 
 def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
@@ -25,7 +27,17 @@ def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
     certain_outages = [outage for outage in timeline.outages if outage.certain_start_s < outage.certain_end_s]
     recovery_s = max((outage.end_s for outage in certain_outages), default=float("inf"))
     max_lock_s = 0.0
+    # FIX has no reply for a revoked token: the gateway ends the session.
+    restriction_replies = {f"{name} {code}": 0 for name in commits_after_recovery for code in CODE_BY_KIND.values()}
+    del restriction_replies["fix UNAUTHENTICATED"]
+    net_limits = {"committed": 0, "exceeded": 0}
     for group in groups:
+        for operation in group.operations:
+            if (name := f"{operation.interface} {operation.reply.code}") in restriction_replies:
+                restriction_replies[name] += 1
+        if any(submission.net_limit_ticks is not None for submission in group.list_submissions()):
+            net_limits["committed"] += bool(group.list_executions())
+            net_limits["exceeded"] += any(entry.reply.code == "NET_LIMIT_EXCEEDED" for entry in group.operations)
         counts[next((outcome.reply.status.lower() for outcome in group.list_outcomes()), "neverStarted")] += 1
         counts["ledgerLines"] += len(group.events)
         counts["inDoubt"] += bool(group.list_events("IN_DOUBT"))
@@ -52,28 +64,39 @@ def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
         "newGroupsWithoutQuorum": quorum_loss_replies,
         "commitsAfterLastOutage": commits_after_recovery,
         "gatewayProcessCommits": gateway_commits,
+        "restrictionReplies": restriction_replies,
+        "netLimits": net_limits,
         "replyCount": replies.total(),
         "replies": dict(sorted(replies.items())),
     }
 
 
-def check_recording(directory: Path) -> Json:
-    """Writes report.json, and the evidence of the first violations of each rule to violations.jsonl."""
-    gc.disable()  # The evidence is millions of acyclic objects.
-    groups_by_key, timeline = load_evidence(directory)
-    groups = list(groups_by_key.values())
+def count_violations(
+    directory: Path, groups_by_key: dict[GroupKey, GroupEvidence], check: Callable[[GroupEvidence], set[str]]
+) -> Counter[str]:
+    """Writes the evidence of the first violations of each rule to violations.jsonl."""
     violations: Counter[str] = Counter()
     with (directory / "violations.jsonl").open("w") as examples:
         for key, group in groups_by_key.items():
-            rules = check_group(group, timeline)
+            rules = check(group)
             violations.update(rules)
             if any(violations[rule] <= MAX_EXAMPLES_PER_RULE for rule in rules):
                 print(json.dumps({"rules": sorted(rules), "key": key, **vars(group)}, default=vars), file=examples)
+    return violations
+
+
+def check_recording(directory: Path) -> Json:
+    """Writes report.json and violations.jsonl."""
+    gc.disable()  # The evidence is millions of acyclic objects.
+    groups_by_key, timeline = load_evidence(directory)
+    groups = list(groups_by_key.values())
+    violations = count_violations(directory, groups_by_key, lambda group: check_group(group, timeline))
     candidate = next(filter(is_mutation_candidate, groups), None)
     mutants = list(generate_mutants(candidate)) if candidate else []
     missed_rules = [rule for rule, mutant, outages in mutants if rule not in check_group(mutant, Timeline(outages))]
     coverage = count_coverage(groups, timeline)
     coverage["mechanisms"] = json.loads((directory / "mechanisms.json").read_text())
+    coverage["restrictions"] = Counter(restriction.kind for restriction in read_restrictions(directory))
     unexercised = [f"{kind}.{name}" for kind in REQUIRED_COUNTS for name, count in coverage[kind].items() if not count]
     report = {
         "passed": not violations and bool(mutants) and not missed_rules and not unexercised,

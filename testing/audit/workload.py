@@ -5,13 +5,14 @@ import itertools
 import random
 import time
 import uuid
+from collections.abc import Callable
 from multiprocessing.synchronize import Barrier
 
 from deployment import Deployment
 from fix_client import FixClient
 from http_client import HttpClient
 from java_client import JavaClient, JavaDriver
-from records import DEFAULT_START_TIMEOUT_MS, FINAL_STATUSES, GroupKey, Leg, Operation, RecordWriter
+from records import ADMIN_TOKEN_NAME, DEFAULT_START_TIMEOUT_MS, FINAL_STATUSES, GroupKey, Leg, Operation, RecordWriter
 
 Client = HttpClient | FixClient | JavaClient
 FeedClient = HttpClient | JavaClient
@@ -23,6 +24,10 @@ SHORT_START_TIMEOUT_MS = 100
 DRAIN_TIMEOUT_S = 180
 QUIESCENCE_DELAY_S = 3
 FEED_TIMEOUT_S = 120
+REFERENCE_TICKS = 10_000
+# controls.py restricts the accounts above these, and closes only later trade dates.
+UNRESTRICTED_ACCOUNT_COUNT = 2990
+OPEN_TRADE_DATE = "2027-01-04"
 
 
 def generate_legs(generator: random.Random, venue_names: list[str]) -> list[Leg]:
@@ -33,14 +38,30 @@ def generate_legs(generator: random.Random, venue_names: list[str]) -> list[Leg]
         side = generator.choice(("BUY", "SELL"))
         margin_ticks = 25 if generator.random() < 0.99 else -25
         quantity = min(1000, int(10 * generator.paretovariate(1.5)))
-        limit_ticks = 10_000 + (margin_ticks if side == "BUY" else -margin_ticks)
+        limit_ticks = REFERENCE_TICKS + (margin_ticks if side == "BUY" else -margin_ticks)
         legs.append(Leg(venue, f"S{int(1000 ** generator.random()) - 1:04d}", side, quantity, limit_ticks))
     return legs
 
 
+def compute_net_limit_ticks(key: GroupKey, legs: list[Leg]) -> int | None:
+    """A quarter of the IDs get a net limit near the median cost, which is 1 tick per lot above the reference."""
+    if key.group_id[0] not in "0123":
+        return None
+    return sum(leg.quantity * ((REFERENCE_TICKS if leg.side == "BUY" else -REFERENCE_TICKS) + 1) for leg in legs)
+
+
 class Workload:
-    def __init__(self, deployment: Deployment, driver: JavaDriver, writer: RecordWriter, seed: int) -> None:
-        nodes, token, tls = deployment.api_processes, deployment.admin_token, deployment.tls
+    def __init__(
+        self,
+        deployment: Deployment,
+        driver: JavaDriver,
+        writer: RecordWriter,
+        seed: int,
+        token_name: str = ADMIN_TOKEN_NAME,
+    ) -> None:
+        nodes, token, tls = deployment.api_processes, driver.token, deployment.tls
+        self.legs_by_key: dict[GroupKey, list[Leg]] = {}
+        self._token_name = token_name
         self._venue_names = deployment.venue_names
         self._writer = writer
         self._random = random.Random(seed)
@@ -49,33 +70,58 @@ class Workload:
         self._feed_clients += [JavaClient(driver, node.name) for node in deployment.coordinators]
         self._clients: list[Client] = [*self._feed_clients, *self._fix_clients]
         self._open_request_counts = dict.fromkeys(self._clients, 0)
-        self._keys: list[GroupKey] = []
         self._is_quiescent = False
 
     async def run(self, rate: float, stop: asyncio.Future[object], drained: Barrier, feed_interface: str) -> None:
         """Offers `rate` groups/s until `stop` completes, then reads every ID once more."""
         feed_task = asyncio.create_task(self._follow_feed(feed_interface))
-        async with asyncio.TaskGroup() as tasks:
-            next_start_s = time.time()
-            while not stop.done():
-                tasks.create_task(self._exercise_group(stop))
-                next_start_s += self._random.expovariate(rate)
-                if next_start_s > time.time():
-                    await asyncio.sleep(next_start_s - time.time())
+        await self.offer_load(rate, stop)
         # The feed has the groups of every workload, so it ends only after the last submission of any.
         await asyncio.to_thread(drained.wait, DRAIN_TIMEOUT_S)
         await asyncio.sleep(QUIESCENCE_DELAY_S)
         self._is_quiescent = True
-        await asyncio.gather(*(self._read_remaining_keys() for _ in range(64)))
+        await self.request_all_groups(is_resubmission=False)
         await asyncio.wait_for(feed_task, FEED_TIMEOUT_S)
+        self.close()
+
+    async def offer_load(
+        self, rate: float, stop: asyncio.Future[object], change_key: Callable[[GroupKey], GroupKey] = lambda key: key
+    ) -> None:
+        """Returns when `stop` has completed and every request has its reply."""
+        async with asyncio.TaskGroup() as tasks:
+            next_start_s = time.time()
+            while not stop.done():
+                tasks.create_task(self._exercise_group(change_key(self._generate_key()), stop))
+                next_start_s += self._random.expovariate(rate)
+                if next_start_s > time.time():
+                    await asyncio.sleep(next_start_s - time.time())
+
+    async def request_all_groups(self, is_resubmission: bool) -> None:
+        """Resubmits or reads each group of this workload once."""
+        entries = iter(list(self.legs_by_key.items()))
+
+        async def request_remaining_groups() -> None:
+            for key, legs in entries:
+                await self._send_request(key, legs if is_resubmission else None, None)
+
+        await asyncio.gather(*(request_remaining_groups() for _ in range(64)))
+
+    async def read_whole_feed(self) -> None:
+        """The cluster must be quiescent."""
+        self._is_quiescent = True
+        await asyncio.wait_for(self._follow_feed("http"), FEED_TIMEOUT_S)
+
+    def close(self) -> None:
         for client in self._fix_clients:
             client.close()
 
-    async def _exercise_group(self, stop: asyncio.Future[object]) -> None:
+    def _generate_key(self) -> GroupKey:
         suffix = "".join(self._random.choices(PRINTABLE_ASCII, k=self._random.choice((0, 0, 0, 3, 28))))
-        key = GroupKey(f"A{int(3000 ** self._random.random()) - 1:04d}", f"{uuid.uuid4()}{suffix}")
-        self._keys.append(key)
-        legs = generate_legs(self._random, self._venue_names)
+        account = f"A{int(UNRESTRICTED_ACCOUNT_COUNT ** self._random.random()) - 1:04d}"
+        return GroupKey(account, f"{uuid.uuid4()}{suffix}", self._random.choice((None, None, OPEN_TRADE_DATE)))
+
+    async def _exercise_group(self, key: GroupKey, stop: asyncio.Future[object]) -> None:
+        legs = self.legs_by_key[key] = generate_legs(self._random, self._venue_names)
         conflicting_legs = [*legs[:-1], legs[-1]._replace(quantity=legs[-1].quantity + 1)]
         created_s = time.time()
 
@@ -104,25 +150,24 @@ class Workload:
             return "NOT_SENT"
         self._open_request_counts[client] += 1
         start_s, timeout_ms = time.time(), DEFAULT_START_TIMEOUT_MS
+        net_limit_ticks = compute_net_limit_ticks(key, self.legs_by_key[key])
         if legs is None:
             kind, reply = "status", await client.get_status(key)
         elif isinstance(client, FixClient):
-            kind, reply = "resend" if created_s else "submit", await client.submit_group(key, legs, created_s)
+            kind = "resend" if created_s else "submit"
+            reply = await client.submit_group(key, legs, created_s, net_limit_ticks)
         else:
             if self._random.random() < 0.1:
                 timeout_ms = SHORT_START_TIMEOUT_MS
-            kind, reply = "submit", await client.submit_group(key, legs, timeout_ms)
+            kind, reply = "submit", await client.submit_group(key, legs, timeout_ms, net_limit_ticks)
         self._open_request_counts[client] -= 1
         if reply.status != "NOT_SENT":
             operation = Operation(
                 key, kind, client.interface, client.node, start_s, time.time(), legs, reply, timeout_ms, created_s
             )
+            operation.net_limit_ticks, operation.token_name = net_limit_ticks, self._token_name
             self._writer.write(operation)
         return reply.status
-
-    async def _read_remaining_keys(self) -> None:
-        while self._keys:
-            await self._send_request(self._keys.pop(), None, None)
 
     async def _follow_feed(self, interface: str) -> None:
         """Follows one cursor through all nodes in turn, until the end of a quiescent cluster's feed."""

@@ -1,0 +1,177 @@
+"""Changes kill switches, limits, tokens and trade dates throughout a recording, each under its own load."""
+
+import asyncio
+import itertools
+import json
+import random
+import sys
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import closing, suppress
+from datetime import date, timedelta
+from multiprocessing.synchronize import Barrier, Event
+from pathlib import Path
+from typing import TypeVar
+
+from deployment import Deployment
+from evidence import read_documents
+from http_client import CONNECTION_ERRORS, HttpClient, parse_group, parse_key
+from java_client import JavaDriver
+from records import LIMITED_LEG_QUANTITY, GroupKey, Json, Operation, RecordWriter, Restriction
+from workload import DRAIN_TIMEOUT_S, OPEN_TRADE_DATE, Workload
+
+Result = TypeVar("Result")
+HALTED_ACCOUNT, LIMITED_ACCOUNT = "A2998", "A2999"
+KILL_SWITCH_PATH = f"/v1/kill-switch?account={HALTED_ACCOUNT}"
+RATE_PER_CONTROL = 20
+RETRY_TIMEOUT_S = 120
+
+
+async def retry_call(call: Callable[[], Awaitable[Result]]) -> Result:
+    """Repeats `call` after a failure, as the manual tells an operator to."""
+    deadline_s = time.monotonic() + RETRY_TIMEOUT_S
+    while True:
+        try:
+            return await call()
+        except (RuntimeError, *CONNECTION_ERRORS) as error:
+            if time.monotonic() > deadline_s:
+                raise
+            print(f"{time.time():.3f} retrying after {error!r}", file=sys.stderr)
+            await asyncio.sleep(0.5)
+
+
+class ControlOperator:
+    def __init__(
+        self, deployment: Deployment, directory: Path, writer: RecordWriter, seed: int, stop: asyncio.Future[object]
+    ) -> None:
+        self.restrictions: list[Restriction] = []
+        self._deployment = deployment
+        self._export_directory = directory / "exports"
+        self._writer = writer
+        self._random = random.Random(seed)
+        self._stop = stop
+        self._trade_dates: list[str] = []
+        self._token_names = (f"audit-{index}" for index in itertools.count())
+
+    async def run_controls(self, driver: JavaDriver) -> None:
+        def assign_trade_date(key: GroupKey) -> GroupKey:
+            return key._replace(trade_date=self._random.choice([*self._trade_dates[-3:], *self._trade_dates[-1:] * 3]))
+
+        self._add_trade_date()
+        with closing(Workload(self._deployment, driver, self._writer, self._random.getrandbits(32))) as workload:
+            async with asyncio.TaskGroup() as tasks:
+                for run_cycle in (self._cycle_halts, self._cycle_limits, self._cycle_tokens, self._cycle_trade_dates):
+                    tasks.create_task(run_cycle())
+                for change_key in (
+                    lambda key: key._replace(account=HALTED_ACCOUNT),
+                    lambda key: key._replace(account=LIMITED_ACCOUNT),
+                    assign_trade_date,
+                ):
+                    tasks.create_task(workload.offer_load(RATE_PER_CONTROL, self._stop, change_key))
+            await workload.request_all_groups(is_resubmission=True)
+
+    async def _wait_randomly(self, max_delay_s: float) -> bool:
+        """Returns whether the recording continues."""
+        await asyncio.wait([self._stop], timeout=self._random.uniform(0.3, 1) * max_delay_s)
+        return not self._stop.done()
+
+    async def _run_command(self, *arguments: str) -> str:
+        return await retry_call(lambda: asyncio.to_thread(self._deployment.run_command, *arguments))
+
+    async def _impose_restriction(self, kind: str, subject: str, change: Awaitable[object]) -> Restriction:
+        start_s = time.time()
+        await change
+        self.restrictions.append(Restriction(kind, subject, start_s, time.time()))
+        return self.restrictions[-1]
+
+    async def _lift_restriction(self, restriction: Restriction, change: Awaitable[object]) -> None:
+        restriction.certain_end_s = time.time()
+        await change
+        restriction.end_s = time.time()
+
+    async def _call_kill_switch(self, method: str, query: str = "") -> Json:
+        process = self._random.choice(self._deployment.api_processes)
+        with closing(HttpClient(process, self._deployment.admin_token, self._deployment.tls)) as client:
+            http_code, body = await client.send_request(method, KILL_SWITCH_PATH + query)
+        if http_code != 200:
+            raise RuntimeError(f"{method} {KILL_SWITCH_PATH}{query} at {process.name} returned {http_code}: {body!r}")
+        return json.loads(body)
+
+    async def _cycle_halts(self) -> None:
+        halt_ids: list[int] = []
+
+        async def halt_account() -> None:
+            halt_ids.append((await self._call_kill_switch("PUT"))["haltId"])
+
+        while await self._wait_randomly(2):
+            restriction = await self._impose_restriction("halt", HALTED_ACCOUNT, retry_call(halt_account))
+            if len(halt_ids) > 1:
+                # A resent DELETE of the previous halt must leave this one on.
+                with suppress(RuntimeError, *CONNECTION_ERRORS):
+                    await self._call_kill_switch("DELETE", f"&haltId={halt_ids[-2]}")
+            await self._wait_randomly(4)
+            lift = retry_call(lambda: self._call_kill_switch("DELETE", f"&haltId={halt_ids[-1]}"))
+            await self._lift_restriction(restriction, lift)
+
+    async def _cycle_limits(self) -> None:
+        async def set_limit(quantity: int) -> None:
+            await self._run_command("limit", "set", LIMITED_ACCOUNT, "--max-quantity", str(quantity))
+
+        while await self._wait_randomly(3):
+            restriction = await self._impose_restriction("limit", LIMITED_ACCOUNT, set_limit(LIMITED_LEG_QUANTITY))
+            await self._wait_randomly(10)
+            await self._lift_restriction(restriction, set_limit(1_000_000))
+
+    async def _create_token(self) -> tuple[str, str]:
+        """Each attempt has a new name, because a failed command may have committed its token."""
+        name = next(self._token_names)
+        output = await asyncio.to_thread(self._deployment.run_command, "token", "create", name, "--accounts", "all")
+        return name, output.strip()
+
+    async def _revoke_token(self, name: str) -> None:
+        await self._wait_randomly(5)
+        await self._impose_restriction("revocation", name, self._run_command("token", "revoke", name))
+        await self._wait_randomly(15)
+
+    async def _cycle_tokens(self) -> None:
+        while not self._stop.done():
+            name, token = await retry_call(self._create_token)
+            driver = await retry_call(lambda: JavaDriver.start_process(self._deployment, token))
+            seed = self._random.getrandbits(32)
+            with closing(Workload(self._deployment, driver, self._writer, seed, name)) as workload:
+                revocation = asyncio.create_task(self._revoke_token(name))
+                await asyncio.gather(revocation, workload.offer_load(RATE_PER_CONTROL, revocation))
+            await driver.close()
+
+    def _add_trade_date(self) -> None:
+        self._trade_dates.append(str(date.fromisoformat(OPEN_TRADE_DATE) + timedelta(len(self._trade_dates) + 1)))
+
+    async def _cycle_trade_dates(self) -> None:
+        directory = str(self._export_directory)
+        while await self._wait_randomly(12):
+            trade_date = self._trade_dates[-1]
+            await self._impose_restriction("close", trade_date, self._run_command("trade-date", "close", trade_date))
+            start_s = time.time()
+            await self._run_command("trade-date", "export", trade_date, "--output", directory)
+            for document in read_documents(self._export_directory, f"{trade_date}.outcomes.jsonl"):
+                key, reply = parse_key(document), parse_group(document)
+                self._writer.write(Operation(key, "export", "cli", None, start_s, time.time(), None, reply))
+            drop = self._run_command("trade-date", "drop", trade_date, "--export", directory)
+            await self._impose_restriction("drop", trade_date, drop)
+            self._add_trade_date()
+
+
+async def record_controls(
+    deployment: Deployment, directory: Path, seed: int, start: Barrier, stop: Event, drained: Barrier
+) -> None:
+    driver = await JavaDriver.start_process(deployment, deployment.admin_token)
+    start.wait()
+    with closing(RecordWriter(directory / "history-controls.jsonl")) as writer:
+        stop_task = asyncio.ensure_future(asyncio.to_thread(stop.wait))
+        operator = ControlOperator(deployment, directory, writer, seed, stop_task)
+        await operator.run_controls(driver)
+    with closing(RecordWriter(directory / "restrictions.jsonl")) as writer:
+        for restriction in operator.restrictions:
+            writer.write(restriction)
+    await driver.close()
+    drained.wait(DRAIN_TIMEOUT_S)

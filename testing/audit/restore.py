@@ -1,0 +1,130 @@
+"""Erases every coordinator's disk under load, follows the runbook's restore and rebuild, and checks each group."""
+
+import asyncio
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import closing
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from checks import check_atomicity, check_ledger, check_net_limit
+from deployment import Deployment, start_local_cluster
+from evidence import GroupEvidence, load_evidence
+from java_client import JavaDriver
+from records import Json, RecordWriter, Reply
+from report import count_violations
+from workload import QUIESCENCE_DELAY_S, Workload
+
+PHASE_DURATION_S = 5
+
+
+@dataclass
+class RestoreTimes:
+    backup_start_s: float
+    loss_s: float
+    recovery_s: float
+
+
+def erase_and_restore(deployment: Deployment, directory: Path) -> RestoreTimes:
+    node_names, venues = [node.name for node in deployment.coordinators], ",".join(deployment.venue_names)
+    time.sleep(PHASE_DURATION_S)
+    backup_start_s = time.time()
+    deployment.run_command("backup", str(directory / "backup"))
+    time.sleep(PHASE_DURATION_S)
+    deployment.kill_processes(node_names)
+    loss_s = time.time()
+    for name in node_names:
+        shutil.rmtree(deployment.directory / "data" / name)
+    try:
+        deployment.run_command("cluster", "up")
+    except RuntimeError as error:
+        if "BEHIND_VENUE" not in str(error):
+            raise
+    else:
+        raise RuntimeError("cluster up succeeded although every node has an empty disk")
+    time.sleep(PHASE_DURATION_S)
+    deployment.run_command("restore", str(directory / "backup"))
+    deployment.run_command("cluster", "down", "--only", venues)
+    (directory / "rebuilt.jsonl").write_text(deployment.run_command("rebuild"))
+    for command in ("cluster up", "cluster status --wait", "reconcile", "kill-switch off"):
+        deployment.run_command(*command.split())
+    recovery_s = time.time()
+    time.sleep(PHASE_DURATION_S)
+    return RestoreTimes(backup_start_s, loss_s, recovery_s)
+
+
+async def record_restore(deployment: Deployment, directory: Path, rate: float, seed: int) -> RestoreTimes:
+    driver = await JavaDriver.start_process(deployment, deployment.admin_token)
+    with closing(RecordWriter(directory / "history-0.jsonl")) as writer:
+        with closing(Workload(deployment, driver, writer, seed)) as workload:
+            procedure = asyncio.ensure_future(asyncio.to_thread(erase_and_restore, deployment, directory))
+            times, _ = await asyncio.gather(procedure, workload.offer_load(rate, procedure))
+            for is_resubmission in (True, False):
+                await workload.request_all_groups(is_resubmission)
+            await asyncio.sleep(QUIESCENCE_DELAY_S)
+            await workload.read_whole_feed()
+    await driver.close()
+    return times
+
+
+def check_restored_group(group: GroupEvidence, times: RestoreTimes) -> Iterator[str]:
+    """An abort after the backup may lose its reason and legs. If no venue recorded it, its ID may start again."""
+    earlier = [outcome for outcome in group.list_outcomes() if outcome.end_s < times.loss_s]
+    later = replace(group, operations=[entry for entry in group.operations if entry.start_s > times.loss_s])
+    yield from check_atomicity(later)
+    yield from check_net_limit(group)
+    yield from check_ledger(group)
+    is_backed_up = any(outcome.end_s < times.backup_start_s for outcome in earlier)
+    is_in_ledger = any(event.time_s < times.loss_s for event in group.events)
+    if (is_backed_up or is_in_ledger) and any(entry.reply.status == "NOT_FOUND" for entry in later.operations):
+        yield "restore.id_forgotten"
+    feed_count = sum(operation.kind == "feed" for operation in group.operations)
+    if feed_count != 1 and (is_backed_up or later.has_begun()):
+        yield "restore.not_once_in_feed"
+    replies = [outcome.reply for outcome in group.list_outcomes()]
+    if is_backed_up and len({(reply.status, reply.code) for reply in replies}) > 1:
+        yield "restore.backed_up_outcome_changed"
+    ledger_fills = sorted(fill for event in group.list_executions() for fill in event.fills)
+    for outcome in group.list_outcomes():
+        reply = outcome.reply
+        if is_in_ledger or reply.status == "COMMITTED" or outcome.start_s > times.loss_s:
+            if (reply.status == "COMMITTED") != bool(ledger_fills) or reply.fills not in (None, ledger_fills):
+                yield "restore.outcome_differs_from_ledger"
+
+
+def generate_restore_mutants(group: GroupEvidence) -> Iterator[tuple[str, GroupEvidence]]:
+    """`group` was committed before the backup."""
+    feed_entry = group.operations[-1]
+    for rule, reply in (
+        ("restore.id_forgotten", Reply("NOT_FOUND")),
+        ("restore.not_once_in_feed", feed_entry.reply),
+        ("restore.backed_up_outcome_changed", Reply("ABORTED", "REASON_LOST")),
+        ("restore.outcome_differs_from_ledger", replace(feed_entry.reply, fills=[])),
+    ):
+        yield rule, replace(group, operations=[*group.operations, replace(feed_entry, reply=reply)])
+    yield "P1.executed_twice", replace(group, events=group.events * 2)
+
+
+def audit_restore(home: Path, directory: Path, rate: float, seed: int) -> Json:
+    with start_local_cluster(home, directory / "cluster") as (deployment, _):
+        times = asyncio.run(record_restore(deployment, directory, rate, seed))
+    (directory / "ledger.jsonl").write_text(deployment.run_command("ledger", "export"))
+    groups, _ = load_evidence(directory)
+    violations = count_violations(directory, groups, lambda group: set(check_restored_group(group, times)))
+    phase_ends_s = {"beforeBackup": times.backup_start_s, "afterBackup": times.recovery_s, "afterRebuild": float("inf")}
+    commits_by_phase: dict[str, list[GroupEvidence]] = {phase: [] for phase in phase_ends_s}
+    for group in groups.values():
+        if group.list_executions() and (outcomes := group.list_outcomes()):
+            phase = next(phase for phase, end_s in phase_ends_s.items() if outcomes[0].end_s < end_s)
+            commits_by_phase[phase].append(group)
+    mutants = [mutant for group in commits_by_phase["beforeBackup"][:1] for mutant in generate_restore_mutants(group)]
+    missed_rules = [rule for rule, mutant in mutants if rule not in check_restored_group(mutant, times)]
+    return {
+        "passed": not violations and not missed_rules and all(commits_by_phase.values()),
+        "violations": violations,
+        "plantedViolations": {"count": len(mutants), "missed": missed_rules},
+        "groupCount": len(groups),
+        "commits": {phase: len(commits) for phase, commits in commits_by_phase.items()},
+        "times": vars(times),
+    }

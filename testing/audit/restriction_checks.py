@@ -1,0 +1,61 @@
+"""Checks one group against the kill switches, limits, revocations and trade dates that controls.py recorded."""
+
+from collections.abc import Iterator
+
+from evidence import GroupEvidence
+from records import CLOCK_MARGIN_S, FINAL_STATUSES, LIMITED_LEG_QUANTITY, Leg
+
+CODE_BY_KIND = {
+    "halt": "HALTED",
+    "limit": "LIMIT_EXCEEDED",
+    "revocation": "UNAUTHENTICATED",
+    "close": "TRADE_DATE_CLOSED",
+    "drop": "TRADE_DATE_DROPPED",
+}
+KIND_BY_CODE = {code: kind for kind, code in CODE_BY_KIND.items()}
+
+
+def exceeds_quantity_limit(legs: list[Leg] | None) -> bool:
+    return any(leg.quantity > LIMITED_LEG_QUANTITY for leg in legs or [])
+
+
+def check_enforcement(group: GroupEvidence) -> Iterator[str]:
+    submitted_s = min((submission.start_s for submission in group.list_submissions()), default=0)
+    begun_times_s = [outcome.end_s for outcome in group.list_outcomes()]
+    begun_times_s += [event.time_s + CLOCK_MARGIN_S for event in group.events]
+    answers = [entry for entry in group.operations if entry.reply.status in ("PENDING", "NOT_FOUND", *FINAL_STATUSES)]
+    for restriction in group.restrictions:
+        kind, start_s = restriction.kind, restriction.certain_start_s
+        if kind == "limit" and not exceeds_quantity_limit(group.find_stored_legs()):
+            continue
+        if start_s < submitted_s and any(time_s < restriction.certain_end_s for time_s in begun_times_s):
+            yield f"{kind}.group_started"
+        late_kinds = {answer.kind for answer in answers if answer.start_s > start_s}
+        # The feed is read with the admin token.
+        if (kind == "drop" and late_kinds) or (kind == "revocation" and late_kinds - {"feed"}):
+            yield f"{kind}.request_answered"
+
+
+def check_refusals(group: GroupEvidence) -> Iterator[str]:
+    for operation in group.operations:
+        if kind := KIND_BY_CODE.get(operation.reply.code or ""):
+            is_possibly_active = any(
+                entry.kind == kind and entry.start_s < operation.end_s and operation.start_s < entry.end_s
+                for entry in group.restrictions
+            )
+            is_within_limit = operation.sent_legs and not exceeds_quantity_limit(operation.sent_legs)
+            if not is_possibly_active or (kind == "limit" and is_within_limit):
+                yield f"{kind}.spurious_refusal"
+
+
+def check_export(group: GroupEvidence) -> Iterator[str]:
+    """The P2 rules compare an exported outcome with the replies and the ledgers."""
+    export_count = sum(operation.kind == "export" for operation in group.operations)
+    if export_count > 1:
+        yield "export.duplicate"
+    if export_count == 0 and group.is_dropped() and group.has_begun():
+        yield "export.missing"
+
+
+def check_restrictions(group: GroupEvidence) -> set[str]:
+    return {*check_enforcement(group), *check_refusals(group), *check_export(group)}
