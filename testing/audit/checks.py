@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from evidence import GroupEvidence, LedgerEvent
-from records import CLOCK_MARGIN_S, FEED_INTERFACES, FINAL_STATUSES, Operation
+from records import CLOCK_MARGIN_S, FEED_INTERFACES, FINAL_STATUSES, UNSTARTED_CODES, Operation
 from restriction_checks import CODE_BY_KIND, check_restrictions
 from timeline import Timeline
 
@@ -154,6 +154,9 @@ def check_feed(group: GroupEvidence) -> Iterator[str]:
         yield "feed.duplicate"
     if group.has_begun() and not group.is_dropped() and set(interfaces) != set(FEED_INTERFACES):
         yield "feed.missing"
+    if group.list_executions() and not group.is_dropped():
+        if not any(operation.kind == "dropcopy" for operation in group.operations):
+            yield "feed.missing_from_drop_copy"
 
 
 def list_lock_intervals(group: GroupEvidence, timeline: Timeline) -> Iterator[tuple[str, float, float]]:
@@ -207,7 +210,7 @@ def compute_reservation_deadline_s(submission: Operation, timeline: Timeline) ->
 
 
 def check_start_timeout(group: GroupEvidence, timeline: Timeline) -> Iterator[str]:
-    if group.events and any(outcome.reply.code == "START_TIMEOUT" for outcome in group.list_outcomes()):
+    if group.events and any(outcome.reply.code in UNSTARTED_CODES for outcome in group.list_outcomes()):
         yield "timeout.aborted_group_reached_venue"
     reservations = group.list_events("RESERVED")
     if not reservations or not group.list_executions():

@@ -14,11 +14,12 @@ from pathlib import Path
 from typing import TypeVar
 
 from deployment import Deployment
+from drop_copy import follow_drop_copy
 from evidence import read_documents
 from http_client import CONNECTION_ERRORS, HttpClient, parse_group, parse_key
 from java_client import JavaDriver
 from records import LIMITED_LEG_QUANTITY, GroupKey, Json, Operation, RecordWriter, Restriction
-from workload import DRAIN_TIMEOUT_S, OPEN_TRADE_DATE, Workload
+from workload import DRAIN_TIMEOUT_S, FEED_TIMEOUT_S, OPEN_TRADE_DATE, Workload
 
 Result = TypeVar("Result")
 HALTED_ACCOUNT, LIMITED_ACCOUNT = "A2998", "A2999"
@@ -169,9 +170,13 @@ async def record_controls(
     with closing(RecordWriter(directory / "history-controls.jsonl")) as writer:
         stop_task = asyncio.ensure_future(asyncio.to_thread(stop.wait))
         operator = ControlOperator(deployment, directory, writer, seed, stop_task)
+        all_drained = asyncio.Event()
+        drop_copy = asyncio.create_task(follow_drop_copy(deployment, writer, all_drained))
         await operator.run_controls(driver)
+        await asyncio.to_thread(drained.wait, DRAIN_TIMEOUT_S)
+        all_drained.set()
+        await asyncio.wait_for(drop_copy, FEED_TIMEOUT_S)
     with closing(RecordWriter(directory / "restrictions.jsonl")) as writer:
         for restriction in operator.restrictions:
             writer.write(restriction)
     await driver.close()
-    drained.wait(DRAIN_TIMEOUT_S)

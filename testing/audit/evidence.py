@@ -66,8 +66,8 @@ class GroupEvidence:
         events = self.list_events("EXECUTED")
         executions = [event for event in events if not event.is_discarded]
         if self.is_dropped():
-            current_indexes = {event.leg_index for event in executions}
-            executions += {event.leg_index: event for event in events if event.leg_index not in current_indexes}.values()
+            leg_indexes = {event.leg_index for event in executions}
+            executions += {event.leg_index: event for event in events if event.leg_index not in leg_indexes}.values()
         return executions
 
     def find_stored_legs(self) -> list[Leg] | None:

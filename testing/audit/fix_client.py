@@ -1,6 +1,7 @@
 """A FIX 4.4 initiator for docs/fix.md. It resets the sequence numbers on each connection."""
 
 import asyncio
+import logging
 import re
 import ssl
 import time
@@ -16,6 +17,9 @@ Fields = list[tuple[int, object]]
 Message = dict[int, str]
 REPLY_TIMEOUT_S = 25
 RECONNECT_DELAY_S = 0.2
+
+# asyncio warns of each TLS write between a peer's crash and the end of its connection.
+logging.getLogger("asyncio").setLevel(logging.ERROR)
 
 
 @dataclass
@@ -101,6 +105,9 @@ class FixClient:
         timer.cancel()
         return replace(reply, sent_s=sent_s)
 
+    def _send_logon(self, fields: Fields) -> None:
+        self._send_message("A", fields)
+
     def _send_message(self, message_type: str, fields: Fields) -> None:
         self._sequence_number += 1
         header: Fields = [(35, message_type), (49, self._sender_id), (56, "LEGLOCK")]
@@ -116,7 +123,7 @@ class FixClient:
                     reader, self._writer = await asyncio.open_connection(process.host, process.fix_port, ssl=tls)
                 try:
                     self._sequence_number = 0
-                    self._send_message("A", [(98, 0), (108, 30), (141, "Y"), (554, token)])
+                    self._send_logon([(98, 0), (108, 30), (141, "Y"), (554, token)])
                     while True:
                         self._handle_message(await read_message(reader))
                 finally:

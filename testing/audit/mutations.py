@@ -49,6 +49,7 @@ def generate_mutants(group: GroupEvidence) -> Iterator[tuple[str, GroupEvidence,
     def add_restriction(evidence: GroupEvidence, kind: str, start_s: float, end_s: float) -> GroupEvidence:
         return replace(evidence, restrictions=[Restriction(kind, "", start_s, start_s, end_s, end_s)])
 
+    operations_without_drop_copy = [entry for entry in group.operations if entry.kind != "dropcopy"]
     net_cost_ticks = compute_net_cost_ticks(group.list_executions())
     refused = [replace(entry, reply=Reply("REFUSED")) if entry.sent_legs else entry for entry in group.operations]
     reserved_s = min(event.time_s for event in group.events)
@@ -81,6 +82,7 @@ def generate_mutants(group: GroupEvidence) -> Iterator[tuple[str, GroupEvidence,
         "reply.undocumented": add_replies(Reply("NO_REPLY")),
         "feed.duplicate": add_replies(outcome, kind="feed"),
         "feed.missing": GroupEvidence([entry for entry in group.operations if entry is not feed_entry], group.events),
+        "feed.missing_from_drop_copy": replace(group, operations=operations_without_drop_copy),
         "lease.committed_after_ttl": replace_event(reservation, replace(reservation, time_s=reserved_s - 0.16)),
         "timeout.aborted_group_reached_venue": add_replies(Reply("ABORTED", "START_TIMEOUT")),
         "net.limit_exceeded": set_net_limit(group, net_cost_ticks - 1),

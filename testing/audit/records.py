@@ -8,6 +8,8 @@ from typing import Any, NamedTuple
 
 Json = dict[str, Any]
 FINAL_STATUSES = ("COMMITTED", "ABORTED")
+# The abort reasons of a group that no venue hears of.
+UNSTARTED_CODES = ("START_TIMEOUT", "NOT_ADMITTED")
 FEED_INTERFACES = ("http", "java")
 DEFAULT_START_TIMEOUT_MS = 1000
 # Covers the difference between host clocks, where a ledger time is compared with a client time.
@@ -53,7 +55,7 @@ class Reply:
 
 @dataclass
 class Operation:
-    """One request and its reply. `kind` is submit, resend (FIX PossResend), status, feed or export.
+    """One request and its reply. `kind` is submit, resend (FIX PossResend), status, feed, dropcopy or export.
 
     `start_s` precedes the request and its connection setup. `created_s` is the TransactTime of a resend.
     """

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from evidence import GroupEvidence
-from records import CLOCK_MARGIN_S, FINAL_STATUSES, LIMITED_LEG_QUANTITY, Leg
+from records import CLOCK_MARGIN_S, FINAL_STATUSES, LIMITED_LEG_QUANTITY, UNSTARTED_CODES, Leg
 
 CODE_BY_KIND = {
     "halt": "HALTED",
@@ -21,18 +21,20 @@ def exceeds_quantity_limit(legs: list[Leg] | None) -> bool:
 
 def check_enforcement(group: GroupEvidence) -> Iterator[str]:
     submitted_s = min((submission.start_s for submission in group.list_submissions()), default=0)
-    begun_times_s = [outcome.end_s for outcome in group.list_outcomes()]
-    begun_times_s += [event.time_s + CLOCK_MARGIN_S for event in group.events]
     answers = [entry for entry in group.operations if entry.reply.status in ("PENDING", "NOT_FOUND", *FINAL_STATUSES)]
     for restriction in group.restrictions:
         kind, start_s = restriction.kind, restriction.certain_start_s
         if kind == "limit" and not exceeds_quantity_limit(group.find_stored_legs()):
             continue
+        # A leader logs the refusal of a retry as an abort, to settle the client's unanswered attempt.
+        exempt_codes = UNSTARTED_CODES if kind in ("halt", "limit") else ()
+        begun_times_s = [outcome.end_s for outcome in group.list_outcomes() if outcome.reply.code not in exempt_codes]
+        begun_times_s += [event.time_s + CLOCK_MARGIN_S for event in group.events]
         if start_s < submitted_s and any(time_s < restriction.certain_end_s for time_s in begun_times_s):
             yield f"{kind}.group_started"
         late_kinds = {answer.kind for answer in answers if answer.start_s > start_s}
-        # The feed is read with the admin token.
-        if (kind == "drop" and late_kinds) or (kind == "revocation" and late_kinds - {"feed"}):
+        # The feed and the drop copy are read with the admin token.
+        if (kind == "drop" and late_kinds) or (kind == "revocation" and late_kinds - {"feed", "dropcopy"}):
             yield f"{kind}.request_answered"
 
 
