@@ -1,4 +1,4 @@
-"""Erases every coordinator's disk under load, follows the runbook's restore and rebuild, and checks each group."""
+"""Replaces every coordinator's disk under load, follows the runbook's restore and rebuild, and checks each group."""
 
 import asyncio
 import shutil
@@ -26,9 +26,15 @@ class RestoreTimes:
     recovery_s: float
 
 
-def erase_and_restore(deployment: Deployment, directory: Path) -> RestoreTimes:
+def replace_disks_and_restore(deployment: Deployment, directory: Path, disk: str) -> RestoreTimes:
     node_names, venues = [node.name for node in deployment.coordinators], ",".join(deployment.venue_names)
     time.sleep(PHASE_DURATION_S)
+    if disk == "old":
+        deployment.kill_processes(node_names)
+        for name in node_names:
+            shutil.copytree(deployment.directory / "data" / name, directory / "old-disks" / name)
+        deployment.run_command("cluster", "up")
+        time.sleep(PHASE_DURATION_S)
     backup_start_s = time.time()
     deployment.run_command("backup", str(directory / "backup"))
     time.sleep(PHASE_DURATION_S)
@@ -36,13 +42,15 @@ def erase_and_restore(deployment: Deployment, directory: Path) -> RestoreTimes:
     loss_s = time.time()
     for name in node_names:
         shutil.rmtree(deployment.directory / "data" / name)
+        if disk == "old":
+            (directory / "old-disks" / name).rename(deployment.directory / "data" / name)
     try:
         deployment.run_command("cluster", "up")
     except RuntimeError as error:
         if "BEHIND_VENUE" not in str(error):
             raise
     else:
-        raise RuntimeError("cluster up succeeded although every node has an empty disk")
+        raise RuntimeError(f"cluster up succeeded although every node has an {disk} disk")
     time.sleep(PHASE_DURATION_S)
     deployment.run_command("restore", str(directory / "backup"))
     deployment.run_command("cluster", "down", "--only", venues)
@@ -54,11 +62,11 @@ def erase_and_restore(deployment: Deployment, directory: Path) -> RestoreTimes:
     return RestoreTimes(backup_start_s, loss_s, recovery_s)
 
 
-async def record_restore(deployment: Deployment, directory: Path, rate: float, seed: int) -> RestoreTimes:
+async def record_restore(deployment: Deployment, directory: Path, rate: float, seed: int, disk: str) -> RestoreTimes:
     driver = await JavaDriver.start_process(deployment, deployment.admin_token)
     with closing(RecordWriter(directory / "history-0.jsonl")) as writer:
         with closing(Workload(deployment, driver, writer, seed)) as workload:
-            procedure = asyncio.ensure_future(asyncio.to_thread(erase_and_restore, deployment, directory))
+            procedure = asyncio.create_task(asyncio.to_thread(replace_disks_and_restore, deployment, directory, disk))
             times, _ = await asyncio.gather(procedure, workload.offer_load(rate, procedure))
             for is_resubmission in (True, False):
                 await workload.request_all_groups(is_resubmission)
@@ -106,9 +114,9 @@ def generate_restore_mutants(group: GroupEvidence) -> Iterator[tuple[str, GroupE
     yield "P1.executed_twice", replace(group, events=group.events * 2)
 
 
-def audit_restore(home: Path, directory: Path, rate: float, seed: int) -> Json:
+def audit_restore(home: Path, directory: Path, rate: float, seed: int, disk: str) -> Json:
     with start_local_cluster(home, directory / "cluster") as (deployment, _):
-        times = asyncio.run(record_restore(deployment, directory, rate, seed))
+        times = asyncio.run(record_restore(deployment, directory, rate, seed, disk))
     (directory / "ledger.jsonl").write_text(deployment.run_command("ledger", "export"))
     groups, _ = load_evidence(directory)
     violations = count_violations(directory, groups, lambda group: set(check_restored_group(group, times)))
