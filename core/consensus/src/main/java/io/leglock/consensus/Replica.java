@@ -17,9 +17,6 @@ public interface Replica {
    */
   boolean propose(byte[] entry);
 
-  /** Returns whether a replication round is in progress. */
-  boolean hasUncommittedEntries();
-
   /**
    * Runs {@code read} once a quorum has confirmed this leadership after the call, and all entries
    * committed before the call are applied (ReadIndex). It never runs if leadership ends first.

@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -53,13 +54,16 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   private final Thread thread;
   private final ManualIoEventLoop loop;
   private final Router router;
-  private final @Nullable WritePacer pacer;
+
   private final GuardedActor actor;
   private final AtomicBoolean isWakeUpPending = new AtomicBoolean();
   private final CompletableFuture<Runnable> startupTask = new CompletableFuture<>();
+  private final AtomicLong queuedTaskCount = new AtomicLong();
+  private long startedTaskCount;
   private long maxInputDelayNs;
   private long lastReadNs;
-  private @Nullable PeerOffload offload;
+  private @Nullable ActorHost venueHost;
+  private @Nullable Mailbox venueOutput;
   private LongSupplier batchEndTask = () -> Actor.NO_DEADLINE;
 
   /**
@@ -97,13 +101,6 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     loop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
     router = new Router(settings, timeouts, loop, metrics);
     actor = router.actor;
-    // A sibling writes in the rounds of the host that created it.
-    pacer =
-        hasListener
-                && settings.self().role() == Role.COORDINATOR
-                && settings.maxWritesPerSecond() > 0
-            ? new WritePacer(settings.maxWritesPerSecond())
-            : null;
   }
 
   /** Returns the positive monotonic time that every actor of this process receives. */
@@ -143,24 +140,22 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   }
 
   /**
-   * Moves the sockets, TLS and codecs of the peers with {@code role} to a second thread, which
-   * dials them. Call it before {@link #start}.
-   *
-   * <p>It is off by default because each batch then costs a hand-off. Use it where a busy actor has
-   * many such peers and the machine has a spare core; see journal/threads.md.
+   * Sends to venues through {@code socketHost}, and passes their messages to {@code dispatcher}.
    */
-  public void offloadPeers(Role role) {
-    offload = new PeerOffload(role, createSibling("sockets"), metrics);
-    router.offloadedRole = role;
+  void offloadVenues(ActorHost socketHost, Actor dispatcher) {
+    venueOutput =
+        new Mailbox(socketHost, (peer, message, sentNs) -> socketHost.send(peer, message), metrics);
+    venueHost = socketHost;
+    router.venueDispatcher = dispatcher;
   }
 
   /**
    * Keeps a connection open to each venue of {@code peers}, so that the first message waits for no
-   * handshake. Two venues must list each other. Call it after any {@link #offloadPeers} and before
-   * {@link #start}; a host with one thread also allows it on that thread.
+   * handshake. Two venues must list each other. Call it before {@link #start}, or on the host's
+   * thread.
    */
   public void setStandbyPeers(List<Address> peers) {
-    (offload == null ? this : offload.getSocketHost()).router.setStandbyPeers(peers);
+    router.setStandbyPeers(peers);
   }
 
   /**
@@ -170,9 +165,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
    * @throws UncheckedIOException if the listener's address cannot be bound
    */
   public <A extends Actor> A start(LongFunction<A> actorFactory) {
-    if (offload != null) {
-      offload.getSocketHost().start(nowNs -> createProxy());
-    }
+
     CompletableFuture<A> started =
         CompletableFuture.supplyAsync(() -> startActor(actorFactory), startupTask::complete);
     thread.start();
@@ -192,8 +185,8 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
               + ": expected "
               + thread.getName());
     }
-    if (offload != null && offload.ownsPeer(receiver)) {
-      offload.queueMessage(receiver, message);
+    if (venueOutput != null && receiver.role() == Role.VENUE) {
+      venueOutput.send(receiver, message);
     } else {
       router.queueMessage(receiver, message);
     }
@@ -202,11 +195,6 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   @Override
   public void identifyClient(Address client, String tokenName) {
     router.identifyClient(client, tokenName);
-  }
-
-  @Override
-  public boolean isWriteDue() {
-    return pacer == null || pacer.isRoundOpen();
   }
 
   /** Has the actor polled soon. Calls made before that poll share one wake-up. */
@@ -220,7 +208,12 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     try {
-      loop.execute(() -> actor.runTask(task));
+      loop.execute(
+          () -> {
+            startedTaskCount++;
+            actor.runTask(task);
+          });
+      queuedTaskCount.incrementAndGet();
       if (maxInputDelayNs > 0) {
         LockSupport.unpark(thread);
       }
@@ -234,8 +227,8 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   /** Replaces the endpoints for later dials, and the members whose connections are accepted. */
   public void updateTopology(Topology topology) {
     router.directory.setTopology(topology);
-    if (offload != null) {
-      offload.getSocketHost().updateTopology(topology);
+    if (venueHost != null) {
+      venueHost.updateTopology(topology);
     }
   }
 
@@ -245,8 +238,8 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
    */
   public void setConfigReceiver(BiConsumer<Address, ConfigMessage> receiver) {
     router.configReceiver = receiver;
-    if (offload != null) {
-      offload.getSocketHost().setConfigReceiver(receiver);
+    if (venueHost != null) {
+      venueHost.setConfigReceiver(receiver);
     }
   }
 
@@ -267,6 +260,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     }
     execute(
         () -> {
+          router.startRound();
           flushOutput();
           actor.detachDelegate();
         });
@@ -322,8 +316,9 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
         fatalHandler.accept(failure);
       }
     } finally {
-      if (offload != null) {
-        offload.getSocketHost().close();
+
+      if (venueHost != null) {
+        venueHost.close();
       }
       loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       while (!loop.isTerminated()) {
@@ -339,7 +334,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     long nextDeadlineNs;
     long taskDelayNs;
     do {
-      long actorDeadlineNs = Math.max(0, pacer == null ? actor.poll(getNowNs()) : pollPaced(pacer));
+      long actorDeadlineNs = Math.max(0, actor.poll(getNowNs()));
       nextDeadlineNs = Math.min(actorDeadlineNs, flushOutput());
       taskDelayNs = batchEndTask.getAsLong();
     } while (taskDelayNs == 0 && getNowNs() < nextDeadlineNs);
@@ -348,40 +343,15 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
         : Math.min(nextDeadlineNs, getNowNs() + taskDelayNs);
   }
 
-  /** Polls the actor and, if a round of writes is due, releases its output. Returns a deadline. */
-  private long pollPaced(WritePacer writePacer) {
-    long deadlineNs = actor.poll(getNowNs());
-    // The round gets a second, short poll, so that its leases do not include the first one's work.
-    long nowNs = getNowNs();
-    writePacer.openRoundIfDue(nowNs);
-    if (writePacer.isRoundOpen()) {
-      deadlineNs = actor.poll(nowNs);
-    }
-    int offloadedCount = offload == null ? 0 : offload.getPacedPeerCount();
-    int writeCount = router.getPacedPeerCount() + offloadedCount;
-    if (!writePacer.isRoundOpen()) {
-      return writeCount == 0 ? deadlineNs : Math.min(deadlineNs, writePacer.getNextRoundNs());
-    }
-    writePacer.closeRound(writeCount);
-    releasePacedPeers();
-    return deadlineNs;
-  }
-
-  void releasePacedPeers() {
-    router.releasePacedPeers();
-    if (offload != null) {
-      offload.releasePacedPeers();
-    }
-  }
-
   private long flushOutput() {
-    if (offload != null) {
-      offload.flushOutput();
+    if (venueOutput != null) {
+      venueOutput.flush();
     }
     return router.flushOutput(getNowNs());
   }
 
   private void readInput(long deadlineNs) {
+    long earlierTaskCount = queuedTaskCount.get();
     router.clientBudget.startIteration();
     long timeoutNs = deadlineNs - getNowNs();
     if (timeoutNs <= 0 || actor.needsPoll() || router.clientBudget.hasDeferredInput()) {
@@ -393,6 +363,10 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
       router.inputAgeNs = 0;
     } else {
       loop.run(timeoutNs, MAX_TASK_TIME_NS);
+    }
+    // Tasks carry the answers of venues. Under a time limit alone, new groups would starve them.
+    while (startedTaskCount < earlierTaskCount) {
+      loop.runNow(MAX_TASK_TIME_NS);
     }
     lastReadNs = getNowNs();
   }

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId empty for a client, which adopts the ID of the first node that it reaches
  * @param topology null for a client that has not yet learned it from one of {@code seeds}
  * @param bindHost the interface to listen on, or null for the host named in {@code topology}
- * @param maxWritesPerSecond the limit of the {@link WritePacer}, or 0 for none
  */
 public record HostSettings(
     String clusterId,
@@ -22,7 +21,6 @@ public record HostSettings(
     @Nullable String bindHost,
     @Nullable TlsSettings tls,
     @Nullable LinkFaults linkFaults,
-    int maxWritesPerSecond,
     boolean usesUnixSockets) {
 
   /** Returns the settings of a coordinator lane or a venue, which listens on its endpoint. */
@@ -33,15 +31,7 @@ public record HostSettings(
               .formatted(clusterId, self));
     }
     return new HostSettings(
-        clusterId,
-        self,
-        topology,
-        List.of(),
-        null,
-        null,
-        null,
-        WritePacer.readLimitProperty(),
-        /* usesUnixSockets= */ false);
+        clusterId, self, topology, List.of(), null, null, null, /* usesUnixSockets= */ false);
   }
 
   /** Returns the settings of a client, which has no listener. */
@@ -57,26 +47,13 @@ public record HostSettings(
         null,
         null,
         null,
-        WritePacer.readLimitProperty(),
+
         /* usesUnixSockets= */ false);
   }
 
   public HostSettings withBindHost(@Nullable String newBindHost) {
     return new HostSettings(
-        clusterId,
-        self,
-        topology,
-        seeds,
-        newBindHost,
-        tls,
-        linkFaults,
-        maxWritesPerSecond,
-        usesUnixSockets);
-  }
-
-  HostSettings withMaxWritesPerSecond(int newLimit) {
-    return new HostSettings(
-        clusterId, self, topology, seeds, bindHost, tls, linkFaults, newLimit, usesUnixSockets);
+        clusterId, self, topology, seeds, newBindHost, tls, linkFaults, usesUnixSockets);
   }
 
   /**
@@ -87,40 +64,16 @@ public record HostSettings(
    */
   public HostSettings withUnixSockets() {
     return new HostSettings(
-        clusterId,
-        self,
-        topology,
-        seeds,
-        bindHost,
-        tls,
-        linkFaults,
-        maxWritesPerSecond,
-        tls == null);
+        clusterId, self, topology, seeds, bindHost, tls, linkFaults, tls == null);
   }
 
   public HostSettings withTls(@Nullable TlsSettings newTls) {
     return new HostSettings(
-        clusterId,
-        self,
-        topology,
-        seeds,
-        bindHost,
-        newTls,
-        linkFaults,
-        maxWritesPerSecond,
-        usesUnixSockets);
+        clusterId, self, topology, seeds, bindHost, newTls, linkFaults, usesUnixSockets);
   }
 
   public HostSettings withLinkFaults(@Nullable LinkFaults newLinkFaults) {
     return new HostSettings(
-        clusterId,
-        self,
-        topology,
-        seeds,
-        bindHost,
-        tls,
-        newLinkFaults,
-        maxWritesPerSecond,
-        usesUnixSockets);
+        clusterId, self, topology, seeds, bindHost, tls, newLinkFaults, usesUnixSockets);
   }
 }

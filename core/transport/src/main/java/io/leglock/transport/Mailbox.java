@@ -16,9 +16,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Mailbox implements Network {
   static final int CAPACITY = 1 << 20;
 
-  /** The receiving thread starts on a batch of this size while the sender builds the next. */
-  private static final int MAX_BATCH_SIZE = 512;
-
   /** Runs on the receiving thread. {@code sentNs} is when the message's batch was flushed. */
   public interface Receiver {
     void onMessage(Address peer, Message message, long sentNs);
@@ -40,10 +37,7 @@ public final class Mailbox implements Network {
 
   @Override
   public void send(Address peer, Message message) {
-    openBatch.add(new Item(peer, message));
-    if (openBatch.size() == MAX_BATCH_SIZE) {
-      flush();
-    }
+openBatch.add(new Item(peer, message));
   }
 
   /** Hands the messages since the last call to the receiving thread. */

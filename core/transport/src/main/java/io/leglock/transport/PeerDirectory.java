@@ -6,6 +6,7 @@ import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,10 @@ final class PeerDirectory {
     }
     Topology current = topology;
     return current == null ? null : current.findEndpoint(address);
+  }
+
+  int getLaneCount() {
+    return Objects.requireNonNull(topology).laneCount();
   }
 
   Handshake createHandshake() {

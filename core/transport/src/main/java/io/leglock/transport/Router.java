@@ -8,6 +8,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
@@ -28,6 +29,16 @@ final class Router {
   private static final int STANDBY_CHECKS_PER_TICK = 8;
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(LinkActivity.TICK_MS);
 
+  /**
+   * Small writes leave in rounds, and each delays the next round by this much. A host with few busy
+   * peers hardly waits, and one with many has a bounded packet rate: see
+   * journal/network-roofline.md.
+   */
+  private static final long ROUND_NS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(75);
+
+  private static final long MAX_ROUND_NS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int PACKET_BYTES = 1_400;
+
   final Address self;
   final PeerDirectory directory;
   final LinkMetrics metrics;
@@ -43,17 +54,17 @@ final class Router {
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final Set<Connection> unidentifiedConnections = new LinkedHashSet<>();
   private final ArrayDeque<Peer> peersWithOutput = new ArrayDeque<>();
-  private final ArrayDeque<Peer> pacedPeers = new ArrayDeque<>();
-  private final @Nullable WriteQueue writeQueue;
+
   private long nextTickNs;
+  private long nextRoundNs;
   private List<Peer> standbyPeers = List.of();
   private int nextStandbyIndex;
 
   /** The mean time that the input now being read has waited for a sleeping host. */
   long inputAgeNs;
 
-  /** Another host sends to the peers of this role, so only it reports their disconnections. */
-  @Nullable Role offloadedRole;
+  /** Set if {@link VenueSockets} sends to the venues, and so reports their disconnections. */
+  @Nullable Actor venueDispatcher;
 
   volatile BiConsumer<Address, ConfigMessage> configReceiver = (sender, message) -> {};
 
@@ -61,10 +72,7 @@ final class Router {
     this.timeouts = timeouts;
     this.processMetrics = processMetrics;
     self = settings.self();
-    int maxWritesPerSecond = settings.maxWritesPerSecond();
-    long maxDelayNs =
-        self.role() == Role.VENUE ? WritePacer.MAX_DELAY_NS : WritePacer.MAX_CLIENT_DELAY_NS;
-    writeQueue = maxWritesPerSecond == 0 ? null : new WriteQueue(maxWritesPerSecond, maxDelayNs);
+
     faults = settings.linkFaults();
     directory = new PeerDirectory(settings);
     metrics = new LinkMetrics(self, processMetrics);
@@ -76,39 +84,40 @@ final class Router {
     if (faults != null && faults.isOutboundBlocked(receiver)) {
       return;
     }
-    Peer peer = receiver.role() == Role.CLIENT ? peers.get(receiver) : getOrCreatePeer(receiver);
+    Address address =
+        isSharedByLanes(receiver) ? Address.ofCoordinator(receiver.index(), 0) : receiver;
+    Peer peer = address.role() == Role.CLIENT ? peers.get(address) : getOrCreatePeer(address);
     if (peer == null || peer.output.getByteCount() >= getMaxQueueBytes(peer)) {
       metrics.droppedMessageCount.incrementAndGet();
       return;
     }
     if (peer.output.getByteCount() == 0) {
-      scheduleWrite(peer);
+      peersWithOutput.add(peer);
     }
     peer.output.appendMessage(message);
   }
 
-  private void scheduleWrite(Peer peer) {
-    Role role = peer.address.role();
-    boolean isCoordinator = self.role() == Role.COORDINATOR;
-    // Raft keeps one entry in flight, so it batches by itself.
-    if (writeQueue == null || (isCoordinator && role == Role.COORDINATOR)) {
-      peersWithOutput.add(peer);
-    } else if (isCoordinator && role == Role.VENUE) {
-      pacedPeers.add(peer);
-    } else {
-      writeQueue.addPeer(peer);
-    }
-  }
-
   /** Writes queued output, dials and applies timeouts. Returns when to call it again. */
   long flushOutput(long nowNs) {
-    long deadlineNs =
-        writeQueue == null ? Actor.NO_DEADLINE : writeQueue.releaseDuePeers(nowNs, peersWithOutput);
+    if (venueDispatcher != null) {
+      venueDispatcher.poll(nowNs);
+    }
+    boolean isRoundDue = nowNs >= nextRoundNs;
+    long deadlineNs = Actor.NO_DEADLINE;
     for (int count = peersWithOutput.size(); count > 0 && actor.isRunning(); count--) {
       Peer peer = peersWithOutput.remove();
       Connection connection = peer.getActiveConnection();
       if (connection != null && peer.output.getByteCount() > 0) {
-        connection.writeMessages(peer.output);
+        if (!awaitsRound(peer)) {
+          connection.writeMessages(peer.output);
+        } else if (isRoundDue) {
+          nextRoundNs =
+              Math.min(Math.max(nextRoundNs, nowNs) + ROUND_NS_PER_WRITE, nowNs + MAX_ROUND_NS);
+          connection.writeMessages(peer.output);
+        } else {
+          peersWithOutput.add(peer);
+          deadlineNs = Math.min(deadlineNs, nextRoundNs);
+        }
       } else if (peer.needsDial() && nowNs >= peer.getNextDialNs()) {
         dialPeer(peer, nowNs);
       } else if (peer.needsDial()) {
@@ -124,6 +133,11 @@ final class Router {
       dialStandbyPeers(nowNs);
     }
     return Math.min(deadlineNs, nextTickNs);
+  }
+
+  /** Makes the next flush write all output. */
+  void startRound() {
+    nextRoundNs = 0;
   }
 
   void setStandbyPeers(List<Address> addresses) {
@@ -145,16 +159,6 @@ final class Router {
         dialPeer(peer, nowNs);
       }
     }
-  }
-
-  int getPacedPeerCount() {
-    return pacedPeers.size();
-  }
-
-  /** Lets the next flush write the output that waits for a {@link WritePacer} round. */
-  void releasePacedPeers() {
-    peersWithOutput.addAll(pacedPeers);
-    pacedPeers.clear();
   }
 
   void identifyClient(Address client, String tokenName) {
@@ -187,7 +191,7 @@ final class Router {
             LinkError.FORBIDDEN_MESSAGE,
             sender + " may not send " + message.getType() + " to " + self);
       }
-      actor.onMessage(sender, message, nowNs);
+      deliverMessage(sender, message, nowNs);
       hasBudget =
           sender.role() != Role.CLIENT
               || ActorHost.getNowNs() - nowNs < ClientBudget.INPUT_NS_PER_ITERATION + inputAgeNs;
@@ -233,6 +237,29 @@ final class Router {
     }
   }
 
+  private void deliverMessage(Address sender, Message message, long nowNs) {
+    ShardMessage shardMessage = isSharedByLanes(sender) ? message.asShardMessage() : null;
+    if (shardMessage != null) {
+      int lane = shardMessage.shard() % directory.getLaneCount();
+      actor.onMessage(Address.ofCoordinator(sender.index(), lane), message, nowNs);
+    } else if (venueDispatcher != null && sender.role() == Role.VENUE) {
+      venueDispatcher.onMessage(sender, message, nowNs);
+    } else {
+      actor.onMessage(sender, message, nowNs);
+    }
+  }
+
+  /** A venue has one connection to each coordinator node, under the address of its first lane. */
+  private boolean isSharedByLanes(Address peer) {
+    return self.role() == Role.VENUE && peer.role() == Role.COORDINATOR;
+  }
+
+  /** Replication batches by itself, and a full packet gains nothing from waiting. */
+  private boolean awaitsRound(Peer peer) {
+    return peer.output.getByteCount() < PACKET_BYTES
+        && (self.role() != Role.COORDINATOR || peer.address.role() != Role.COORDINATOR);
+  }
+
   private void dialPeer(Peer peer, long nowNs) {
     peer.onDialStarted();
     Endpoint endpoint = directory.findEndpoint(peer.address);
@@ -248,7 +275,11 @@ final class Router {
     if (peer.address.role() == Role.CLIENT) {
       peers.remove(peer.address);
     }
-    if (peer.address.role() != offloadedRole) {
+    if (isSharedByLanes(peer.address)) {
+      for (int lane = 0; lane < directory.getLaneCount(); lane++) {
+        actor.onDisconnect(Address.ofCoordinator(peer.address.index(), lane), nowNs);
+      }
+    } else if (venueDispatcher == null || peer.address.role() != Role.VENUE) {
       actor.onDisconnect(peer.address, nowNs);
     }
   }

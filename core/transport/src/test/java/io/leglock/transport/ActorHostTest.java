@@ -209,9 +209,10 @@ class ActorHostTest {
         new ActorHost(hosts.createSettings(C0), coordinator.metrics, coordinator.failures::add)) {
       coordinator.host = host;
       if (isOffloaded) {
-        host.offloadPeers(Address.Role.VENUE);
+        new VenueSockets(List.of(host), List.of(V01)).start();
+      } else {
+        host.setStandbyPeers(List.of(V01));
       }
-      host.setStandbyPeers(List.of(V01));
       host.start(nowNs -> coordinator);
       waitForConnection(venue);
 

@@ -18,7 +18,8 @@ class MailboxTest {
 
   @Test
   void dropsMessagesOnlyWhileTheReceiverIsBehind() {
-    sendAndDeliver(Mailbox.CAPACITY + 1);
+    sendBatch(Mailbox.CAPACITY);
+    sendAndDeliver(1);
     assertThat(deliveredCount).isEqualTo(Mailbox.CAPACITY);
 
     sendAndDeliver(1);
@@ -26,12 +27,16 @@ class MailboxTest {
     assertThat(metrics.getCounter("events", "event", "mailbox_overflow")).hasValue(1);
   }
 
-  private void sendAndDeliver(int messageCount) {
+private void sendBatch(int messageCount) {
     Confirm confirm = new Confirm(0, 0);
     for (int index = 0; index < messageCount; index++) {
       mailbox.send(V00, confirm);
     }
     mailbox.flush();
+  }
+
+  private void sendAndDeliver(int messageCount) {
+    sendBatch(messageCount);
     tasks.forEach(Runnable::run);
     tasks.clear();
   }

@@ -9,7 +9,9 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Inquiry;
+import io.leglock.protocol.metrics.Metrics;
 import io.leglock.transport.RecordingActor.Delivery;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,7 +37,7 @@ class OffloadTest {
   void startHosts() {
     coordinator.host =
         new ActorHost(hosts.createSettings(C0), coordinator.metrics, coordinator.failures::add);
-    coordinator.host.offloadPeers(Address.Role.VENUE);
+    new VenueSockets(List.of(coordinator.host), List.of()).start();
     coordinator.host.start(nowNs -> coordinator);
     venue = hosts.startNode(V00);
   }
@@ -62,6 +64,39 @@ class OffloadTest {
     venue.host.close();
 
     assertThat(takeNext(coordinator.disconnects)).isEqualTo(V00);
+  }
+
+  @Test
+  void lanesShareOneConnectionAndGetTheMessagesOfTheirShards() throws Exception {
+    TestHosts twoLanes = new TestHosts(2);
+    Address secondLane = Address.ofCoordinator(0, 1);
+    List<RecordingActor> lanes = List.of(new RecordingActor(), new RecordingActor());
+    try (ActorHost first =
+            new ActorHost(twoLanes.createSettings(C0), new Metrics(), coordinator.failures::add);
+        ActorHost second = first.createSibling("second")) {
+      RecordingActor sharedVenue = twoLanes.startNode(V00);
+      lanes.get(0).host = first;
+      lanes.get(1).host = second;
+      new VenueSockets(List.of(first, second), List.of()).start();
+      lanes.forEach(lane -> lane.host.start(nowNs -> lane));
+
+      for (int shard = 0; shard < 4; shard++) {
+        Address lane = shard % 2 == 0 ? C0 : secondLane;
+        lanes.get(lane.lane()).sendMessage(V00, new Confirm(shard, 7));
+        assertThat(takeNext(sharedVenue.deliveries))
+            .isEqualTo(new Delivery(lane, new Confirm(shard, 7)));
+        sharedVenue.sendMessage(lane, new Inquiry(shard, 7));
+        assertThat(takeNext(lanes.get(lane.lane()).deliveries))
+            .isEqualTo(new Delivery(V00, new Inquiry(shard, 7)));
+      }
+      assertThat(sharedVenue.getConnectionCount()).isOne();
+
+      second.close();
+      assertThat(List.of(takeNext(sharedVenue.disconnects), takeNext(sharedVenue.disconnects)))
+          .containsExactly(C0, secondLane);
+    } finally {
+      twoLanes.closeHosts();
+    }
   }
 
   @Test

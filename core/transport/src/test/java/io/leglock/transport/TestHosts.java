@@ -27,8 +27,16 @@ final class TestHosts implements AfterEachCallback {
   static final Address V01 = Address.ofVenue(1);
   static final int TIMEOUT_MS = 60_000;
 
-  private final Topology topology = createTopology();
+  private final Topology topology;
   private final List<ActorHost> hosts = new ArrayList<>();
+
+  TestHosts() {
+    this(1);
+  }
+
+  TestHosts(int laneCount) {
+    topology = createTopology(laneCount);
+  }
 
   HostSettings createSettings(Address self) {
     return HostSettings.forNode(CLUSTER_ID, self, topology);
@@ -79,7 +87,7 @@ final class TestHosts implements AfterEachCallback {
     hosts.forEach(ActorHost::close);
   }
 
-  private static Topology createTopology() {
+  private static Topology createTopology(int laneCount) {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     List<Endpoint> endpoints = new ArrayList<>();
     while (endpoints.size() < 4) {
@@ -93,6 +101,11 @@ final class TestHosts implements AfterEachCallback {
       }
     }
     return new Topology(
-        1, new Catalog(2, 1, 1), 1, endpoints.subList(0, 2), endpoints.subList(2, 4), List.of());
+        1,
+        new Catalog(2, 1, 1),
+        laneCount,
+        endpoints.subList(0, 2),
+        endpoints.subList(2, 4),
+        List.of());
   }
 }

@@ -195,12 +195,6 @@ final class ScriptedShard implements ReplicaHost, Replica {
     }
   }
 
-  /** Every command is proposed at once, so that a test decides which entries commit. */
-  @Override
-  public boolean hasUncommittedEntries() {
-    return false;
-  }
-
   @Override
   public boolean propose(byte[] entry) {
     return proposedEntries.add(entry);

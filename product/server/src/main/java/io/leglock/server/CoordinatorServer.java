@@ -20,6 +20,7 @@ import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.ShardArchive;
 import io.leglock.storage.log.FileLog;
 import io.leglock.transport.ActorHost;
+import io.leglock.transport.VenueSockets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /** Assembles a coordinator node: its lanes and their logs, the outcome archive and the gateways. */
 final class CoordinatorServer implements Server {
@@ -40,6 +42,7 @@ final class CoordinatorServer implements Server {
   private final ServerContext context;
   private final int node;
   private final List<ServerContext.HostedActor<CoordinatorLane>> lanes = new ArrayList<>();
+
   private volatile boolean stopping;
 
   private CoordinatorServer(ServerContext context) throws IOException {
@@ -51,15 +54,16 @@ final class CoordinatorServer implements Server {
         context.addResource(
             ArchiveStore.open(context.dataPath.resolve("archive"), context.diskFaults));
     store.reportRunCount(context.metrics.getGauge("max_index_runs"));
+    List<ActorHost> hosts =
+        IntStream.range(0, config.laneCount())
+            .mapToObj(lane -> context.createHost(Address.ofCoordinator(node, lane)))
+            .toList();
+    context.addResource(new VenueSockets(hosts, context.listStandbyVenues())).start();
     for (int lane = 0; lane < config.laneCount(); lane++) {
-      Address address = Address.ofCoordinator(node, lane);
       // A shard that leaves this node and returns gets the archive that is still open.
       Map<Integer, ShardArchive> archives = new HashMap<>();
-      ActorHost host = context.createHost(address);
-      if (ServerContext.hasSpareCores()) {
-        host.offloadPeers(Address.Role.VENUE);
-      }
-      host.setStandbyPeers(context.listStandbyVenues());
+      ActorHost host = hosts.get(lane);
+      Address address = Address.ofCoordinator(node, lane);
       FileLog log = context.openLog("log-" + lane, host);
       lanes.add(
           ServerContext.HostedActor.start(

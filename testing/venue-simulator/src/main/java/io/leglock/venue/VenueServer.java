@@ -12,7 +12,7 @@ import java.nio.file.Path;
 /** Runs a simulated venue on the SDK: a {@link Market} behind a {@link LatencyInjector}. */
 public final class VenueServer {
   /** A short tick keeps a busy engine's batches short, and each message waits for its batch. */
-  private static final int BUSY_TICK_NS = 500_000;
+  private static final int BUSY_TICK_NS = 1_000_000;
 
   private VenueServer() {}
 

@@ -90,11 +90,6 @@ final class RaftReplica implements Replica {
   }
 
   @Override
-  public boolean hasUncommittedEntries() {
-    return entries.getLastIndex() > core.getCommitIndex();
-  }
-
-  @Override
   public void readLinearizably(Runnable read) {
     Leadership current = getLeadership();
     if (current != null) {

@@ -7,14 +7,6 @@ public interface Network {
   /** Queues {@code message} without blocking, connecting to {@code receiver} if necessary. */
   void send(Address receiver, Message message);
 
-  /**
-   * Returns whether a message queued now is written when the current poll ends. Otherwise the
-   * network is pacing its writes, and polls the actor again before it writes what is queued.
-   */
-  default boolean isWriteDue() {
-    return true;
-  }
-
   /** Charges what the connection of {@code client} costs to the token {@code tokenName}. */
   default void identifyClient(Address client, String tokenName) {}
 }

@@ -8,10 +8,10 @@ import java.util.function.Consumer;
 /**
  * An append-only, checksummed log of records in numbered segments, owned by one actor.
  *
- * <p>Only {@link #flushBlocking} waits for a write. Records become durable in the order of {@link
- * #append}, across segments too, so a crash leaves a prefix that includes every durable record. The
- * log wakes its actor whenever another thread advances {@link #getDurablePosition}. Positions count
- * the records appended since the log was opened.
+ * <p>No method waits for a write. Records become durable in the order of {@link #append}, across
+ * segments too, so a crash leaves a prefix that includes every durable record. The log wakes its
+ * actor whenever another thread advances {@link #getDurablePosition}. Positions count the records
+ * appended since the log was opened.
  */
 public interface DurableLog extends AutoCloseable {
   /** Buffers {@code record} and returns the durable position at which it is on disk. */
@@ -19,14 +19,6 @@ public interface DurableLog extends AutoCloseable {
 
   /** Starts writing and syncing the buffered records. Call it at the end of each poll. */
   void flush();
-
-  /**
-   * Like {@link #flush}, but may sync a small write before it returns, which saves two thread
-   * wake-ups. It suits an actor that has nothing urgent to do until these records are durable.
-   */
-  default void flushBlocking() {
-    flush();
-  }
 
   long getAppendedPosition();
 

@@ -11,15 +11,13 @@ import java.util.function.LongSupplier;
 
 /**
  * The log on disk. One writer thread syncs, as one frame, all that was flushed during its previous
- * sync. An actor can sync small writes on its own thread instead: at once with {@link
- * #flushBlocking}, or at paced intervals with {@link #enableCallerSync}.
+ * sync. An actor can sync small writes on its own thread instead, with {@link #enableCallerSync}.
  */
 public final class FileLog extends SegmentedLog {
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int WRITE_BUFFER_BYTES = 1 << 20;
   private static final int MAX_CALLER_SYNC_BYTES = 4096;
-  private static final int MAX_BLOCKING_FLUSH_BYTES = 64 << 10;
 
   /**
    * After a slower sync the writer thread takes over, so that the actor keeps reading its input.
@@ -90,18 +88,6 @@ public final class FileLog extends SegmentedLog {
     return () -> syncOnCaller(pacer);
   }
 
-  @Override
-  public void flushBlocking() {
-    boolean isWriterIdle = getQueuedBytes() == 0 && !hasPendingSync();
-    int writeBytes = getBufferedBytes();
-    if (isWriterIdle && writeBytes > 0 && canSyncOnCaller(writeBytes, MAX_BLOCKING_FLUSH_BYTES)) {
-      addWrite(false);
-      syncPendingWrites();
-    } else {
-      flush();
-    }
-  }
-
   /** Waits until the flushed records are synced, and unlocks the directory. */
   @Override
   public void close() {
@@ -119,14 +105,11 @@ public final class FileLog extends SegmentedLog {
 
   @Override
   void onWriteQueued() {
-    isCallerSyncDue = canSyncOnCaller(getQueuedBytes(), maxCallerSyncBytes);
+    isCallerSyncDue =
+        getQueuedBytes() <= maxCallerSyncBytes && lastSyncDurationNs <= MAX_CALLER_SYNC_NS;
     if (!isCallerSyncDue) {
       LockSupport.unpark(writerThread);
     }
-  }
-
-  private boolean canSyncOnCaller(long writeBytes, int maxBytes) {
-    return writeBytes <= maxBytes && lastSyncDurationNs <= MAX_CALLER_SYNC_NS;
   }
 
   private long syncOnCaller(SyncPacer pacer) {

@@ -24,7 +24,6 @@ public final class MemoryLog extends SegmentedLog {
   private final DiskFaults faults;
   private Consumer<Decoder> durableRecordListener = record -> {};
   private int pendingWriteCount;
-  private long blockingFlushCount;
 
   public MemoryLog() {
     this(new MemoryDisk(), "log", new DiskFaults());
@@ -52,19 +51,6 @@ public final class MemoryLog extends SegmentedLog {
   /** Returns how many flushes, segment starts and deletions are waiting for a sync. */
   public int getPendingWriteCount() {
     return pendingWriteCount;
-  }
-
-  /** Returns how many flushes a {@link FileLog} on a fast disk would have synced on the caller. */
-  public long getBlockingFlushCount() {
-    return blockingFlushCount;
-  }
-
-  @Override
-  public void flushBlocking() {
-    if (pendingWriteCount == 0 && getBufferedBytes() > 0) {
-      blockingFlushCount++;
-    }
-    flush();
   }
 
   /** Makes every flushed record durable. */

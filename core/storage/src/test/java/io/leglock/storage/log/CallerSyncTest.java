@@ -14,30 +14,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CallerSyncTest {
   @Test
-  void blockingFlushSyncsASmallWriteBeforeItReturns(@TempDir Path directory) throws Exception {
-    DiskFaults faults = new DiskFaults();
-    try (FileLog log = FileLog.open(directory, () -> {}, faults)) {
-      faults.setSyncDelay(Duration.ofMillis(30));
-      // The monitor excludes the writer thread, so only this thread can sync.
-      synchronized (log) {
-        log.append(out -> out.writeInt(1));
-        log.flushBlocking();
-        assertThat(log.getDurablePosition()).isEqualTo(1);
-
-        log.append(out -> out.writeInt(2));
-        log.flushBlocking();
-        assertThat(log.getDurablePosition()).as("after a slow sync").isEqualTo(1);
-      }
-    }
-  }
-
-  @Test
-  void blockingFlushLeavesALargeWriteToTheWriterThread(@TempDir Path directory) throws Exception {
+  void leavesALargeWriteToTheWriterThread(@TempDir Path directory) throws Exception {
     Semaphore wakeUps = new Semaphore(0);
     try (FileLog log = FileLog.open(directory, wakeUps::release)) {
       synchronized (log) {
+        LongSupplier callerSync = log.enableCallerSync(0);
         log.append(out -> out.writeRaw(new byte[100_000], 0, 100_000));
-        log.flushBlocking();
+        log.flush();
+        assertThat(callerSync.getAsLong()).isEqualTo(Long.MAX_VALUE);
         assertThat(log.getDurablePosition()).isZero();
       }
       assertThat(wakeUps.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
@@ -46,12 +30,14 @@ class CallerSyncTest {
   }
 
   @Test
-  void blockingFlushReportsAFailedWrite(@TempDir Path directory) throws Exception {
+  void reportsAFailedWrite(@TempDir Path directory) throws Exception {
     DiskFaults faults = new DiskFaults();
     try (FileLog log = FileLog.open(directory, () -> {}, faults)) {
+      LongSupplier callerSync = log.enableCallerSync(0);
       faults.setWriteFailing(true);
       log.append(out -> out.writeInt(1));
-      log.flushBlocking();
+      log.flush();
+      long unused = callerSync.getAsLong();
       assertThatThrownBy(log::getDurablePosition).hasMessageContaining("No space left");
     }
   }

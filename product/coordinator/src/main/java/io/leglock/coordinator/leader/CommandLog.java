@@ -4,6 +4,7 @@ import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
+import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.codec.Encoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,11 +13,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Batches a leader's commands into one Raft entry per replication round, so no timer adds delay and
- * each replica syncs once per round.
+ * Batches a leader's commands into Raft entries, which replicate whatever else is in flight.
+ *
+ * <p>Each entry costs every replica a sync, several packets and several wake-ups. So the next entry
+ * waits in proportion to the last one's size, up to a limit. A lightly loaded leader never waits.
+ * See journal/network-roofline.md.
  */
 final class CommandLog {
   private static final int MAX_BATCH_COMMANDS = 2_048;
+
+  private static final int MAX_UNSPACED_COMMANDS = 8;
+  private static final long SPACING_NS_PER_COMMAND = 50_000;
+  private static final long MAX_SPACING_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private record Batch(long createdNs, List<Command> commands, List<Runnable> callbacks) {}
 
@@ -29,6 +37,7 @@ final class CommandLog {
   private final AtomicLong entryMicrosCounter;
   private int callbackCount;
   private long delayNs;
+  private long nextProposalNs;
 
   CommandLog(ShardContext context, int term) {
     this.context = context;
@@ -72,12 +81,27 @@ final class CommandLog {
     callbacks.forEach(Runnable::run);
   }
 
-  /** Proposes the full batches, and the open one unless a round is in progress. */
+  /** Proposes the full batches, and the open one if it is due. */
   void proposeBatches() {
-    while (waitingBatches.size() > (context.replica().hasUncommittedEntries() ? 1 : 0)
+    long nowNs = context.lane().getNowNs();
+    while (waitingBatches.size() > (nowNs < nextProposalNs ? 1 : 0)
         && proposeBatch(waitingBatches.element())) {
-      proposedBatches.add(waitingBatches.remove());
+      Batch batch = waitingBatches.remove();
+      proposedBatches.add(batch);
+
+      nextProposalNs =
+          nowNs
+              + Math.min(
+                  MAX_SPACING_NS,
+                  (batch.commands().size() - MAX_UNSPACED_COMMANDS) * SPACING_NS_PER_COMMAND);
     }
+  }
+
+  /** Returns when the open batch is due, unless it waits for the replica instead. */
+  long getDeadlineNs() {
+    return waitingBatches.isEmpty() || nextProposalNs <= context.lane().getNowNs()
+        ? Actor.NO_DEADLINE
+        : nextProposalNs;
   }
 
   void poll() {

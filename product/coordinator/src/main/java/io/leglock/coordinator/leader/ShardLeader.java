@@ -283,7 +283,7 @@ public final class ShardLeader implements GroupListener {
             && log.isEmpty()
             && !handover.isInProgress();
     pollDeadlineNs = isIdle ? Math.max(nextTickNs, nextHeartbeatNs) : nextTickNs;
-    return pollDeadlineNs;
+    return Math.min(pollDeadlineNs, log.getDeadlineNs());
   }
 
   public void runMaintenance() {

@@ -8,6 +8,8 @@ import java.util.SplittableRandom;
  * sampled time, in a way that leaves the mean delay unchanged.
  */
 final class DeliverySchedule {
+  private static final int MAX_EXCESS_TICKS = 4_096;
+
   private final TickGrid ticks;
   private final SplittableRandom random;
   private final SplittableRandom roundingRandom;
@@ -15,6 +17,8 @@ final class DeliverySchedule {
   private LatencyDistribution distribution;
   private long episodeEndNs = Long.MIN_VALUE;
   private long episodeDelayNs;
+  private int episodeOffsetNs;
+  private int excessTickCount;
   private long lastDueNs = Long.MIN_VALUE;
 
   DeliverySchedule(VenueSettings.Latency settings, TickGrid ticks, SplittableRandom random) {
@@ -37,18 +41,32 @@ final class DeliverySchedule {
 
   long computeDueNs(long sentNs) {
     if (settings.episodeMs() == 0) {
-      return ticks.roundUp(sentNs + sampleDelayNs());
+      return roundToTick(
+          sentNs, distribution.sampleNs(random), roundingRandom.nextInt(ticks.tickNs()));
     }
     if (sentNs >= episodeEndNs) {
       episodeEndNs = sentNs + (long) (settings.episodeMs() * 1e6 * random.nextDouble(0.5, 1.5));
-      episodeDelayNs = sampleDelayNs();
+      episodeDelayNs = distribution.sampleNs(random);
+      episodeOffsetNs = roundingRandom.nextInt(ticks.tickNs());
     }
-    lastDueNs = Math.max(lastDueNs, ticks.roundUp(sentNs + episodeDelayNs));
+    lastDueNs = Math.max(lastDueNs, roundToTick(sentNs, episodeDelayNs, episodeOffsetNs));
     return lastDueNs;
   }
 
-  /** Subtracts a random part of a tick, which rounding up adds back on average. */
-  private long sampleDelayNs() {
-    return distribution.sampleNs(random) - roundingRandom.nextInt(ticks.tickNs());
+  /**
+   * Subtracts {@code offsetNs}, a random part of a tick, which rounding up adds back on average. A
+   * message cannot round down to a past tick, so a later message rounds down in its place.
+   */
+  private long roundToTick(long sentNs, long delayNs, int offsetNs) {
+    long laterTickNs = ticks.roundUp(sentNs + delayNs);
+    long earlierTickNs = laterTickNs - ticks.tickNs();
+    if (sentNs + delayNs - offsetNs <= earlierTickNs) {
+      excessTickCount = Math.min(excessTickCount + 1, MAX_EXCESS_TICKS);
+    }
+    if (excessTickCount == 0 || earlierTickNs < sentNs) {
+      return laterTickNs;
+    }
+    excessTickCount--;
+    return earlierTickNs;
   }
 }
