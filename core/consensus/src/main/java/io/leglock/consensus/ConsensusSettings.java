@@ -10,5 +10,5 @@ package io.leglock.consensus;
  */
 public record ConsensusSettings(
     long checkpointBytes, int retainedEntryCount, long maxRetainedBytes) {
-public static final ConsensusSettings DEFAULT = new ConsensusSettings(64L << 20, 256, 64L << 20);
+  public static final ConsensusSettings DEFAULT = new ConsensusSettings(64L << 20, 256, 64L << 20);
 }

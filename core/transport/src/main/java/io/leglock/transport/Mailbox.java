@@ -37,7 +37,7 @@ public final class Mailbox implements Network {
 
   @Override
   public void send(Address peer, Message message) {
-openBatch.add(new Item(peer, message));
+    openBatch.add(new Item(peer, message));
   }
 
   /** Hands the messages since the last call to the receiving thread. */

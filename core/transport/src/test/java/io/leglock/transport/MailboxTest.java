@@ -27,7 +27,7 @@ class MailboxTest {
     assertThat(metrics.getCounter("events", "event", "mailbox_overflow")).hasValue(1);
   }
 
-private void sendBatch(int messageCount) {
+  private void sendBatch(int messageCount) {
     Confirm confirm = new Confirm(0, 0);
     for (int index = 0; index < messageCount; index++) {
       mailbox.send(V00, confirm);

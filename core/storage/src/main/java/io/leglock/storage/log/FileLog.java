@@ -79,13 +79,10 @@ public final class FileLog extends SegmentedLog {
    * <p>This saves two thread wake-ups per sync. It is off by default because the actor's thread
    * then blocks. Use it for an actor that can answer nothing before its sync anyway; see
    * journal/wake-ups.md.
-   *
-   * @param tickNs the interval between the batches of the actor
    */
-  public LongSupplier enableCallerSync(long tickNs) {
+  public LongSupplier enableCallerSync() {
     maxCallerSyncBytes = MAX_CALLER_SYNC_BYTES;
-    SyncPacer pacer = new SyncPacer(tickNs, System.nanoTime());
-    return () -> syncOnCaller(pacer);
+    return this::syncOnCaller;
   }
 
   /** Waits until the flushed records are synced, and unlocks the directory. */
@@ -112,18 +109,13 @@ public final class FileLog extends SegmentedLog {
     }
   }
 
-  private long syncOnCaller(SyncPacer pacer) {
+  private long syncOnCaller() {
     if (!hasPendingSync() || !isCallerSyncDue) {
       return Long.MAX_VALUE;
     }
 
-    long startNs = System.nanoTime();
-    long delayNs = pacer.getDelayNs(startNs);
-    if (delayNs == 0) {
-      syncPendingWrites();
-      pacer.recordSync(startNs, lastSyncDurationNs);
-    }
-    return delayNs;
+    syncPendingWrites();
+    return 0;
   }
 
   private void runWriter() {
