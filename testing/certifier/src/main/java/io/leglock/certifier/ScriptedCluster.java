@@ -100,7 +100,15 @@ final class ScriptedCluster implements AutoCloseable {
     shard.startNode();
     peer.startNode();
     awaitLogonReply();
-    peer.awaitMessage(PeerHeartbeat.class, PeerHeartbeat::isReply, "the echo of a peer heartbeat");
+    awaitHeartbeatEcho();
+  }
+
+  private void awaitHeartbeatEcho() {
+    long startNs = ActorHost.getNowNs();
+    peer.awaitMessage(
+        PeerHeartbeat.class,
+        echo -> echo.isReply() && echo.sentNs() > startNs,
+        "the echo of a peer heartbeat");
   }
 
   /** Returns the reply to a logon that is sent after this call begins. */
@@ -262,7 +270,7 @@ final class ScriptedCluster implements AutoCloseable {
   void awaitVerdict(Verdict expected, long sequence) {
     GroupMessage answer = probeGroup(sequence);
     for (int count = 0; count < MAX_PROBE_COUNT && answer instanceof BallotReply; count++) {
-      awaitLogonReply();
+      awaitHeartbeatEcho(); // The shard may be down.
       answer = probeGroup(sequence);
     }
     requireVerdict(expected, answer);

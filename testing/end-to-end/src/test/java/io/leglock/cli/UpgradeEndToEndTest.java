@@ -111,7 +111,7 @@ class UpgradeEndToEndTest {
         cluster
             .sendUntilAnswered("C0", readToken(), "/v1/groups/" + id + "?account=A0007", null)
             .body();
-    removeFillTotals(outcome);
+    removeDerivedFields(outcome);
     return outcome;
   }
 
@@ -136,13 +136,14 @@ class UpgradeEndToEndTest {
     try (MappingIterator<JsonNode> lines =
         CliCluster.JSON.readerFor(JsonNode.class).readValues(text)) {
       List<JsonNode> nodes = lines.readAll();
-      nodes.forEach(UpgradeEndToEndTest::removeFillTotals);
+      nodes.forEach(UpgradeEndToEndTest::removeDerivedFields);
       return nodes;
     }
   }
 
-  /** Removes the fields that are computed from the fills, which release 0.1.0 did not print. */
-  private static void removeFillTotals(JsonNode outcome) {
+  /** Removes the fields that are not stored, which release 0.1.0 did not print. */
+  private static void removeDerivedFields(JsonNode outcome) {
+    ((ObjectNode) outcome).remove("replayed");
     for (JsonNode leg : outcome.path("legs")) {
       ((ObjectNode) leg).remove(List.of("filledQuantity", "averagePrice"));
     }
