@@ -150,7 +150,7 @@ public final class ServerContext implements AutoCloseable {
   }
 
   /** Returns whether a second thread for one actor is worth its hand-offs. */
-  public static boolean hasSpareCores() {
+  public static boolean hasCoresForSecondThread() {
     return Runtime.getRuntime().availableProcessors() > 2;
   }
 

@@ -30,7 +30,8 @@ public final class VenueServer {
   /** A quiet venue wakes once per tick, so that dozens can share a machine. */
   private static HostOptions selectOptions(ProcessConfig process) {
     boolean isBusy =
-        process.getVenueSettings().books().expectsHeavyLoad() && ServerContext.hasSpareCores();
+        process.getVenueSettings().books().expectsHeavyLoad()
+            && ServerContext.hasCoresForSecondThread();
     int tickNs = isBusy ? BUSY_TICK_NS : SimulatedVenue.TICK_NS;
     return new HostOptions(isBusy, tickNs, LatencyInjector.createFactory(tickNs));
   }

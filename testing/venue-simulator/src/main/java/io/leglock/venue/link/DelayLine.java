@@ -26,7 +26,7 @@ final class DelayLine<T> {
   /** Beyond this many messages in flight, the line drops new ones, as a full network queue does. */
   static final int CAPACITY = 1 << 20;
 
-  private static final int MAX_SPARE_BUFFER_COUNT = 32;
+  private static final int MAX_FREE_BUFFER_COUNT = 32;
 
   /** The messages of one tick. Only buckets are sorted, so adding a message takes constant time. */
   private record Bucket(long dueNs, List<Address> peers, Encoder messages) {}
@@ -37,7 +37,7 @@ final class DelayLine<T> {
   private final Long2ObjectHashMap<Bucket> bucketsByDueNs = new Long2ObjectHashMap<>();
   private final PriorityQueue<Bucket> buckets =
       new PriorityQueue<>(Comparator.comparingLong(Bucket::dueNs));
-  private final ArrayDeque<Encoder> spareBuffers = new ArrayDeque<>();
+  private final ArrayDeque<Encoder> freeBuffers = new ArrayDeque<>();
   private final Codec<T> codec;
   private final DeliverySchedule schedule;
   private final Metrics metrics;
@@ -87,8 +87,8 @@ final class DelayLine<T> {
       for (Address peer : bucket.peers()) {
         receiver.accept(peer, codec.decoder().apply(in));
       }
-      if (spareBuffers.size() < MAX_SPARE_BUFFER_COUNT) {
-        spareBuffers.push(bucket.messages().clear());
+      if (freeBuffers.size() < MAX_FREE_BUFFER_COUNT) {
+        freeBuffers.push(bucket.messages().clear());
       }
     }
   }
@@ -101,7 +101,7 @@ final class DelayLine<T> {
   private Bucket getBucket(long dueNs) {
     Bucket bucket = bucketsByDueNs.get(dueNs);
     if (bucket == null) {
-      Encoder buffer = spareBuffers.isEmpty() ? new Encoder() : spareBuffers.pop();
+      Encoder buffer = freeBuffers.isEmpty() ? new Encoder() : freeBuffers.pop();
       bucket = new Bucket(dueNs, new ArrayList<>(), buffer);
       bucketsByDueNs.put(dueNs, bucket);
       buckets.add(bucket);
