@@ -63,6 +63,14 @@ logged again with other bytes or at another position. In one, an archive kept th
 position and read NOT_FOUND. A commit now has the time of its decision, and an archive that is ahead of the log stops the
 shard. Then 5 of 4,000 failed: four with other bytes or positions, and one that neither elected a leader nor stopped.
 
+Three more seeds failed beyond the tolerance:
+
+| Symptom | Cause | Resolution |
+|---|---|---|
+| No leader and no stop | The replicas took their floor from a truncated log. Later replies showed a majority of lost logs, but only a probing replica reported that. | Every leaderless replica that has not caught up reports it. |
+| An exception for two leaders of term 1 | An append from before the disks were emptied arrived 820 ms late. | That replica stops with `DATA_LOST`, and the node's other shards continue. |
+| NOT_FOUND after ABORTED, in 1 of 6,000 | All logs were truncated 5 ms after a logged refusal. No log, archive or ledger had any trace of it. | No system can detect that. The simulation now rolls back only once a ledger has each shard's last group. |
+
 ## Evidence
 
 `RollbackEndToEndTest` runs the restored and the emptied case on real processes. `RollbackTest` scripts the

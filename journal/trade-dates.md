@@ -57,6 +57,10 @@ The simulation closes and drops dates during its faults.
 2. That fix waited for the watermark. 2 of 4,000 seeds failed, because an older open group holds the
    watermark back. FORGOTTEN now discards the lock too, and records no verdict that a peer could adopt.
 
+One limit of 1,000 dates bounded a shard's files, but any token could fill it and block the next day for every account.
+A quota for each token needs replicated state, and many tokens still fill it. Rejecting all distant dates rules out
+replays of history. So half of the limit is reserved for dates within 7 days of the leader's clock.
+
 The Spin models do not cover a drop.
 
 ## Cost

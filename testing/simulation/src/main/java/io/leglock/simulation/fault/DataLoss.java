@@ -75,7 +75,7 @@ public final class DataLoss {
         .getCoordinators()
         .forEach(isEmpty ? CoordinatorProcess::discardBackup : CoordinatorProcess::takeBackup);
     workload.sendRandomRequests();
-    liveness.awaitNewCommits(cluster.getShape().listShards());
+    awaitEvidence(cluster.getShape().listShards());
     recordLoss(isEmpty ? "loss_empty_coordinators" : "loss_old_coordinators");
     cluster.getCoordinators().forEach(faults::crashNode);
     cluster.getCoordinators().forEach(CoordinatorProcess::restoreBackup);
@@ -116,12 +116,19 @@ public final class DataLoss {
   private List<Integer> damageAllLogs() {
     int lane = shard % cluster.getShape().laneCount();
     List<Integer> shards = cluster.getShape().listShardsOfLane(lane);
-    liveness.awaitNewCommits(shards);
+    awaitEvidence(shards);
     recordLoss("loss_all_logs");
     cluster.getCoordinators().forEach(faults::crashNode);
     cluster.getCoordinators().forEach(node -> damage.damageLog(node, lane));
     cluster.getMessageInvariants().forgetLeaders();
     return shards;
+  }
+
+  /** A logged refusal reaches no venue, so only a later group can show that it was lost. */
+  private void awaitEvidence(List<Integer> shards) {
+    do {
+      liveness.awaitNewCommits(shards);
+    } while (!shards.stream().allMatch(cluster.getHistory()::isLastGroupInALedger));
   }
 
   /** Returns all replicas of the shard, of which none, some or all have stopped. */

@@ -1,5 +1,6 @@
 package io.leglock.simulation.invariant;
 
+import java.util.Comparator;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.Fill;
@@ -80,6 +81,15 @@ public final class History {
 
   public long countExecutedGroups() {
     return groupsById.values().stream().filter(group -> !group.executingVenues.isEmpty()).count();
+  }
+
+  /** Returns whether some ledger has the last group that {@code shard} is known to have begun. */
+  public boolean isLastGroupInALedger(int shard) {
+    return groupsByKey.entrySet().stream()
+        .filter(entry -> entry.getKey().shard() == shard)
+        .max(Comparator.comparingLong(entry -> entry.getKey().sequence()))
+        .filter(entry -> !entry.getValue().ledgerStates.isEmpty())
+        .isPresent();
   }
 
   /** Describes a begun group that has no outcome, or that is committed but not fully executed. */
