@@ -241,7 +241,7 @@ public final class LocalCluster implements AutoCloseable {
         timeout,
         () ->
             names.stream()
-                .filter(this::isRunning)
+                .filter(name -> !getProcess(name).hasExited())
                 .findFirst()
                 .map(name -> name + " still runs")
                 .orElse(null));

@@ -29,6 +29,7 @@ public final class ServerProcess {
   private final ClusterDirectory directory;
   private final ProcessConfig config;
   private @Nullable Process child;
+  private @Nullable ProcessHandle signalledHandle;
   private boolean exitExpected;
   private Duration earlierCpuTime = Duration.ZERO;
   private Duration currentCpuTime = Duration.ZERO;
@@ -105,12 +106,29 @@ public final class ServerProcess {
         .ifPresent(
             handle -> {
               exitExpected = true;
+              signalledHandle = handle;
               if (force) {
                 handle.destroyForcibly();
               } else {
                 handle.destroy();
               }
             });
+  }
+
+  /** An exiting process loses its command line before it releases its ports and file locks. */
+  synchronized boolean hasExited() {
+    return findHandle().isEmpty() && (signalledHandle == null || !hasLiveThread(signalledHandle));
+  }
+
+  /** {@link ProcessHandle#isAlive} also counts a zombie, which a container may never reap. */
+  private static boolean hasLiveThread(ProcessHandle handle) {
+    try {
+      return handle.isAlive()
+          && !Files.readAllLines(Path.of("/proc/" + handle.pid() + "/status"))
+              .containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   synchronized Optional<ProcessHandle> findHandle() {

@@ -1,6 +1,5 @@
 package io.leglock.simulation.invariant;
 
-import java.util.Comparator;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.Fill;
@@ -14,6 +13,7 @@ import io.leglock.simulation.runtime.Violation.Invariant;
 import io.leglock.storage.archive.ArchivedGroup;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
