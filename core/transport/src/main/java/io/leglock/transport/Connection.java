@@ -12,6 +12,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
@@ -60,6 +61,11 @@ final class Connection extends ByteToMessageDecoder {
     if (usage != null) {
       usage.setTokenName(tokenName);
     }
+  }
+
+  boolean isLocal() {
+    return !(channel.remoteAddress() instanceof InetSocketAddress remote)
+        || (!remote.isUnresolved() && remote.getAddress().isLoopbackAddress());
   }
 
   boolean isDialed() {

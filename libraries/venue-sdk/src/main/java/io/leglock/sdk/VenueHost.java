@@ -65,7 +65,7 @@ public final class VenueHost implements Server {
     FileLog ledger = context.openLog("ledger", host);
     if (options.tickNs() > 0) {
       host.setMaxInputDelay(options.tickNs());
-      host.setBatchEndTask(ledger.enableCallerSync());
+      host.setBatchEndTask(ledger.enableCallerSync(options.tickNs()));
     }
     FilteredEngine venue =
         host.start(

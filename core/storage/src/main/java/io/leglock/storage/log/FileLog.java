@@ -79,10 +79,13 @@ public final class FileLog extends SegmentedLog {
    * <p>This saves two thread wake-ups per sync. It is off by default because the actor's thread
    * then blocks. Use it for an actor that can answer nothing before its sync anyway; see
    * journal/wake-ups.md.
+   *
+   * @param tickNs the interval between the batches of the actor
    */
-  public LongSupplier enableCallerSync() {
+  public LongSupplier enableCallerSync(long tickNs) {
     maxCallerSyncBytes = MAX_CALLER_SYNC_BYTES;
-    return this::syncOnCaller;
+    SyncPacer pacer = new SyncPacer(tickNs, System.nanoTime());
+    return () -> syncOnCaller(pacer);
   }
 
   /** Waits until the flushed records are synced, and unlocks the directory. */
@@ -109,13 +112,18 @@ public final class FileLog extends SegmentedLog {
     }
   }
 
-  private long syncOnCaller() {
+  private long syncOnCaller(SyncPacer pacer) {
     if (!hasPendingSync() || !isCallerSyncDue) {
       return Long.MAX_VALUE;
     }
 
-    syncPendingWrites();
-    return 0;
+    long startNs = System.nanoTime();
+    long delayNs = pacer.getDelayNs(startNs);
+    if (delayNs == 0) {
+      syncPendingWrites();
+      pacer.recordSync(startNs, lastSyncDurationNs);
+    }
+    return delayNs;
   }
 
   private void runWriter() {

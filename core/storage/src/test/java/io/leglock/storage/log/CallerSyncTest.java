@@ -18,7 +18,7 @@ class CallerSyncTest {
     Semaphore wakeUps = new Semaphore(0);
     try (FileLog log = FileLog.open(directory, wakeUps::release)) {
       synchronized (log) {
-        LongSupplier callerSync = log.enableCallerSync();
+        LongSupplier callerSync = log.enableCallerSync(0);
         log.append(out -> out.writeRaw(new byte[100_000], 0, 100_000));
         log.flush();
         assertThat(callerSync.getAsLong()).isEqualTo(Long.MAX_VALUE);
@@ -33,7 +33,7 @@ class CallerSyncTest {
   void reportsAFailedWrite(@TempDir Path directory) throws Exception {
     DiskFaults faults = new DiskFaults();
     try (FileLog log = FileLog.open(directory, () -> {}, faults)) {
-      LongSupplier callerSync = log.enableCallerSync();
+      LongSupplier callerSync = log.enableCallerSync(0);
       faults.setWriteFailing(true);
       log.append(out -> out.writeInt(1));
       log.flush();
@@ -47,7 +47,7 @@ class CallerSyncTest {
     DiskFaults faults = new DiskFaults();
     Semaphore wakeUps = new Semaphore(0);
     try (FileLog log = FileLog.open(directory, wakeUps::release, faults)) {
-      LongSupplier callerSync = log.enableCallerSync();
+      LongSupplier callerSync = log.enableCallerSync(0);
       faults.setSyncDelay(Duration.ofMillis(30));
       log.append(out -> out.writeInt(1));
       log.flush();
