@@ -26,6 +26,12 @@ public interface Replica {
   /** Returns the leader's node index, or -1 if this replica knows none. */
   int getLeaderNode();
 
+  /**
+   * Returns whether this replica has caught up, and its leader is known to have led since this
+   * process started. {@link #getLeaderNode} can also name the dead sender of a delayed message.
+   */
+  boolean hasLiveLeader();
+
   /** Returns whether this replica leads, and {@code node} is a responsive, caught-up voter. */
   boolean canTransferLeadership(int node);
 

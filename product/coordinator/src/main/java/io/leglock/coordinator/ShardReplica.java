@@ -337,7 +337,7 @@ final class ShardReplica implements ReplicatedStateMachine {
 
   /** A current leader has either logged the venues' bounds or is itself past the cold start. */
   private void updateColdStart() {
-    if (isColdStart && replica != null && replica.getLeaderNode() >= 0) {
+    if (isColdStart && replica != null && replica.hasLiveLeader()) {
       isColdStart = state.getVenueBounds().getLastTerm() != replica.getStatus().term();
     }
   }

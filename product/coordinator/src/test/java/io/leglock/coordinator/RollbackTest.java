@@ -100,6 +100,22 @@ class RollbackTest {
   }
 
   @Test
+  void leaderFromBeforeTheRestartDoesNotEndColdStart() {
+    script.electLeader().commitLog();
+    byte[] snapshot = script.shard.takeSnapshot().data();
+    script = new ScriptedShard();
+    script.shard.installSnapshot(snapshot);
+    script.term = 1;
+    script.hasLiveLeader = false;
+    script.shard.runMaintenance(false);
+
+    script.hasLiveLeader = true;
+    electLeaderWithoutVenue2();
+
+    assertThat(readErrorCodes("absent")).containsExactly(ErrorCode.UNKNOWN);
+  }
+
+  @Test
   void undecidedGroupOfCopyIsNotAbortedIfItsVenueSawItFinish() {
     script.electLeader().submitGroup(createGroup(0, "undecided"));
     script.commitLog();

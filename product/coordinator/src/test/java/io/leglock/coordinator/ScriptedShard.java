@@ -62,6 +62,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   long unixTimeMs = PROVENANCE.decidedAtMs();
   int term;
   boolean hasResigned;
+  boolean hasLiveLeader = true;
   List<Integer> caughtUpNodes = List.of();
   boolean isFitToLead = true;
   final Health[] healthByNode = {Health.BEST, Health.BEST, Health.BEST};
@@ -208,6 +209,11 @@ final class ScriptedShard implements ReplicaHost, Replica {
   @Override
   public int getLeaderNode() {
     return term > 0 ? 0 : 1;
+  }
+
+  @Override
+  public boolean hasLiveLeader() {
+    return hasLiveLeader;
   }
 
   @Override

@@ -103,6 +103,13 @@ final class RaftReplica implements Replica {
   }
 
   @Override
+  public boolean hasLiveLeader() {
+    return core.getLeaderNode() >= 0
+        && probe.isRecovered()
+        && probe.hasLedSinceStart(core.getLeaderNode(), core.getTerm());
+  }
+
+  @Override
   public boolean canTransferLeadership(int node) {
     Leadership current = getLeadership();
     return current != null && current.canTransfer(node);

@@ -61,6 +61,13 @@ final class RestartProbe {
     return seenTerm;
   }
 
+  /** Returns whether {@code term} began after the probe, or {@code leader} replied as its leader. */
+  boolean hasLedSinceStart(int leader, int term) {
+    ProbeReply reply = replies.get(leader);
+    return term > seenTerm
+        || (reply != null && reply.leaderCommit() != null && reply.summary().term() == term);
+  }
+
   boolean permitsVote(VoteRequest request) {
     return floor != null
         && request.term() > seenTerm

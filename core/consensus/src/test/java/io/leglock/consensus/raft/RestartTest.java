@@ -2,9 +2,11 @@ package io.leglock.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.consensus.Health;
 import io.leglock.consensus.log.LogPosition;
 import io.leglock.consensus.log.LogSummary;
 import io.leglock.consensus.log.Membership;
+import io.leglock.consensus.raft.PeerMessage.Heartbeat;
 import io.leglock.consensus.raft.PeerMessage.ProbeReply;
 import io.leglock.consensus.raft.PeerMessage.VoteRequest;
 import java.util.List;
@@ -110,6 +112,43 @@ class RestartTest {
     nodes.subList(0, 2).forEach(node -> restartWithLostLog(cluster.getNode(node)));
     assertNoProgress(cluster);
     assertThat(cluster.getStatus(follower).waitReason()).contains("DATA_LOST");
+  }
+
+  @Test
+  void delayedHeartbeatOfADeadLeaderIsNoEvidenceOfALiveLeader() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    int leader = nodes.get(0);
+    SimulatedNode follower = cluster.getNode(nodes.get(1));
+    Heartbeat heartbeat = new Heartbeat(cluster.getStatus(leader).term(), LogPosition.ORIGIN, 1);
+    cluster.setLoadedShardCount(0);
+    cluster.runFor(200);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.setFilter((sender, receiver, message) -> message instanceof VoteRequest);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(500);
+
+    byte[] payload = new Envelope(0, 0, Health.BEST, heartbeat).encodePayload();
+    cluster.deliverPayload(leader, nodes.get(1), payload);
+    assertThat(follower.getMember(0).replica().getLeaderNode()).isEqualTo(leader);
+    assertThat(follower.getMember(0).replica().hasLiveLeader()).isFalse();
+
+    cluster.healPartition();
+    cluster.runFor(2000);
+    assertThat(cluster.getNodes()).allMatch(node -> node.getMember(0).replica().hasLiveLeader());
+  }
+
+  @Test
+  void restartedFollowerHasALiveLeaderWithoutAnElection() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    int follower = cluster.listNodesLeaderFirst().get(1);
+    int expectedTerm = cluster.getStatus(follower).term();
+    cluster.getNode(follower).kill();
+    cluster.getNode(follower).start();
+    cluster.awaitConvergence();
+
+    assertThat(cluster.getStatus(follower).term()).isEqualTo(expectedTerm);
+    assertThat(cluster.getNode(follower).getMember(0).replica().hasLiveLeader()).isTrue();
   }
 
   private static void restartWithLostLog(SimulatedNode node) {
