@@ -224,6 +224,14 @@ final class RaftCore {
     return true;
   }
 
+  /** Returns whether {@code append} has another entry at an index that is committed here. */
+  boolean contradictsCommit(Append append) {
+    return append.previous().index() < commitIndex
+        && append.entries().stream()
+            .map(Entry::getPosition)
+            .anyMatch(position -> position.index() <= commitIndex && !containsEntry(position));
+  }
+
   /** Commits up to the leader's {@code committed} entry, if the log has it. */
   void acceptCommit(LogPosition committed) {
     if (containsEntry(committed)) {

@@ -48,7 +48,7 @@ final class RaftReplica implements Replica {
   private boolean isStopped;
   private boolean isRemoved;
 
-  /** Describes two leaders of one term. The replica is then silent until its node restarts. */
+  /** Describes a leader that only a rollback allows. The replica is silent until a restart. */
   private @Nullable String leaderConflict;
 
   RaftReplica(
@@ -340,6 +340,10 @@ final class RaftReplica implements Replica {
         || (incomingSnapshot != null && incomingSnapshot.term() == append.term())) {
       return;
     }
+    if (core.contradictsCommit(append)) {
+      recordLeaderConflict(WaitReasons.describeLostCommit(node, append.term()));
+      return;
+    }
     boolean isAccepted = core.acceptEntries(append);
     long index = isAccepted ? append.getLastIndex() : findRetryIndex(append.previous());
     sender.send(node, new AppendReply(core.getTerm(), isAccepted, index, append.sequence()));
@@ -357,8 +361,7 @@ final class RaftReplica implements Replica {
   /** Follows {@code node}, or returns false if {@code term} has ended or has another leader. */
   private boolean followLeader(int node, int term) {
     if (core.hasOtherLeader(node, term)) {
-      leaderConflict = WaitReasons.describeTwoLeaders(core.getLeaderNode(), node, term);
-      core.becomeFollower(term);
+      recordLeaderConflict(WaitReasons.describeTwoLeaders(core.getLeaderNode(), node, term));
       return false;
     }
     if (!core.followLeader(node, term)) {
@@ -377,6 +380,11 @@ final class RaftReplica implements Replica {
       core.becomeFollower(term);
     }
     return term == core.getTerm() ? findLink(node) : null;
+  }
+
+  private void recordLeaderConflict(String description) {
+    leaderConflict = description;
+    core.becomeFollower(core.getTerm());
   }
 
   private void continueInstall(SnapshotTransfer transfer) {

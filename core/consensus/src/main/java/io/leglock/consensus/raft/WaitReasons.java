@@ -33,6 +33,11 @@ final class WaitReasons {
             term);
   }
 
+  static String describeLostCommit(int leader, int term) {
+    return "%s leads term %d without a committed entry, so a majority of the logs were restored or damaged"
+        .formatted(NameFormat.COORDINATOR.format(leader), term);
+  }
+
   static String describeNoLeader(Membership membership) {
     return "no leader; an election needs "
         + membership.getMajority()

@@ -53,6 +53,21 @@ class InvalidMessageTest {
     }
   }
 
+  @Test
+  void leaderWithoutACommittedEntryStopsTheReplicaWithAReason() {
+    cluster.setLoadedShardCount(0);
+    cluster.runFor(200);
+    ShardStatus status = cluster.getStatus(nodes.get(1));
+    LogPosition previous = new LogPosition(status.term(), status.appliedIndex() - 1);
+    Entry replacement = new Entry(status.term() + 1, status.appliedIndex(), null, null);
+    Append append = new Append(replacement.term(), previous, List.of(replacement), 0, 1);
+    deliverPayload(new Envelope(0, 0, Health.BEST, append).encodePayload());
+    cluster.runFor(2000);
+
+    assertThat(cluster.getStatus(nodes.get(1)).waitReason())
+        .contains("DATA_LOST", "leads term " + replacement.term() + " without a committed entry");
+  }
+
   private void deliverPayload(byte[] payload) {
     cluster.deliverPayload(nodes.get(0), nodes.get(1), payload);
   }
