@@ -70,6 +70,29 @@ Three more seeds failed beyond the tolerance:
 | No leader and no stop | The replicas took their floor from a truncated log. Later replies showed a majority of lost logs, but only a probing replica reported that. | Every leaderless replica that has not caught up reports it. |
 | An exception for two leaders of term 1 | An append from before the disks were emptied arrived 820 ms late. | That replica stops with `DATA_LOST`, and the node's other shards continue. |
 | NOT_FOUND after ABORTED, in 1 of 6,000 | All logs were truncated 5 ms after a logged refusal. No log, archive or ledger had any trace of it. | No system can detect that. The simulation now rolls back only once a ledger has each shard's last group. |
+## Damage that reaches the end of every log
+
+With no wait for a watermark, a run of 12,000 seeds that damage all logs had 13 failures, with three causes. None hung.
+
+| Seeds | Cause | Result |
+|---|---|---|
+| 3 | A delayed message of the dead leader ended a follower's cold start. As the next leader it set no bound, and answered NOT_FOUND for an executed group. | Fixed. A leader counts only if its term began after the restart probe, or it answered that probe as the leader. A higher term alone was rejected, since any follower's restart could then make the next failover a cold start. |
+| 1 | Truncated logs brought back an older membership, which elected a leader without a committed entry. Its append ended a follower's whole node. | Fixed. That replica stops with `DATA_LOST`. |
+| 9 | Every log lost its last entries, and a majority lost them without a trace. | Open. |
+
+Truncation, zeros over the last frames and deletion of the last segment all read as a torn write. In the nine, the
+crash also dropped the unsynced tail of the leader's archive, and no watermark had yet told a venue of the lost outcomes.
+So the shard logged them again in another order or with another abort reason, or forgot an abort that no venue knew of.
+The violation says that two replicas differ, which suggested a divergence. But it compares the new history with the lost
+one. In one seed a follower then found the divergence in its archive and stopped, while the others served. Run past the
+violation, none of the nine broke atomicity. These options were compared on paper.
+
+| Option | Result |
+|---|---|
+| Stop if a majority of the logs lack the closing empty frame | Stops after an ordinary power loss. |
+| Call a segment corrupt if it ends inside a frame and off a block boundary | Misses zeros and deletion. A recycled segment can have such a size, so a torn write could stop a sound shard. |
+| Store each log's synced length in a second file, periodically | Narrows the gap and cannot close it, because the lost entries are milliseconds old. |
+| Sync that length, the archive or a watermark before each reply | Closes the gap, and adds a sync to every outcome. |
 
 ## Evidence
 
