@@ -61,7 +61,9 @@ final class RestartProbe {
     return seenTerm;
   }
 
-  /** Returns whether {@code term} began after the probe, or {@code leader} replied as its leader. */
+  /**
+   * Returns whether {@code term} began after the probe, or {@code leader} replied as its leader.
+   */
   boolean hasLedSinceStart(int leader, int term) {
     ProbeReply reply = replies.get(leader);
     return term > seenTerm
