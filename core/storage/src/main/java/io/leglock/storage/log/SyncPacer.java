@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /** Spaces the syncs that an actor runs on its own thread, so that many logs can share a disk. */
 final class SyncPacer {
   /** The actor spends about one part in this many syncing. */
-  private static final int PACING_FACTOR = Integer.getInteger("x.pace", 0);
+  private static final int PACING_FACTOR = 4;
 
   private static final long MAX_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(8);
 
