@@ -172,3 +172,8 @@ of every server.
 
 After that outage the generator fell 21 s behind, with over two busy cores while the coordinator
 nodes were mostly idle. It was not profiled.
+
+## The first release's figures
+
+Commit `37e3894`, with write pacing, large heaps and JDK 25. The full tables, the 1,000-machine run, operations under
+load and the cost of TLS are in `docs/scaling.md` of commit `a92b405`.
