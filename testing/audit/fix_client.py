@@ -100,10 +100,10 @@ class FixClient:
         request = self._requests_by_list_id[list_id] = OpenRequest(loop.create_future())
         self._send_message(message_type, fields)
         sent_s = time.time()
-        timer = loop.call_later(REPLY_TIMEOUT_S, self._complete_request, list_id, Reply("NO_REPLY"))
-        reply = await request.reply
-        timer.cancel()
-        return replace(reply, sent_s=sent_s)
+        await asyncio.wait([request.reply], timeout=REPLY_TIMEOUT_S)
+        if not request.reply.done():
+            self._complete_request(list_id, Reply("NO_REPLY"))
+        return replace(request.reply.result(), sent_s=sent_s)
 
     def _send_logon(self, fields: Fields) -> None:
         self._send_message("A", fields)

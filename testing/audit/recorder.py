@@ -11,6 +11,7 @@ from collections.abc import Callable, Coroutine, Iterator
 from contextlib import closing, contextmanager, suppress
 from multiprocessing.synchronize import Barrier, Event
 from pathlib import Path
+from typing import TypeVar
 
 from controls import record_controls
 from deployment import Deployment, Process
@@ -19,6 +20,7 @@ from java_client import JavaDriver
 from records import FEED_INTERFACES, Outage, RecordWriter
 from workload import Workload
 
+Result = TypeVar("Result")
 PROBE_INTERVAL_S = 0.05
 PROBE_TIMEOUT_S = 0.4
 START_TIMEOUT_S = 60
@@ -104,11 +106,11 @@ async def record_workload(
     await driver.close()
 
 
-def run_coroutine(function: Callable[..., Coroutine[None, None, None]], *arguments: object) -> None:
+def run_coroutine(function: Callable[..., Coroutine[None, None, Result]], *arguments: object) -> Result:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     gc.set_threshold(100_000)
-    asyncio.run(function(*arguments))
+    return asyncio.run(function(*arguments))
 
 
 @contextmanager

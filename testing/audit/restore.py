@@ -12,6 +12,7 @@ from checks import check_atomicity, check_ledger, check_net_limit
 from deployment import Deployment, start_local_cluster
 from evidence import GroupEvidence, load_evidence
 from java_client import JavaDriver
+from recorder import run_coroutine
 from records import Json, RecordWriter, Reply
 from report import count_violations
 from workload import QUIESCENCE_DELAY_S, Workload
@@ -67,7 +68,8 @@ async def record_restore(deployment: Deployment, directory: Path, rate: float, s
     with closing(RecordWriter(directory / "history-0.jsonl")) as writer:
         with closing(Workload(deployment, driver, writer, seed)) as workload:
             procedure = asyncio.create_task(asyncio.to_thread(replace_disks_and_restore, deployment, directory, disk))
-            times, _ = await asyncio.gather(procedure, workload.offer_load(rate, procedure))
+            await workload.offer_load(rate, procedure)
+            times = procedure.result()
             for is_resubmission in (True, False):
                 await workload.request_all_groups(is_resubmission)
             await asyncio.sleep(QUIESCENCE_DELAY_S)
@@ -116,7 +118,7 @@ def generate_restore_mutants(group: GroupEvidence) -> Iterator[tuple[str, GroupE
 
 def audit_restore(home: Path, directory: Path, rate: float, seed: int, disk: str) -> Json:
     with start_local_cluster(home, directory / "cluster") as (deployment, _):
-        times = asyncio.run(record_restore(deployment, directory, rate, seed, disk))
+        times = run_coroutine(record_restore, deployment, directory, rate, seed, disk)
     (directory / "ledger.jsonl").write_text(deployment.run_command("ledger", "export"))
     groups, _ = load_evidence(directory)
     violations = count_violations(directory, groups, lambda group: set(check_restored_group(group, times)))
