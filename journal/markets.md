@@ -52,7 +52,7 @@ All ran on a machine with a load average of 40 to 100 on 32 cores, so their timi
 | Run | Result |
 |---|---|
 | `chaos.yaml --rate 1000 --duration 60 --seed 1`, a change every 10 s | 64,969 groups, no violation, 726 `NET_LIMIT_EXCEEDED`, 1,009 `NOT_TRADABLE` (suspensions included) |
-| Twice `--rate 500 --duration 75 --seed 2`, a change every 5 s, plus two empty disks and a restart of every node | **Both failed**, with no P1 violation: 23 `LATE_LOCK`, then 5 `LATE_LOCK` and 13 `RESUBMISSION_REFUSED`. Each example that was read lies in a restart of 14 to 16 s, of which the checker excuses 10. One venue took 14 s to open its ledger. CPU starvation is the likely cause, but no run on an idle machine has confirmed it. |
+| Twice `--rate 500 --duration 75 --seed 2`, a change every 5 s, plus two empty disks and a restart of every node | **Both failed**, with no P1 violation: 23 `LATE_LOCK`, then 5 `LATE_LOCK` and 13 `RESUBMISSION_REFUSED`. Each example that was read lies in a restart of 14 to 16 s, of which the checker excuses 10. One venue took 14 s to open its ledger. [Later runs](promise-audit.md#chaos-with-seed-2-and-no-spare-cpu) reproduce both by CPU starvation. |
 | At 300 groups/s, add 100,000 accounts and 100,000 instruments at each of 3 venues, then change the traded tick | 16 s per command, of which 4.2 s are lease waits. 40 groups were refused with `NOT_TRADABLE`. |
 
 Not measured: `peak.yaml` before and after, the cost of named groups at peak rate, and 40 venues of 100,000

@@ -233,3 +233,55 @@ with three defects (43,643 groups).
 | The feed withholds each shard's last outcome | 6 `feed.missing`, with 6 shards |
 | A queued group gets 10 s more to start | 11 start timeouts through Java; runs 12 to 15 have none |
 | The HTTP gateway subtracts no stall | 96 start timeouts over HTTP. That commit's own defect can explain some. |
+
+## Net limits, restrictions, retention and restore
+
+Until `6e3fd2f`, the audit tested limits, the kill switch and revocation only on an idle cluster, and `local` had no
+TLS. It now changes them throughout the faults, with trade dates and net limits, and follows the FIX drop copy. `restore`
+replaces the disks of all nodes under load. The runs below shared one 32-core virtual machine with other work, at load
+averages of 30 to 130. None had separate machines or a power loss, and no timing in them is a measurement.
+
+| Run | Commit | Groups | Result |
+|---|---|---|---|
+| `contract`, before the extension | `bab5d56` | | Passed 191 assertions |
+| `local` 1/4, `restore`, `contract` | A precursor of `441996e` | | All three crashed in the audit: TradeDate(75) was out of order in its FIX group, and `contract` used an absent date as text |
+| `contract` | The same | | Passed 217 assertions |
+| `local` 1/4, 400/s | The same | 61,424 | **1 `halt.group_started`**, from a wrong rule (below) |
+| `restore`, empty disks, 300/s | The same | 31,437 | Passed |
+| `local` 1/2 and 2/2, 400/s | `8c97f30` | 213,540 | Both passed |
+| `local` 1/11, seed 3, with the drop copy | `8c97f30` | 13,355 | **7,700 with other fills.** The audit counted an ExecID's leg from 0, and the gateway counts from 1. The manual now says so. |
+| `restore`, old disks, 300/s | `6e3fd2f` | 50,998 | Passed, but the one recorder stalled for up to 11 s. Its default rate is now 150/s. |
+
+### A refused retry is an abort
+
+The flagged group was submitted through Java under the kill switch, as its leader was killed. It came back ABORTED with
+`START_TIMEOUT`, and no venue heard of it. After an unanswered attempt a refusal cannot settle an ID, so the leader logs
+it as an outcome. The new rule had counted every outcome as a start. For halts and limits it now exempts `START_TIMEOUT`
+and `NOT_ADMITTED`. Any ledger line of such a group is still a violation, and a closed date has no exemption.
+
+### Seeded defects in `6e3fd2f`
+
+| Defect | Flagged groups |
+|---|---|
+| The net limit is off by 0.01, either way | 7 `net.limit_exceeded`, 25 `net.spurious_abort` |
+| The quantity limit skips legs after the third | 12 `limit.group_started` |
+| A process caches each token for ever | 93 `revocation.request_answered`, 68 `revocation.group_started` |
+| A shard accepts the previous `haltId` | None: the gateway's client compares the ID too |
+| The same, with that comparison removed | 262 `halt.group_started` |
+| `rebuild` omits one group of each shard | `restore` fails at `reconcile`, which names all 6 |
+
+No defect was seeded in retention or the drop copy. Their rules have only planted violations.
+
+### Chaos with seed 2 and no spare CPU
+
+[Two runs](markets.md) had failed with `LATE_LOCK` and `RESUBMISSION_REFUSED`. Their data was gone, so the first two runs
+here rebuild that scenario from its description: 500/s for 75 s, with two more empty disks and a restart of every node.
+
+| Run | Commit | CPU | First restart of V05 | Result | The same records with `--max-restart-ms 20000` |
+|---|---|---|---|---|---|
+| That scenario | `bab5d56` | 32 shared cores, load 35 | 4.1 s | Passed | |
+| That scenario | `bab5d56` | 6 of those cores | 14.1 s | **1 `LATE_LOCK`** | Passed |
+| `chaos`, 1,000/s, 300 s | `6e3fd2f` | 8 of them, load up to 125 | 14.9 s | **6 `LATE_LOCK`, 95 `RESUBMISSION_REFUSED`** | Passed |
+
+So each violation lies in a restart that outlasted the 10 s that the checker excuses. In the last run, V05 took about
+14 s to listen at all. The cause is a lack of CPU, which P3 excludes. The runs count as failures, and the 10 s are unchanged.
