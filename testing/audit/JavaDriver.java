@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 
 /**
  * Runs one LeglockClient call for each JSON line of stdin, and prints each result as a JSON line.
@@ -34,14 +35,19 @@ public class JavaDriver {
 
   public static void main(String[] arguments) throws IOException {
     var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    // A full pipe must not block the client's thread.
+    var outputExecutor = Executors.newSingleThreadExecutor();
     try (LeglockClient client = connectClient(MAPPER.readTree(input.readLine()))) {
       for (String line = input.readLine(); line != null; line = input.readLine()) {
         JsonNode request = MAPPER.readTree(line);
         startCall(client, request)
             .exceptionally(error -> Map.of("error", error.toString()))
             .thenApply(result -> Map.of("requestId", request.get("requestId"), "result", result))
-            .thenAccept(response -> System.out.println(MAPPER.valueToTree(response).toString()));
+            .thenApply(response -> MAPPER.valueToTree(response).toString())
+            .thenAcceptAsync(System.out::println, outputExecutor);
       }
+    } finally {
+      outputExecutor.shutdown();
     }
   }
 

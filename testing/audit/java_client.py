@@ -10,6 +10,8 @@ from deployment import Deployment
 from records import DEFAULT_START_TIMEOUT_MS, FeedPage, GroupKey, Json, Leg, Reply, parse_reply
 
 MAX_LINE_BYTES = 1 << 28
+# A feed page has up to about 2 MB, and the event loop reads the pipe once per iteration.
+PIPE_BYTES = 1 << 20
 CALL_TIMEOUT_S = 60
 
 
@@ -29,10 +31,10 @@ class JavaDriver:
         options = ["-XX:+UseSerialGC", "--enable-native-access=ALL-UNNAMED", "-cp", f"{deployment.home}/lib/*"]
         source = Path(__file__).with_name("JavaDriver.java")
         pipe = asyncio.subprocess.PIPE
-        driver = cls(
-            await asyncio.create_subprocess_exec(java, *options, source, stdin=pipe, stdout=pipe, limit=MAX_LINE_BYTES),
-            token,
+        process = await asyncio.create_subprocess_exec(
+            java, *options, source, stdin=pipe, stdout=pipe, limit=MAX_LINE_BYTES, pipesize=PIPE_BYTES
         )
+        driver = cls(process, token)
         seeds = [(node.host, node.port) for node in deployment.coordinators]
         ca_file = str(deployment.ca_file) if deployment.tls else None
         driver._write_line({"seeds": seeds, "token": token, "caFile": ca_file})
