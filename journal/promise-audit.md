@@ -285,3 +285,11 @@ here rebuild that scenario from its description: 500/s for 75 s, with two more e
 
 So each violation lies in a restart that outlasted the 10 s that the checker excuses. In the last run, V05 took about
 14 s to listen at all. The cause is a lack of CPU, which P3 excludes. The runs count as failures, and the 10 s are unchanged.
+
+### Runs of `81434f7`
+
+`chaos` with seed 1 (80 s), `restart-all`, `old-disk`, `old-disk-lagging-replica` and `empty-disk` passed, each at 1,000/s
+with 8 venues. Neither half of `local --seed 2` gave a verdict. One was stopped to free the machine. The other **failed**
+because Java calls took over 60 s. Its starved recorder took up to 7 s for an iteration of its event loop, each of which
+read at most 64 KiB from the Java driver, and the replies waited behind a feed page of 6,144 outcomes. The pipe now holds
+1 MiB, and the driver no longer prints on the client's thread. The 60 s limit is unchanged.
