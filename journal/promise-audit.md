@@ -293,3 +293,23 @@ with 8 venues. Neither half of `local --seed 2` gave a verdict. One was stopped 
 because Java calls took over 60 s. Its starved recorder took up to 7 s for an iteration of its event loop, each of which
 read at most 64 KiB from the Java driver, and the replies waited behind a feed page of 6,144 outcomes. The pipe now holds
 1 MiB, and the driver no longer prints on the client's thread. The 60 s limit is unchanged.
+
+### Runs of `a3a34d3`
+
+Each ran once, with TLS, two at a time under `nice -n 5`. After the first minute they shared 12 cores with each other and
+with other work. The scenarios had 8 venues and 1,000 groups/s.
+
+| Run | Groups | Load average at its end | Result |
+|---|---|---|---|
+| `local`, 21 faults, 400/s | 204,607 | | Passed, and caught all 57 planted violations |
+| `restore`, empty disks | 8,996 | | Passed, and caught all 5 |
+| `contract` | | 11 | Passed 217 assertions |
+| `chaos`, seed 1, 120 s | 125,299 | 64 | **55 `LATE_LOCK`**, with restarts of up to 21 s |
+| `chaos`, seed 2, 120 s | 124,705 | 83 | **3 `LATE_LOCK`, 110 `RESUBMISSION_REFUSED`**, with restarts of up to 24 s |
+| `crashes` | 74,801 | 78 | **2 `RESUBMISSION_REFUSED`**, with restarts of up to 17 s |
+| `old-disk`, `old-disk-lagging-replica`, `empty-disk`, `restart-all` | 47,557 each | 20 to 38 | All passed |
+
+`local` recorded 1,222,618 replies, 70 halts, 13 limits, 9 revocations and 11 dropped trade dates. Its longest lock with a
+quorum lasted 384 ms. The records of the three failures pass with `--max-restart-ms 20000`, like the starved runs above.
+They were not repeated on an idle machine, so this commit has no passing run of `chaos` or `crashes`. Nor did `local` run at
+its default of 800/s with TLS.
