@@ -74,7 +74,11 @@ one connection to each venue (`VenueSockets`).
 - **Spacing only the entries.** RESERVE and CONFIRM leave when an entry is applied, so this bounds the
   packets and spends no lease. It works only with one leader per connection, and went with three shards.
 - **The suspects were wrong.** The venue's fsync and its engine each took about 1 ms, even before sync
-  spacing was removed. That removal has no figure of its own.
+  spacing was removed.
+- **Removing sync spacing.** On one machine, whose 58 logs share a disk, p50 rose to 49 to 56 ms, against 37 to 41 for
+  the first release in alternating runs. With the spacing restored and shorter rounds on loopback, measured together,
+  it is 41 against 37 to 38, and p99 is 65 against 59 (two quiet pairs; a noisy one gave 56 against 42). The first
+  release ran on Unix sockets without TLS, but one machine is probably still a little slower than it was.
 - **Longer venue ticks** save packets, but 3 ms is as long as the fastest venues' whole delay. They stay at 2 ms.
 - **JDK 25, the parallel collector and a 2 GiB young generation:** 70% against 64%, within the noise.
 - **No deferral of contended RESERVEs:** 96.5% against 98.7%, with six times the lock conflicts, but also a
@@ -84,6 +88,22 @@ one connection to each venue (`VenueSockets`).
   They say nothing about lanes.
 
 Standby connections were not measured again, and remain.
+
+## Against the old transport
+
+On the fifteen hosts of [the final runs](../docs/performance.md), `ffc31e97` alternated with a build that had
+the stage timers but still the first release's Raft, admission and transport. That build ran for 20 s, and this one for 60.
+
+| | Committed | p50 ms | p99 ms |
+|---|---|---|---|
+| Before | 96.6, 76.5, 89.7% | 83, 79, 94 | 179, 234, 186 |
+| `ffc31e97` | 98.5, 99.1, 87.4% | 58, 58, 66 | 132, 111, 170 |
+
+So the code gained about 25 ms. Much of the commit ratio in the table of steps came from six coordinator machines and a
+fast hot venue.
+
+Five runs gave no result: two whose hosts did not all join, among them the one on 30 machines, two that lost
+a machine, and one that was stopped for a newer build. Three more failed or were stopped before their load began.
 
 ## What is left
 
