@@ -102,8 +102,8 @@ the stage timers but still the first release's Raft, admission and transport. Th
 So the code gained about 25 ms. Much of the commit ratio in the table of steps came from six coordinator machines and a
 fast hot venue.
 
-Five runs gave no result: two whose hosts did not all join, among them the one on 30 machines, two that lost
-a machine, and one that was stopped for a newer build. Three more failed or were stopped before their load began.
+Nine runs gave no result. One hung and was not diagnosed, and two more then found its port in use. The hosts of the
+30-machine run did not all join. Two runs lost a machine, and three were stopped early, among them `restart-all`.
 
 ## What is left
 

@@ -311,5 +311,6 @@ with other work. The scenarios had 8 venues and 1,000 groups/s.
 
 `local` recorded 1,222,618 replies, 70 halts, 13 limits, 9 revocations and 11 dropped trade dates. Its longest lock with a
 quorum lasted 384 ms. The records of the three failures pass with `--max-restart-ms 20000`, like the starved runs above.
-They were not repeated on an idle machine, so this commit has no passing run of `chaos` or `crashes`. Nor did `local` run at
-its default of 800/s with TLS.
+To test that explanation, each of the three ran once more, on `af4df50e`, together on an otherwise idle machine, with the same
+seeds, rate and limits. All three passed. Nothing was fixed in between, so a restart that lacks CPU still fails them.
+`local` did not run at its default of 800/s with TLS.
