@@ -87,6 +87,10 @@ one connection to each venue (`VenueSockets`).
 - **Six shards on two lanes, and twelve on four:** 46 and 50%, on machines that the probe had rejected.
   They say nothing about lanes.
 
+Three changes have no figure of their own. A busy simulated venue now ticks every 1 ms in place of 0.5, to send fewer
+packets. A message that cannot round down to a past tick passes that rounding to a later one, which keeps the mean
+delay. And a node has its venue thread even on two cores.
+
 Standby connections were not measured again, and remain.
 
 ## Against the old transport
