@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.leglock</groupId>
     <artifactId>leglock-parent</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <groupId>io.leglock.core</groupId>
   <artifactId>leglock-core</artifactId>

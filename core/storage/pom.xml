@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.leglock.core</groupId>
     <artifactId>leglock-core</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>leglock-storage</artifactId>
   <description>The write-ahead log and the outcome archive</description>

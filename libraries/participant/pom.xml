@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.leglock</groupId>
     <artifactId>leglock-libraries</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>leglock-participant</artifactId>
   <description>The venue side of the commit protocol, and its ledger</description>

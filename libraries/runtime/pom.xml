@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.leglock</groupId>
     <artifactId>leglock-libraries</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>leglock-runtime</artifactId>
   <description>What coordinator and venue processes share: config, data directory and monitoring</description>

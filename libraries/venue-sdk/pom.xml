@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.leglock</groupId>
     <artifactId>leglock-libraries</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>leglock-venue-sdk</artifactId>
   <description>Runs a venue: sessions, throttle, TLS, ledger, recovery, health and metrics</description>

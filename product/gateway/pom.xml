@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.leglock.product</groupId>
     <artifactId>leglock-product</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>leglock-gateway</artifactId>
   <description>HTTP and FIX interfaces over the Java client</description>

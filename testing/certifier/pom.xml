@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.leglock.testing</groupId>
     <artifactId>leglock-testing</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>leglock-certifier</artifactId>
   <description>Drives a venue through the protocol rules on the wire</description>

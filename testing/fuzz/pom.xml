@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.leglock.testing</groupId>
     <artifactId>leglock-testing</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>leglock-fuzz</artifactId>
   <description>Fixed byte fixtures and Jazzer fuzz targets for the wire and disk formats</description>

@@ -48,7 +48,7 @@ class MisbehavingPeerTest {
     RecordingActor venue = hosts.startNode(V00);
     Map<String, Encodable> handshakesByError =
         Map.of(
-            "wire version is 1: expected 4", out -> out.writeInt(1),
+            "wire version is 1: expected 5", out -> out.writeInt(1),
             "clusterId is \"other\"", new Handshake("other", C0),
             "address is V07", new Handshake(TestHosts.CLUSTER_ID, Address.ofVenue(7)),
             "address is C0/1", new Handshake(TestHosts.CLUSTER_ID, Address.ofCoordinator(0, 1)),
