@@ -32,6 +32,14 @@ public interface Replica {
    */
   boolean hasLiveLeader();
 
+  /**
+   * Returns whether another voter reported {@link ReplicatedStateMachine#isPastColdStart} in its
+   * last reply to this process's probe.
+   */
+  default boolean hasContinuousVoter() {
+    return false;
+  }
+
   /** Returns whether this replica leads, and {@code node} is a responsive, caught-up voter. */
   boolean canTransferLeadership(int node);
 

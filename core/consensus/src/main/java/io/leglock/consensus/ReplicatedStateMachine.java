@@ -34,6 +34,11 @@ public interface ReplicatedStateMachine {
    */
   boolean hasJoined();
 
+  /** Returns whether this machine has finished its checks after a cold start. Probes report it. */
+  default boolean isPastColdStart() {
+    return false;
+  }
+
   /**
    * While this is false the replica steps down and does not campaign. It still votes and applies.
    */

@@ -17,6 +17,11 @@ public record LogSummary(int term, LogPosition position, Membership committed, M
   public static final LogSummary EMPTY =
       new LogSummary(0, LogPosition.ORIGIN, Membership.NONE, Membership.NONE);
 
+  /** Returns whether {@code node} votes in the committed or the effective membership. */
+  public boolean hasVoter(int node) {
+    return committed.voters().contains(node) || effective.voters().contains(node);
+  }
+
   /**
    * Advances this summary to {@code tombstone}, the one from an earlier removal, if that is later.
    */

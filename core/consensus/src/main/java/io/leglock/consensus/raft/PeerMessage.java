@@ -121,6 +121,7 @@ sealed interface PeerMessage extends Encodable {
       LogSummary summary,
       boolean isRecovered,
       boolean isLogLost,
+      boolean isPastColdStart,
       @Nullable LogPosition leaderCommit,
       LogPosition storedCommit)
       implements PeerMessage {
@@ -129,6 +130,7 @@ sealed interface PeerMessage extends Encodable {
       out.writeEnum(Type.PROBE_REPLY).writeFixedLong(nonce).write(summary);
       out.writeBoolean(isRecovered)
           .writeBoolean(isLogLost)
+          .writeBoolean(isPastColdStart)
           .writeNullable(leaderCommit)
           .write(storedCommit);
     }
@@ -157,6 +159,7 @@ sealed interface PeerMessage extends Encodable {
           new ProbeReply(
               in.readFixedLong(),
               LogSummary.decode(in),
+              in.readBoolean(),
               in.readBoolean(),
               in.readBoolean(),
               in.readNullable(LogPosition::decode),

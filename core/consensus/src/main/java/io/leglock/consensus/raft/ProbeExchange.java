@@ -55,7 +55,7 @@ final class ProbeExchange {
     }
   }
 
-  void answerProbe(int node, Probe request) {
+  void answerProbe(int node, Probe request, boolean isPastColdStart) {
     LogPosition leaderCommit = core.isLeader() ? entries.getPosition(core.getCommitIndex()) : null;
     sender.send(
         node,
@@ -64,6 +64,7 @@ final class ProbeExchange {
             summarizeLog(),
             probe.isRecovered(),
             probe.isLogLost(),
+            isPastColdStart,
             leaderCommit,
             LogPosition.ORIGIN));
   }

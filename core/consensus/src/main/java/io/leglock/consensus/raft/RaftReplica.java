@@ -34,6 +34,7 @@ final class RaftReplica implements Replica {
   private final int shard;
   private final ShardLog log;
   private final EntryBuffer entries;
+  private final ReplicatedStateMachine machine;
   private final Applier applier;
   private final ReplyFence fence;
   private final ReplicaHealth health;
@@ -61,6 +62,7 @@ final class RaftReplica implements Replica {
     this.context = context;
     this.shard = shard;
     this.log = log;
+    this.machine = machine;
     desiredNodes = validateNodes(shard, placement.nodes());
     entries = new EntryBuffer(stored.getBase());
 
@@ -107,6 +109,11 @@ final class RaftReplica implements Replica {
     return core.getLeaderNode() >= 0
         && probe.isRecovered()
         && probe.hasLedSinceStart(core.getLeaderNode(), core.getTerm());
+  }
+
+  @Override
+  public boolean hasContinuousVoter() {
+    return probe.hasContinuousVoter(exchange.summarizeLog());
   }
 
   @Override
@@ -205,7 +212,7 @@ final class RaftReplica implements Replica {
     }
     sender.setRequestChallenge(envelope.challenge());
     if (envelope.message() instanceof Probe request) {
-      exchange.answerProbe(node, request);
+      exchange.answerProbe(node, request, machine.isPastColdStart());
     } else if (envelope.message() instanceof ProbeReply reply) {
       onProbeReply(node, reply);
     } else if (probe.isProbing()) {

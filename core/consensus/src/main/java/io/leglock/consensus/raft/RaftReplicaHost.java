@@ -206,6 +206,7 @@ public final class RaftReplicaHost implements ReplicaHost {
                   openingSummary,
                   false,
                   isLogLost,
+                  false,
                   null,
                   stored.getCommitPosition()))
           .send(context, shard, node);
@@ -215,7 +216,7 @@ public final class RaftReplicaHost implements ReplicaHost {
               0,
               0,
               Health.UNFIT,
-              new ProbeReply(probe.nonce(), summary, false, false, null, LogPosition.ORIGIN))
+              new ProbeReply(probe.nonce(), summary, false, false, false, null, LogPosition.ORIGIN))
           .send(context, shard, node);
     }
   }

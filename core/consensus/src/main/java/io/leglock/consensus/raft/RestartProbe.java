@@ -70,6 +70,12 @@ final class RestartProbe {
         || (reply != null && reply.leaderCommit() != null && reply.summary().term() == term);
   }
 
+  boolean hasContinuousVoter(LogSummary own) {
+    LogSummary latest = findLatest(own);
+    return replies.entrySet().stream()
+        .anyMatch(reply -> reply.getValue().isPastColdStart() && latest.hasVoter(reply.getKey()));
+  }
+
   boolean permitsVote(VoteRequest request) {
     return floor != null
         && request.term() > seenTerm
@@ -117,10 +123,7 @@ final class RestartProbe {
         seenTerm = Math.max(seenTerm, summary.term());
       }
       // A learner counts in no quorum and cannot be elected, so nobody may have to reach its log.
-      boolean isVoter =
-          latest.committed().voters().contains(reply.getKey())
-              || latest.effective().voters().contains(reply.getKey());
-      if (isVoter && highest.isBefore(summary.position())) {
+      if (latest.hasVoter(reply.getKey()) && highest.isBefore(summary.position())) {
         highest = summary.position();
       }
     }

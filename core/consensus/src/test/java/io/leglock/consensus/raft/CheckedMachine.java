@@ -19,6 +19,7 @@ final class CheckedMachine implements ReplicatedStateMachine {
   private int readCount;
   private int preparingCount = -1;
   private long preparedNs;
+  private boolean isPastColdStart;
 
   /** {@code durableCounts} models the files that a snapshot refers to, by shard. */
   CheckedMachine(SimulatedCluster cluster, int shard, int[] durableCounts) {
@@ -38,6 +39,10 @@ final class CheckedMachine implements ReplicatedStateMachine {
 
   int getReadCount() {
     return readCount;
+  }
+
+  void finishColdStart() {
+    isPastColdStart = true;
   }
 
   boolean proposeEntry(Replica replica, int paddingBytes) {
@@ -102,6 +107,11 @@ final class CheckedMachine implements ReplicatedStateMachine {
   @Override
   public boolean hasJoined() {
     return durableCounts[shard] > 0;
+  }
+
+  @Override
+  public boolean isPastColdStart() {
+    return isPastColdStart;
   }
 
   @Override

@@ -151,6 +151,22 @@ class RestartTest {
     assertThat(cluster.getNode(follower).getMember(0).replica().hasLiveLeader()).isTrue();
   }
 
+  @Test
+  void replicaFindsAContinuousVoterOnlyIfOneKeptRunning() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    cluster.getNode(1).getMember(0).machine().finishColdStart();
+    cluster.getNode(0).kill();
+    cluster.getNode(0).start();
+    cluster.awaitConvergence();
+    assertThat(cluster.getNode(0).getMember(0).replica().hasContinuousVoter()).isTrue();
+
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.startAll();
+    cluster.awaitConvergence();
+    assertThat(cluster.getNodes())
+        .noneMatch(node -> node.getMember(0).replica().hasContinuousVoter());
+  }
+
   private static void restartWithLostLog(SimulatedNode node) {
     node.kill();
     node.eraseDisk();
@@ -236,6 +252,7 @@ class RestartTest {
             new LogSummary(7, position, members, members),
             true,
             false,
+            false,
             null,
             LogPosition.ORIGIN));
     probe.addReply(
@@ -244,6 +261,7 @@ class RestartTest {
             1,
             new LogSummary(6, position, members, members),
             true,
+            false,
             false,
             null,
             LogPosition.ORIGIN));
