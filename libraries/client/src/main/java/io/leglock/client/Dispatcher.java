@@ -208,7 +208,7 @@ final class Dispatcher {
   }
 
   private void onRedirect(NodeLink sender, Request request, Redirect redirect, long nowNs) {
-    if (!request.recordAnswer(redirect.requestId(), true)) {
+    if (!request.recordAnswer(redirect.requestId(), !redirect.hasOutcome())) {
       return;
     }
     request.pinnedNode = ClientActor.ANY_NODE;
@@ -231,7 +231,7 @@ final class Dispatcher {
     if (!request.recordAnswer(rejection.requestId(), code != ErrorCode.UNKNOWN)) {
       // A group that waited for its whole timeout can be refused between two attempts.
       if (code.isRefusal() && nowNs >= request.getDeadlineNs()) {
-        failRequest(request, code, rejection.detail(), nowNs);
+        rejectRequest(request, rejection, nowNs);
       }
       return;
     }
@@ -247,8 +247,13 @@ final class Dispatcher {
       links.probeLink(sender);
       scheduleRetry(request, nowNs);
     } else {
-      failRequest(request, code, rejection.detail(), nowNs);
+      rejectRequest(request, rejection, nowNs);
     }
+  }
+
+  private void rejectRequest(Request request, Rejection rejection, long nowNs) {
+    request.isLookedUp = rejection.lookedUp() && !request.mayHaveStarted();
+    failRequest(request, rejection.code(), rejection.detail(), nowNs);
   }
 
   private void onTimer(Request request, long nowNs) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param detail explains {@code errorCode}, and is otherwise empty
  * @param replayed whether {@code outcome} is that of an earlier submission, so that this one placed
  *     no order. The client's own retries are one submission, and a status read is none.
+ * @param lookedUp whether the shard's leader, with a quorum, found that the group of a refused or
+ *     rejected submission had not begun. If not, an earlier submission of the ID may have traded.
  */
 public record GroupResult(
     GroupId id,
@@ -23,18 +25,30 @@ public record GroupResult(
     @Nullable Outcome outcome,
     @Nullable ErrorCode errorCode,
     String detail,
-    boolean replayed) {
+    boolean replayed,
+    boolean lookedUp) {
 
   static GroupResult ofKnownGroup(Group group, @Nullable Outcome outcome, boolean replayed) {
     GroupStatus status = GroupStatus.PENDING;
     if (outcome != null) {
       status = outcome.isCommitted() ? GroupStatus.COMMITTED : GroupStatus.ABORTED;
     }
-    return new GroupResult(group.id(), status, group, outcome, null, "", replayed);
+    return new GroupResult(group.id(), status, group, outcome, null, "", replayed, false);
   }
 
   public static GroupResult ofError(
       GroupId id, @Nullable Group group, ErrorCode code, String detail) {
-    return new GroupResult(id, GroupStatus.ofError(code), group, null, code, detail, false);
+    return ofError(id, group, code, detail, /* lookedUp= */ false);
+  }
+
+  static GroupResult ofError(
+      GroupId id, @Nullable Group group, ErrorCode code, String detail, boolean lookedUp) {
+    return new GroupResult(
+        id, GroupStatus.ofError(code), group, null, code, detail, false, lookedUp);
+  }
+
+  /** Returns whether this is a refusal that says nothing about earlier submissions of the ID. */
+  public boolean isRefusedWithoutLookup() {
+    return status == GroupStatus.REFUSED && !lookedUp;
   }
 }

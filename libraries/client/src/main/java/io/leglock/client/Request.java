@@ -29,6 +29,9 @@ abstract class Request {
   /** The detail of the last rejection that was retried, which explains a later timeout. */
   @Nullable String lastRejectionDetail;
 
+  /** Whether the rejection that ends this request came from a leader that looked its ID up. */
+  boolean isLookedUp;
+
   /** When this request next needs attention. Only {@link RequestTable} changes it. */
   long timerNs;
 

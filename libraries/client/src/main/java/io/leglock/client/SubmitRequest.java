@@ -80,7 +80,7 @@ final class SubmitRequest extends Request {
 
   @Override
   void reportError(ErrorCode code, String detail, long nowNs) {
-    callback.onResult(GroupResult.ofError(group.id(), group, code, detail), nowNs);
+    callback.onResult(GroupResult.ofError(group.id(), group, code, detail, isLookedUp), nowNs);
   }
 
   @Override

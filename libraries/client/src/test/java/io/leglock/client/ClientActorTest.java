@@ -11,6 +11,8 @@ import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.LeaderNotice;
+import io.leglock.protocol.message.client.Redirect;
+import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.StatusReply;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
@@ -41,8 +43,29 @@ class ClientActorTest {
                 ClientFixture.createOutcome(retry),
                 null,
                 "",
+                false,
                 false));
     assertThat(submitAndWait().node()).isEqualTo(2);
+  }
+
+  @Test
+  void reportsWhetherALeaderLookedUpARefusedId() {
+    fixture.answerAttempt(submitAndWait(), id -> new Rejection(id, ErrorCode.HALTED, "", true));
+    fixture.rejectAttempt(submitAndWait(), ErrorCode.HALTED);
+    fixture.results.forEach(result -> assertThat(result.status()).isEqualTo(GroupStatus.REFUSED));
+    assertThat(fixture.results).extracting(GroupResult::lookedUp).containsExactly(true, false);
+  }
+
+  @Test
+  void neverRefusesAnIdWhoseOutcomeANodeWithoutAQuorumHas() {
+    fixture.answerAttempt(submitAndWait(), id -> new Redirect(id, 0, -1, true));
+    for (int elapsedMs = 0; fixture.results.isEmpty() && elapsedMs < 60_000; elapsedMs++) {
+      fixture.advanceTime(1);
+      while (!fixture.attempts.isEmpty()) {
+        fixture.redirectAttempt(fixture.attempts.remove(), -1);
+      }
+    }
+    assertThat(fixture.listStatuses()).containsExactly(GroupStatus.UNKNOWN);
   }
 
   @Test

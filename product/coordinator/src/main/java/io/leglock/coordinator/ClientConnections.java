@@ -62,7 +62,9 @@ final class ClientConnections {
         requester.sendError(ErrorCode.INVALID, Objects.requireNonNull(e.getMessage()));
       } catch (CorruptLogException e) {
         // The archive has recorded the damage. Another replica answers while it is repaired.
-        requester.sendReply(new Redirect(requester.requestId(), getReadShard(request), -1));
+        boolean hasOutcome = request instanceof Submit submit && hasOutcome(submit.group().id());
+        requester.sendReply(
+            new Redirect(requester.requestId(), getReadShard(request), -1, hasOutcome));
       }
     }
   }
@@ -74,7 +76,7 @@ final class ClientConnections {
     }
     GroupId id =
         request instanceof Submit submit ? submit.group().id() : ((StatusQuery) request).id();
-    return id.computeShard(lane.topology.shards().size());
+    return computeShard(id);
   }
 
   void removeClient(Address client) {
@@ -128,13 +130,12 @@ final class ClientConnections {
   private void routeRequest(Requester requester, Grant grant, ClientRequest request) {
     Catalog catalog = lane.topology.catalog();
     if (request instanceof Submit submit) {
-      // Expired markets may lack a new name. The client is then redirected.
-      if (!isPolicyExpired()) {
-        catalog.validateGroup(submit.group());
-        lane.policy.markets().validateDefinitions(submit.group());
-      } else {
-        LeaderMetrics.countNoQuorum(lane.getMetrics());
+      if (isPolicyExpired()) {
+        redirectSubmission(requester, grant, submit.group().id());
+        return;
       }
+      catalog.validateGroup(submit.group());
+      lane.policy.markets().validateDefinitions(submit.group());
       ShardReplica shard = findShardOrReply(requester, grant, submit.group().id());
       if (shard != null) {
         submitGroup(shard, requester, grant, submit);
@@ -186,6 +187,22 @@ final class ClientConnections {
     }
   }
 
+  /** An expired policy may list a revoked token, so the reply holds no outcome. */
+  private void redirectSubmission(Requester requester, Grant grant, GroupId id) {
+    LeaderMetrics.countNoQuorum(lane.getMetrics());
+    boolean hasOutcome = grant.allowsAccount(id.account()) && hasOutcome(id);
+    requester.sendReply(new Redirect(requester.requestId(), computeShard(id), -1, hasOutcome));
+  }
+
+  boolean hasOutcome(GroupId id) {
+    ShardReplica shard = shards.get(computeShard(id));
+    return shard != null && shard.hasOutcome(id);
+  }
+
+  private int computeShard(GroupId id) {
+    return id.computeShard(lane.topology.shards().size());
+  }
+
   /** A gateway's token is an admin token, and names the token of the gateway's caller. */
   private static void submitGroup(
       ShardReplica shard, Requester requester, Grant grant, Submit submit) {
@@ -232,7 +249,7 @@ final class ClientConnections {
               + lane.policy.markets().formatAccount(id.account()));
       return null;
     }
-    return findShardOrReply(requester, id.computeShard(lane.topology.shards().size()));
+    return findShardOrReply(requester, computeShard(id));
   }
 
   private @Nullable ShardReplica findReplicaOrRedirect(Requester requester, int index) {

@@ -9,6 +9,7 @@ import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ClientRequest;
@@ -89,6 +90,11 @@ public final class CoordinatorLane implements Actor {
   /** While it is set, leaders defer planned handovers to this lane. Any thread may call this. */
   public void setWarmingUp(boolean isWarmingUp) {
     this.isWarmingUp = isWarmingUp;
+  }
+
+  /** Returns whether a replica on this lane stores an outcome of {@code id}. */
+  public boolean hasOutcome(GroupId id) {
+    return clients.hasOutcome(id);
   }
 
   /** Returns a recent count of the hosted replicas' outcomes. Any thread may call this. */

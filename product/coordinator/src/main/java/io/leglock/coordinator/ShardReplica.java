@@ -34,6 +34,7 @@ import io.leglock.protocol.message.replica.RatePermitReply;
 import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.replica.Relay;
 import io.leglock.storage.archive.ShardArchive;
+import io.leglock.storage.log.CorruptLogException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -135,11 +136,13 @@ final class ShardReplica implements ReplicatedStateMachine {
 
   void submitGroup(Requester requester, Submit submit) {
     FinalGroup archived = findArchived(submit.group().id());
-    if (archived == null) {
-      ShardLeader localLeader = getLeaderOrRedirect(requester);
-      if (localLeader != null) {
-        localLeader.submitGroup(requester, submit);
-      } else if (getRemoteLeaderNode() < 0) {
+    if (archived == null && leader != null) {
+      leader.submitGroup(requester, submit);
+    } else if (archived == null) {
+      boolean hasOutcome = !caughtUp && hasOutcome(submit.group().id());
+      requester.sendReply(
+          new Redirect(requester.requestId(), index, getRemoteLeaderNode(), hasOutcome));
+      if (getRemoteLeaderNode() < 0) {
         // The client retries, and reports NO_QUORUM at its timeout.
         LeaderMetrics.countNoQuorum(lane.getMetrics());
       }
@@ -207,6 +210,15 @@ final class ShardReplica implements ReplicatedStateMachine {
           .onRequest(requester, request);
     } else {
       requester.sendReply(new Redirect(requester.requestId(), index, getRemoteLeaderNode()));
+    }
+  }
+
+  /** Searches the archive even before this replica has caught up. A damaged record counts. */
+  boolean hasOutcome(GroupId id) {
+    try {
+      return replica != null && archive.find(id) != null;
+    } catch (CorruptLogException e) {
+      return true;
     }
   }
 

@@ -134,16 +134,18 @@ class AdmissionTest {
     for (int account = 1; account <= 4; account++) {
       script.submitGroup(createGroup(account, "a"));
     }
-    assertThat(script.takeMessages(CLIENT))
+    assertThat(script.takeConfirmedReplies())
         .containsExactly(
             new Rejection(
                 1,
                 ErrorCode.LIMIT_EXCEEDED,
-                "legs[1].quantity 20 exceeds the account's limit of 19"),
+                "legs[1].quantity 20 exceeds the account's limit of 19",
+                true),
             new Rejection(
                 1,
                 ErrorCode.LIMIT_EXCEEDED,
-                "notional 2997.50 exceeds the account's limit of 2997.49 USD"));
+                "notional 2997.50 exceeds the account's limit of 2997.49 USD",
+                true));
 
     script.submitGroup(createGroup(3, "b"));
     script.submitGroup(createGroup(3, "c"));

@@ -43,6 +43,12 @@ class PolicyExpiryTest {
     script.lane.policyExpiryNs = script.lane.nowNs + 1;
     submitGroup(script, clients, 1);
     assertThat(script.takeVenueMessages(0)).hasExactlyElementsOfTypes(Reserve.class);
+
+    script.electLeader().commitLog();
+    script.discardMessages();
+    script.lane.policyExpiryNs = script.lane.nowNs;
+    submitGroup(script, clients, 1);
+    assertThat(script.takeMessages(CLIENT)).containsExactly(new Redirect(1, 0, -1, true));
   }
 
   private static void submitGroup(ScriptedShard script, ClientConnections clients, int account) {

@@ -165,6 +165,10 @@ final class ScriptedShard implements ReplicaHost, Replica {
     for (shard.poll(); !proposedEntries.isEmpty(); shard.poll()) {
       shard.apply(proposedEntries.remove());
     }
+    confirmLeadership();
+  }
+
+  private void confirmLeadership() {
     while (!pendingReads.isEmpty()) {
       pendingReads.remove().run();
     }
@@ -178,11 +182,18 @@ final class ScriptedShard implements ReplicaHost, Replica {
     return takeMessages(Address.ofVenue(venue));
   }
 
+  /** Lets a quorum confirm the leadership, which refusals wait for, and commits no entry. */
+  List<Message> takeConfirmedReplies() {
+    confirmLeadership();
+    return takeMessages(CLIENT);
+  }
+
   List<ErrorCode> takeErrorCodes() {
-    return takeMessages(CLIENT).stream().map(reply -> ((Rejection) reply).code()).toList();
+    return takeConfirmedReplies().stream().map(reply -> ((Rejection) reply).code()).toList();
   }
 
   void discardMessages() {
+    confirmLeadership();
     messagesByReceiver.clear();
   }
 

@@ -83,6 +83,11 @@ final class BulkSubmitter {
           "%d of %d groups were submitted before, and placed NO NEW ORDER: their stored outcomes are marked \"replayed\".%n",
           printer.getReplayedCount(), sentCount);
     }
+    if (printer.getRefusedWithoutLookupCount() > 0) {
+      System.err.printf(
+          "%d of %d groups were refused before a leader looked their IDs up, so an earlier submission MAY HAVE TRADED. Repeat the command: no ID trades twice.%n",
+          printer.getRefusedWithoutLookupCount(), sentCount);
+    }
     if (stopped) {
       System.err.println(
           "An UNKNOWN group may have traded. Repeat the command: no ID trades twice.");

@@ -26,6 +26,7 @@ final class ResultPrinter {
   private final LeglockClient client;
   private Markets markets;
   private long replayedCount;
+  private long refusedWithoutLookupCount;
 
   ResultPrinter(LeglockClient client) throws IOException {
     // Unlike System.out, this stream reports a closed pipe or a full disk.
@@ -51,6 +52,10 @@ final class ResultPrinter {
     out.writeStringField("status", result.status().name());
     out.writeStringField("reason", result.detail());
     out.writeStringField("reasonCode", result.errorCode().name());
+    if (result.status() == GroupStatus.REFUSED) {
+      out.writeBooleanField("lookedUp", result.lookedUp());
+      refusedWithoutLookupCount += result.lookedUp() ? 0 : 1;
+    }
     out.writeEndObject();
     out.writeRaw('\n');
   }
@@ -89,13 +94,18 @@ final class ResultPrinter {
     return replayedCount;
   }
 
+  long getRefusedWithoutLookupCount() {
+    return refusedWithoutLookupCount;
+  }
+
   int getExitCode() {
     return countsByStatus.keySet().stream()
         .mapToInt(
             status ->
                 switch (status) {
                   case COMMITTED -> 0;
-                  case ABORTED, REFUSED, NOT_FOUND -> 1;
+                  case ABORTED, NOT_FOUND -> 1;
+                  case REFUSED -> refusedWithoutLookupCount == 0 ? 1 : 3;
                   case REJECTED -> 2;
                   case PENDING, UNKNOWN -> 3;
                 })

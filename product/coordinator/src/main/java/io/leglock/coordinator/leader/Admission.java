@@ -42,6 +42,7 @@ final class Admission {
   private final LeaderMetrics metrics;
   private final RatePermits ratePermits;
   private final RollbackDetector rollbackDetector;
+  private final RefusalSender refusalSender;
   private final FloodDetector floodDetector = new FloodDetector();
   private final StartScheduler scheduler;
   private boolean suspended;
@@ -67,6 +68,7 @@ final class Admission {
     this.metrics = metrics;
     this.ratePermits = ratePermits;
     this.rollbackDetector = rollbackDetector;
+    this.refusalSender = new RefusalSender(context);
   }
 
   void submitGroup(Requester requester, Submit submit) {
@@ -94,7 +96,7 @@ final class Admission {
       requester.sendConflict(known.group.id());
     } else {
       String detail = "id \"" + known.group.id().text() + "\" is being started with different legs";
-      refuseRequest(requester, new Refusal(ErrorCode.OVERLOADED, detail));
+      refuseRequest(requester, known.group, new Refusal(ErrorCode.OVERLOADED, detail));
     }
   }
 
@@ -136,7 +138,7 @@ final class Admission {
       refusal = scheduler.requestEntry(queue);
     }
     if (refusal != null && !submit.needsOutcome()) {
-      refuseRequest(requester, refusal);
+      refuseRequest(requester, submit.group(), refusal);
       return;
     }
     Attempt attempt = new Attempt(submit.group(), venueLinks);
@@ -194,7 +196,7 @@ final class Admission {
   private void refuseAttempt(Attempt attempt, Refusal refusal) {
     boolean canLog =
         attempts.size() <= ShardState.MAX_OPEN_GROUPS
-            && rollbackDetector.hasVerifiedVenue(attempt)
+            && rollbackDetector.hasVerifiedVenue(attempt.group)
             && tradeDates.findRefusal(attempt.group.id()) == null
             && lane.hasDiskSpace()
             && !context.archive().isBacklogged();
@@ -203,13 +205,24 @@ final class Admission {
       appendBegin(attempt);
     } else {
       attempts.remove(attempt);
-      attempt.requesters.forEach(requester -> refuseRequest(requester, refusal));
+      attempt.requesters.forEach(requester -> refuseRequest(requester, attempt.group, refusal));
     }
   }
 
-  private void refuseRequest(Requester requester, Refusal refusal) {
+  private void refuseRequest(Requester requester, Group group, Refusal refusal) {
     metrics.countRefusal(refusal);
-    requester.sendError(refusal.code(), refusal.detail());
+    if (refusal.code() != ErrorCode.TRADE_DATE_DROPPED
+        && rollbackDetector.hasVerifiedVenue(group)) {
+      refusalSender.sendAfterQuorumCheck(requester, refusal);
+    } else {
+      requester.sendError(refusal.code(), refusal.detail());
+    }
+  }
+
+  /** Ends admission with the leadership. */
+  void close() {
+    setSuspended(true);
+    refusalSender.drainRequesters().forEach(this::redirectRequester);
   }
 
   /** Tells the clients of an attempt that was never proposed to find the next leader. */

@@ -5,6 +5,7 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.coordinator.state.SequenceGaps;
 import io.leglock.protocol.cluster.ShardStop;
+import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ShardProgress;
@@ -100,8 +101,8 @@ final class RollbackDetector {
     return boundByVenue.isEmpty() || !boundByVenue.containsKey(venue);
   }
 
-  boolean hasVerifiedVenue(Attempt attempt) {
-    return boundByVenue.isEmpty() || !boundByVenue.keySet().containsAll(attempt.venues);
+  boolean hasVerifiedVenue(Group group) {
+    return boundByVenue.isEmpty() || !boundByVenue.keySet().containsAll(group.listVenues());
   }
 
   /** Returns whether a rollback may have lost an outcome of the begun {@code attempt}. */
@@ -113,7 +114,7 @@ final class RollbackDetector {
   boolean canAbort(Attempt attempt) {
     return isAwaitingLogons
         ? attempt.venues.stream().allMatch(this::isVerified)
-        : hasVerifiedVenue(attempt);
+        : hasVerifiedVenue(attempt.group);
   }
 
   void poll() {

@@ -302,7 +302,7 @@ public final class ShardLeader implements GroupListener {
   public void close() {
     context.state().setListener(GroupListener.NONE);
     metrics.setGauges(0, 0, 0);
-    admission.setSuspended(true);
+    admission.close();
     for (Attempt attempt : attempts.getAll()) {
       if (attempt.proposal == Proposal.NONE) {
         admission.redirectRequesters(attempt);

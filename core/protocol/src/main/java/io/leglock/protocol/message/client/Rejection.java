@@ -4,8 +4,16 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.MessageType;
 
-/** A request failed. Unless {@code code} is {@code UNKNOWN}, this request started nothing. */
-public record Rejection(long requestId, ErrorCode code, String detail) implements ClientReply {
+/**
+ * A request failed. Unless {@code code} is {@code UNKNOWN}, this request started nothing.
+ *
+ * @param lookedUp whether a leader with a quorum found that the submitted group had not begun
+ */
+public record Rejection(long requestId, ErrorCode code, String detail, boolean lookedUp)
+    implements ClientReply {
+  public Rejection(long requestId, ErrorCode code, String detail) {
+    this(requestId, code, detail, false);
+  }
 
   @Override
   public MessageType getType() {
@@ -14,10 +22,10 @@ public record Rejection(long requestId, ErrorCode code, String detail) implement
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).write(code).writeString(detail);
+    out.writeLong(requestId).write(code).writeString(detail).writeBoolean(lookedUp);
   }
 
   public static Rejection decode(Decoder in) {
-    return new Rejection(in.readLong(), ErrorCode.decode(in), in.readString());
+    return new Rejection(in.readLong(), ErrorCode.decode(in), in.readString(), in.readBoolean());
   }
 }
