@@ -30,12 +30,12 @@ final class LimitCommand {
       @Mixin OperatorOptions options,
       @Parameters(paramLabel = "RANGE", description = RANGE_DESCRIPTION) String accounts,
       @Option(names = "--max-quantity", paramLabel = "QUANTITY", description = "Per leg.")
-          @Nullable Long quantity,
+          @Nullable BigDecimal quantity,
       @Option(
               names = "--max-notional",
               paramLabel = "AMOUNT",
               description = "Per group: the sum of quantity x multiplier x |price|.")
-          @Nullable Long notional,
+          @Nullable BigDecimal notional,
       @Option(
               names = "--currency",
               paramLabel = "CODE",
@@ -55,7 +55,7 @@ final class LimitCommand {
     if (currency != null && notional == null) {
       throw new IllegalArgumentException("--currency needs --max-notional");
     }
-    Map<String, Long> notionals = new TreeMap<>();
+    Map<String, BigDecimal> notionals = new TreeMap<>();
     if (notional != null) {
       notionals.put(
           currency == null
@@ -63,7 +63,7 @@ final class LimitCommand {
               : InstrumentField.CURRENCY.normalizeValue(currency),
           notional);
     }
-    Long defaultNotional = notionals.remove(LimitConfig.DEFAULT_CURRENCY);
+    BigDecimal defaultNotional = notionals.remove(LimitConfig.DEFAULT_CURRENCY);
     LimitConfig requested =
         new LimitConfig(accounts, quantity, defaultNotional, rate, notionals, collarPercent);
     options

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,27 +26,37 @@ import org.jspecify.annotations.Nullable;
  * enclosing range that has it, and otherwise means no limit.
  *
  * @param accounts a range in the syntax of {@link AccountRanges}
- * @param maxGroupNotional bounds the sum of quantity x multiplier x |price|, in whole USD
+ * @param maxGroupNotional bounds the sum of quantity x multiplier x |price|, in USD
  * @param maxGroupNotionalByCurrency the same for other currencies
  */
 public record LimitConfig(
     String accounts,
-    @Nullable Long maxLegQuantity,
-    @Nullable Long maxGroupNotional,
+    @Nullable BigDecimal maxLegQuantity,
+    @Nullable BigDecimal maxGroupNotional,
     @Nullable Long maxGroupsPerSecond,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> maxGroupNotionalByCurrency,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, BigDecimal> maxGroupNotionalByCurrency,
     @Nullable BigDecimal priceCollarPercent) {
   public static final String DEFAULT_CURRENCY = Instrument.NUMBERED.contract().currency();
 
-  private static final long MAX_LIMIT = Long.MAX_VALUE / 100;
+  private static final long MAX_RATE = Long.MAX_VALUE / 100;
+
+  /** The YAML reader passes a fraction through a double, which keeps this many digits exactly. */
+  private static final int MAX_FRACTION_PRECISION = 15;
 
   public LimitConfig {
     FieldChecks.requirePresent("accounts", accounts);
-    validateLimit("maxLegQuantity", maxLegQuantity);
-    validateLimit("maxGroupNotional", maxGroupNotional);
-    validateLimit("maxGroupsPerSecond", maxGroupsPerSecond);
-    maxGroupNotionalByCurrency = Objects.requireNonNullElse(maxGroupNotionalByCurrency, Map.of());
-    maxGroupNotionalByCurrency.forEach(LimitConfig::validateCurrencyLimit);
+    if (maxLegQuantity != null) {
+      maxLegQuantity = normalizeLimit("maxLegQuantity", maxLegQuantity);
+    }
+    if (maxGroupNotional != null) {
+      maxGroupNotional = normalizeLimit("maxGroupNotional", maxGroupNotional);
+    }
+    if (maxGroupsPerSecond != null) {
+      FieldChecks.requireRange("maxGroupsPerSecond", maxGroupsPerSecond, 1, MAX_RATE);
+    }
+    maxGroupNotionalByCurrency =
+        new LinkedHashMap<>(Objects.requireNonNullElse(maxGroupNotionalByCurrency, Map.of()));
+    maxGroupNotionalByCurrency.replaceAll(LimitConfig::normalizeCurrencyLimit);
     if (priceCollarPercent != null) {
       FieldChecks.requireRange(
           "priceCollarPercent", priceCollarPercent.doubleValue(), 0.001, 1_000);
@@ -55,7 +66,7 @@ public record LimitConfig(
 
   /** Returns these limits, with each absent one taken from {@code defaults}. */
   public LimitConfig withDefaults(LimitConfig defaults) {
-    Map<String, Long> notionals = new TreeMap<>(defaults.maxGroupNotionalByCurrency);
+    Map<String, BigDecimal> notionals = new TreeMap<>(defaults.maxGroupNotionalByCurrency);
     notionals.putAll(maxGroupNotionalByCurrency);
     return new LimitConfig(
         accounts,
@@ -101,32 +112,34 @@ public record LimitConfig(
   }
 
   private AccountLimits toLimits(AccountRange range) {
-    Map<String, BigDecimal> notionals = new HashMap<>();
-    maxGroupNotionalByCurrency.forEach(
-        (currency, limit) -> notionals.put(currency, BigDecimal.valueOf(limit)));
+    Map<String, BigDecimal> notionals = new HashMap<>(maxGroupNotionalByCurrency);
     if (maxGroupNotional != null) {
-      notionals.put(DEFAULT_CURRENCY, BigDecimal.valueOf(maxGroupNotional));
+      notionals.put(DEFAULT_CURRENCY, maxGroupNotional);
     }
     return new AccountLimits(
         range,
-        maxLegQuantity == null ? null : BigDecimal.valueOf(maxLegQuantity),
+        maxLegQuantity,
         Map.copyOf(notionals),
         priceCollarPercent,
         maxGroupsPerSecond == null ? Long.MAX_VALUE : maxGroupsPerSecond);
   }
 
-  private static void validateCurrencyLimit(String currency, long limit) {
+  private static BigDecimal normalizeCurrencyLimit(String currency, BigDecimal limit) {
     if (!currency.matches(Contract.CURRENCY_REGEX) || currency.equals(DEFAULT_CURRENCY)) {
       throw new IllegalArgumentException(
           "maxGroupNotionalByCurrency has \"%s\": expected an uppercase code other than %s, which maxGroupNotional limits"
               .formatted(currency, DEFAULT_CURRENCY));
     }
-    validateLimit("maxGroupNotionalByCurrency." + currency, limit);
+    return normalizeLimit("maxGroupNotionalByCurrency." + currency, limit);
   }
 
-  private static void validateLimit(String field, @Nullable Long value) {
-    if (value != null) {
-      FieldChecks.requireRange(field, value, 1, MAX_LIMIT);
+  private static BigDecimal normalizeLimit(String field, BigDecimal value) {
+    BigDecimal limit = Decimals.normalizePositive(field, value);
+    if (limit.scale() > 0 && limit.precision() > MAX_FRACTION_PRECISION) {
+      throw new IllegalArgumentException(
+          "%s is %s: expected a whole number or at most %d significant digits"
+              .formatted(field, value, MAX_FRACTION_PRECISION));
     }
+    return limit;
   }
 }

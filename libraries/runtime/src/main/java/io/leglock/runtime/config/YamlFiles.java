@@ -229,7 +229,7 @@ public final class YamlFiles {
     }
     return switch (type.getSimpleName()) {
       case "int", "long", "Integer", "Long" -> "an integer";
-      case "double", "Double" -> "a number";
+      case "double", "Double", "BigDecimal" -> "a number";
       case "boolean", "Boolean" -> "true or false";
       case "String" -> "a string";
       default -> Collection.class.isAssignableFrom(type) ? "a list" : "one mapping";

@@ -99,7 +99,7 @@ class ClusterConfigTest {
       latency: {medianMs: 7} | throttle: {sessionCount: 1} | V00: throttle.sessionCount 1 is less
       A0007 | A3000 | accounts "A3000" is outside A0000 to A2999
       A0007 | A0009-A0007 | accounts "A0009-A0007" is an empty range
-      Notional: 5000 | Notional: -1 | limits[0]: maxGroupNotional -1 is outside
+      Notional: 5000 | Notional: -1 | limits[0]: maxGroupNotional -1 is not positive
       """)
   void namesInvalidFieldAndValue(String valid, String invalid, String expectedMessage) {
     assertThatIllegalArgumentException()

@@ -6,6 +6,7 @@ import io.leglock.runtime.TestConfigs;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.LimitConfig;
 import io.leglock.runtime.config.TokenConfig;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,6 @@ class ConfigDiffTest {
   }
 
   private static LimitConfig createLimit(long maxLegQuantity) {
-    return new LimitConfig("A0001", maxLegQuantity, null, null, Map.of(), null);
+    return new LimitConfig("A0001", BigDecimal.valueOf(maxLegQuantity), null, null, Map.of(), null);
   }
 }

@@ -16,6 +16,7 @@ import io.leglock.runtime.config.LimitConfig;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.control.SimulatedConfigCluster.Disk;
 import io.leglock.runtime.control.SimulatedConfigCluster.Node;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -172,7 +173,8 @@ class ConfigReplicationTest {
     } else if (choice < 8) {
       cluster.startNode(restoredNode, new Disk(backup.storedRecord(), backup.log().copy()));
     } else if (choice < 14) {
-      LimitConfig limit = new LimitConfig("all", cluster.nowNs, null, null, Map.of(), null);
+      LimitConfig limit =
+          new LimitConfig("all", BigDecimal.valueOf(cluster.nowNs), null, null, Map.of(), null);
       var unused = cluster.proposeChange(ADMIN_TOKEN, config -> config.withLimits(List.of(limit)));
     }
   }
