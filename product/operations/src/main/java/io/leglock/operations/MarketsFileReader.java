@@ -50,8 +50,8 @@ public final class MarketsFileReader {
   private static final int MAX_FILE_BYTES = 1 << 30;
   private static final int MAX_VALUE_LENGTH = InstrumentField.MAX_VALUE_LENGTH;
 
-  /** A comma separates accounts, and a colon the fields of a leg, on the command line. */
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9./^$_][ -~&&[^,:\"]]*(?<! )");
+  /** A comma separates accounts on the command line. */
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9./^$_][ -~&&[^,\"]]*(?<! )");
 
   private static final Pattern CURRENCY = Pattern.compile(Contract.CURRENCY_REGEX);
   private static final Pattern ACCOUNT_RANGE = Pattern.compile("(?i)all|A\\d{4,} *- *A\\d{4,}");
@@ -237,12 +237,12 @@ public final class MarketsFileReader {
       int startLine = lineNumber;
       T element = elementReader.readElement();
       lineNumber = startLine;
-      Integer earlierLine =
-          lineNumbersByKey.put(MarketTable.toKey(nameGetter.apply(element)), startLine);
+      String name = nameGetter.apply(element);
+      String key = element instanceof Instrument ? name : MarketTable.toKey(name);
+      Integer earlierLine = lineNumbersByKey.put(key, startLine);
       if (earlierLine != null) {
         throw new IllegalArgumentException(
-            "%s has \"%s\" on line %d too"
-                .formatted(field, nameGetter.apply(element), earlierLine));
+            "%s has \"%s\" on line %d too".formatted(field, name, earlierLine));
       }
       elements.add(element);
       FieldChecks.requireRange("the count of entries", elements.size(), 0, maxSize);
@@ -316,7 +316,11 @@ public final class MarketsFileReader {
       throw createError(
           field,
           name,
-          "printable ASCII that starts with a letter or a digit, and no comma, colon or quote");
+          "printable ASCII that starts with a letter or a digit, and no comma or quote");
+    }
+    // A colon ends the venue in a --leg argument, and the account in a FIX OrderID.
+    if (name.contains(":") && !field.equals("symbol")) {
+      throw createError(field, name, "no colon");
     }
     return name;
   }

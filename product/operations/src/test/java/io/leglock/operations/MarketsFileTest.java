@@ -10,6 +10,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.market.MarketEntry;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.market.TradingStatus;
@@ -98,11 +99,12 @@ class MarketsFileTest {
       textBlock =
           """
       desk/b         | DESK/A     | line 1: accounts has "DESK/A" on line 1 too
+      CME            | C:ME       | line 3: name is "C:ME"
       desk/b         | all        | line 1: account is "all"
       "0.25"         | 0          | line 5: tickSize 0 is not positive
       6000.00        | 6000.1     | line 5: referencePrice 6000.1 is not a multiple
       currency: USD, | ''         | line 5: currency is missing
-      0700           | esh7       | line 6: instruments has "esh7" on line 5 too
+      0700           | ESH7       | line 6: instruments has "ESH7" on line 5 too
       0.00001        | 1e-30      | line 7: tickSize 1E-30 has more than 18 digits
       lotSize        | lotsize    | line 8: a field is "lotsize"
       0.125          | 0,125      | line 8: lotSize is "0,125"
@@ -134,6 +136,54 @@ class MarketsFileTest {
   }
 
   @Test
+  void distinguishesSymbolsThatDifferOnlyInCase() {
+    Markets common = readFile(formatSymbolsFile("TPC")).createMarkets();
+    Markets both = readFile(formatSymbolsFile("TpC", "TPC")).applyTo(common);
+    Leg commonLeg = createLeg(common, "TPC", "1", "5");
+    Leg preferredLeg = createLeg(both, "TpC", "1", "5");
+
+    assertThat(createLeg(common, "tpc", "1", "5")).isEqualTo(commonLeg);
+    assertThatThrownBy(() -> createLeg(common, "TpC", "1", "5"))
+        .hasMessageContaining("\"TpC\" is unknown at CME, which lists [TPC]");
+    assertThat(createLeg(both, "TPC", "1", "5")).isEqualTo(commonLeg);
+    assertThat(both.formatSymbol(preferredLeg)).isEqualTo("TpC");
+    assertThatThrownBy(() -> createLeg(both, "tpc", "1", "5"))
+        .hasMessageContaining("\"tpc\" is ambiguous at CME, which lists [TPC, TpC]");
+    assertThat(
+            both.haveSameTerms(
+                both.createGroup("a", "id", List.of(commonLeg, commonLeg)),
+                both.createGroup("a", "id", List.of(commonLeg, preferredLeg))))
+        .isFalse();
+  }
+
+  @Test
+  void otherCaseOfASymbolNeverTakesItsIndex() {
+    Markets common = readFile(formatSymbolsFile("TPC")).createMarkets();
+    Markets preferred = readFile(formatSymbolsFile("TpC")).applyTo(common);
+    Leg storedLeg = createLeg(common, "TPC", "1", "5");
+
+    assertThat(preferred.formatSymbol(storedLeg)).isEqualTo("TPC");
+    assertThat(preferred.getInstrument(storedLeg).status()).isEqualTo(TradingStatus.RETIRED);
+    assertThatThrownBy(() -> createLeg(preferred, "tpc", "1", "5"))
+        .hasMessageContaining("ambiguous");
+    assertThatThrownBy(
+            new MarketChange(common, readFile(formatSymbolsFile("TpC")).createMarkets())
+                ::requireStableIntegers)
+        .hasMessageContaining("would lose \"TPC\"");
+  }
+
+  @Test
+  void readsBackSymbolsWithColonsAndMixedCase() throws IOException {
+    Markets defined = readFile(formatSymbolsFile("BTC/USDT:USDT", "TPC", "TpC")).createMarkets();
+    StringWriter written = new StringWriter();
+    MarketsFileWriter.writeMarkets(defined, written);
+
+    assertThat(readFile(written.toString()).createMarkets().getInstruments(0).listEntries())
+        .extracting(MarketEntry::name)
+        .containsExactly("BTC/USDT:USDT", "TPC", "TpC");
+  }
+
+  @Test
   void readsBackWhatItWritesAtFullSize() throws IOException {
     StringBuilder text = new StringBuilder("\uFEFFaccounts:\n");
     IntStream.range(0, 100_000)
@@ -152,8 +202,18 @@ class MarketsFileTest {
     MarketsFileWriter.writeMarkets(large, written);
     assertThat(readFile(written.toString()).applyTo(large).getCatalog())
         .isEqualTo(large.getCatalog());
-    assertThat(MarketTable.decodeBytes(large.getInstruments(0).getBytes()).findIndex("x99999"))
+    assertThat(MarketTable.decodeBytes(large.getInstruments(0).getBytes()).findIndex("X99999"))
         .isEqualTo(100_001);
+  }
+
+  private static String formatSymbolsFile(String... symbols) {
+    StringBuilder text = new StringBuilder("accounts: [a]\nvenues:\n- name: CME\n  instruments:\n");
+    for (String symbol : symbols) {
+      text.append("  - {symbol: ")
+          .append(symbol)
+          .append(", tickSize: 0.01, currency: USD, referencePrice: 5}\n");
+    }
+    return text.toString();
   }
 
   private static MarketsFile readFile(String text) {

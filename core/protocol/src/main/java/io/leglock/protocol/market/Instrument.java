@@ -31,6 +31,11 @@ public record Instrument(
   }
 
   @Override
+  public boolean hasName(String otherName) {
+    return name.equals(otherName);
+  }
+
+  @Override
   public boolean hasSameDefinition(MarketEntry other) {
     return other instanceof Instrument instrument && contract.equals(instrument.contract);
   }

@@ -8,6 +8,9 @@ public sealed interface MarketEntry extends Encodable permits NamedAccount, Inst
 
   TradingStatus status();
 
+  /** An account's name matches in any letter case. A symbol does not: TpC is not TPC. */
+  boolean hasName(String otherName);
+
   MarketEntry withStatus(TradingStatus newStatus);
 
   /** Returns whether {@code other}, of the same name, gives stored groups the same meaning. */

@@ -37,7 +37,7 @@ public final class MarketTable {
   private final String hash;
   private final Map<String, Integer> firstIndexByKey = new HashMap<>();
 
-  /** Links the entries of one name: the one that is not retired, then the others, newest first. */
+  /** Links the entries of one key: those that are not retired, then the others, newest first. */
   private final int[] nextIndexes;
 
   private MarketTable(List<MarketEntry> entries, byte[] bytes) {
@@ -72,7 +72,7 @@ public final class MarketTable {
     return new MarketTable(in.readList(entryDecoder), bytes);
   }
 
-  /** Names match in any letter case. */
+  /** Returns the key that all letter cases of {@code name} share. */
   public static String toKey(String name) {
     return name.toUpperCase(Locale.ROOT);
   }
@@ -109,12 +109,32 @@ public final class MarketTable {
 
   /** Returns the index of the current entry of {@code name}, else of its newest one, else -1. */
   public int findIndex(String name) {
-    return firstIndexByKey.getOrDefault(toKey(name), -1);
+    return skipOtherNames(firstIndexByKey.getOrDefault(toKey(name), -1), name);
   }
 
   /** Returns the index of the next entry with the name of entry {@code index}, or -1. */
   int findNextIndex(int index) {
-    return nextIndexes[index];
+    return skipOtherNames(nextIndexes[index], entries.get(index).name());
+  }
+
+  /** Returns the names that equal {@code name} in any letter case, retired ones included. */
+  List<String> listCaseVariants(String name) {
+    return IntStream.iterate(
+            firstIndexByKey.getOrDefault(toKey(name), -1),
+            index -> index >= 0,
+            index -> nextIndexes[index])
+        .mapToObj(index -> entries.get(index).name())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private int skipOtherNames(int firstIndex, String name) {
+    int index = firstIndex;
+    while (index >= 0 && !entries.get(index).hasName(name)) {
+      index = nextIndexes[index];
+    }
+    return index;
   }
 
   /** Returns the next version, in which every entry other than {@code listed} is retired. */
@@ -124,7 +144,7 @@ public final class MarketTable {
     for (MarketEntry entry : listed) {
       int index = findIndex(entry.name());
       while (index >= 0 && !entries.get(index).hasSameDefinition(entry)) {
-        index = nextIndexes[index];
+        index = findNextIndex(index);
       }
       if (index < 0) {
         merged.add(entry);

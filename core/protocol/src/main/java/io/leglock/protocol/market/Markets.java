@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -116,7 +117,7 @@ public final class Markets {
     int venueIndex = parseVenue(venue);
     MarketTable instruments = getInstruments(venueIndex);
     InvalidGroupException firstError = null;
-    for (int index = instruments.findIndex(symbol);
+    for (int index = findSymbolIndex(venueIndex, symbol);
         index >= 0;
         index = instruments.findNextIndex(index)) {
       try {
@@ -204,8 +205,9 @@ public final class Markets {
    * Returns the units of a named symbol's current definition, or else those of numbered symbols.
    */
   public Units getCurrentUnits(String venue, String symbol) {
-    MarketTable instruments = getInstruments(parseVenue(venue));
-    return instruments.findEntry(instruments.findIndex(symbol)) instanceof Instrument current
+    int venueIndex = parseVenue(venue);
+    return getInstruments(venueIndex).findEntry(findSymbolIndex(venueIndex, symbol))
+            instanceof Instrument current
         ? current.contract().units()
         : Units.NUMBERED;
   }
@@ -323,9 +325,34 @@ public final class Markets {
     return first.equals(second)
         || (first.venue() == second.venue()
             && first.side() == second.side()
-            && formatSymbol(first).equalsIgnoreCase(formatSymbol(second))
+            && formatSymbol(first).equals(formatSymbol(second))
             && getQuantity(first).compareTo(getQuantity(second)) == 0
             && getLimitPrice(first).compareTo(getLimitPrice(second)) == 0);
+  }
+
+  /**
+   * Returns the table index of {@code symbol}, or -1 if the venue lists it in no letter case. An
+   * all-lower-case spelling also matches the only symbol with its letters. Retired symbols count,
+   * so that removing one never redirects its orders to another.
+   */
+  private int findSymbolIndex(int venue, String symbol) {
+    MarketTable instruments = getInstruments(venue);
+    int index = instruments.findIndex(symbol);
+    if (index >= 0 || instruments.listEntries().isEmpty()) {
+      return index;
+    }
+    List<String> variants = instruments.listCaseVariants(symbol);
+    if (variants.isEmpty()) {
+      return -1;
+    }
+    boolean isLowerCase = symbol.equals(symbol.toLowerCase(Locale.ROOT));
+    if (isLowerCase && variants.size() == 1) {
+      return instruments.findIndex(variants.get(0));
+    }
+    throw new InvalidGroupException(
+        "symbol \"%.80s\" is %s at %s, which lists %.300s: letter case distinguishes symbols"
+            .formatted(
+                symbol, isLowerCase ? "ambiguous" : "unknown", formatVenue(venue), variants));
   }
 
   private Instrument getInstrument(int venue, int symbol) {

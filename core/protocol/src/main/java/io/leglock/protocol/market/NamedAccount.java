@@ -11,6 +11,11 @@ public record NamedAccount(String name, TradingStatus status) implements MarketE
   }
 
   @Override
+  public boolean hasName(String otherName) {
+    return name.equalsIgnoreCase(otherName);
+  }
+
+  @Override
   public boolean hasSameDefinition(MarketEntry other) {
     return other instanceof NamedAccount;
   }

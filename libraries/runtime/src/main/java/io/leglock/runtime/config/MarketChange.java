@@ -113,7 +113,7 @@ public record MarketChange(Markets current, Markets next) {
       MarketEntry entry = entries.get(index);
       MarketEntry successor = after.findEntry(index);
       if (successor == null
-          || !entry.name().equalsIgnoreCase(successor.name())
+          || !entry.hasName(successor.name())
           || !entry.hasSameDefinition(successor)) {
         throw createRedefinitionError(subject, entry.name());
       }
