@@ -68,7 +68,15 @@ final class StatusReader {
     } else if (!rollbackDetector.isEveryVenueVerified()) {
       requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
     } else {
-      requester.sendError(ErrorCode.NOT_FOUND, "no group with id \"" + id.text() + "\" has begun");
+      requester.sendError(ErrorCode.NOT_FOUND, describeAbsentId(id));
     }
+  }
+
+  private static String describeAbsentId(GroupId id) {
+    return "no group with id \""
+        + id.text()
+        + (id.tradeDate() == null
+            ? "\" and no tradeDate has begun: a group that has a tradeDate is found only with it"
+            : "\" and tradeDate " + id.tradeDate() + " has begun");
   }
 }
