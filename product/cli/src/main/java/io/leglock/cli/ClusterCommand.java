@@ -66,7 +66,8 @@ final class ClusterCommand {
       @Mixin ClusterOption option,
       @Mixin ClusterSizeOptions size,
       @Mixin ProcessSelection selection) {
-    ClusterDirectory directory = option.getDirectory();
+    // A cluster that this command creates cannot know the token in LEGLOCK_TOKEN.
+    ClusterDirectory directory = option.getDirectory().withCallerToken(null);
     boolean isNewCluster = !directory.hasConfig() && selection.selectsAll();
     if (isNewCluster) {
       Provisioner.provisionLocal(directory, size.createSpec(1));

@@ -16,7 +16,9 @@ public final class ClusterOption {
       description = "The directory that holds cluster.yaml (default: $LEGLOCK_DIR).")
   private @Nullable Path root;
 
+  /** Requests through the result carry the token in {@code LEGLOCK_TOKEN}, if that is set. */
   public ClusterDirectory getDirectory() {
-    return new ClusterDirectory(Objects.requireNonNull(root));
+    return new ClusterDirectory(Objects.requireNonNull(root))
+        .withCallerToken(System.getenv("LEGLOCK_TOKEN"));
   }
 }

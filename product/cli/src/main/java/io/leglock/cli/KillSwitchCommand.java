@@ -42,7 +42,7 @@ final class KillSwitchCommand implements Runnable {
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config = directory.readConfigOrFallback();
 
-    try (LeglockClient client = directory.connectClient(config, directory.readAdminToken())) {
+    try (LeglockClient client = directory.connectClient(config, directory.readCallerToken())) {
       int accountIndex =
           account == null
               ? LeglockClient.ALL_ACCOUNTS

@@ -46,7 +46,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config =
         new ConfigClient(directory, Duration.ofMinutes(1), System.err::println).fetchConfig();
-    try (LeglockClient client = directory.connectClient(config, directory.readAdminToken())) {
+    try (LeglockClient client = directory.connectClient(config, directory.readCallerToken())) {
       return runOnShards(
           config,
           client.getMarkets().join(),

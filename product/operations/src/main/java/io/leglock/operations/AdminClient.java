@@ -112,14 +112,14 @@ public final class AdminClient {
 
   /** A coordinator's host has no admin token, but its service token grants the same. */
   String readToken() {
-    if (!Files.exists(directory.getAdminTokenFile())) {
+    if (directory.callerToken() == null && !Files.exists(directory.getAdminTokenFile())) {
       for (ProcessConfig node : config.coordinators()) {
         if (!node.drained() && Files.exists(directory.getServiceTokenFile(node.name()))) {
           return directory.readServiceToken(node.name());
         }
       }
     }
-    return directory.readAdminToken();
+    return directory.readCallerToken();
   }
 
   static <T> Map<String, T> callConcurrently(

@@ -24,19 +24,30 @@ import org.jspecify.annotations.Nullable;
  * The files of a cluster on one host. docs/configuration.md lists them.
  *
  * @param root the directory that holds {@code configFile}
+ * @param callerToken the token that replaces {@code admin.token} in requests, or null
  */
-public record ClusterDirectory(Path root, Path configFile) {
+public record ClusterDirectory(Path root, Path configFile, @Nullable String callerToken) {
   public ClusterDirectory {
     root = root.toAbsolutePath().normalize();
     configFile = configFile.toAbsolutePath().normalize();
   }
 
   public ClusterDirectory(Path root) {
-    this(root, root.resolve("cluster.yaml"));
+    this(root, root.resolve("cluster.yaml"), null);
   }
 
   public static ClusterDirectory ofConfigFile(Path configFile) {
-    return new ClusterDirectory(configFile.toAbsolutePath().resolveSibling(""), configFile);
+    return new ClusterDirectory(configFile.toAbsolutePath().resolveSibling(""), configFile, null);
+  }
+
+  public ClusterDirectory withCallerToken(@Nullable String token) {
+    return new ClusterDirectory(root, configFile, token == null ? null : token.strip());
+  }
+
+  /** Omits {@code callerToken}, which is a secret. */
+  @Override
+  public String toString() {
+    return root.toString();
   }
 
   public boolean hasConfig() {
@@ -148,6 +159,11 @@ public record ClusterDirectory(Path root, Path configFile) {
 
   public String readAdminToken() {
     return readToken(getAdminTokenFile());
+  }
+
+  /** Returns the token with which a command authenticates, and which the history names. */
+  public String readCallerToken() {
+    return callerToken == null ? readAdminToken() : callerToken;
   }
 
   /** Returns the file of the token with which the gateways of a node reach the cluster. */

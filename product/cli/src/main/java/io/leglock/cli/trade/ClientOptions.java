@@ -40,11 +40,8 @@ public final class ClientOptions {
   /** Waits for the cluster, so that connecting uses none of a group's start timeout. */
   public LeglockClient connectClient() throws IOException {
     ClusterDirectory directory = cluster.getDirectory();
-    String token = tokenFile == null ? System.getenv("LEGLOCK_TOKEN") : Files.readString(tokenFile);
-    LeglockClient client =
-        directory.connectClient(
-            directory.readConfig(),
-            Objects.requireNonNullElseGet(token, directory::readAdminToken));
+    String token = tokenFile == null ? directory.readCallerToken() : Files.readString(tokenFile);
+    LeglockClient client = directory.connectClient(directory.readConfig(), token);
     try {
       awaitReply(client.getTopology());
       return client;
