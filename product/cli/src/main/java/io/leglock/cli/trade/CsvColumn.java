@@ -1,5 +1,6 @@
 package io.leglock.cli.trade;
 
+import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.market.InstrumentField;
 import io.leglock.protocol.market.Markets;
@@ -33,6 +34,23 @@ enum CsvColumn {
   MATURITY_DATE(InstrumentField.MATURITY_DATE, "maturitydate"),
   STRIKE_PRICE(InstrumentField.STRIKE_PRICE, "strike(price)?"),
   PUT_OR_CALL(InstrumentField.PUT_OR_CALL, "put(or)?call|right"),
+
+  /** A term of an order that no column above honours. */
+  UNSUPPORTED(
+      "",
+      Kind.UNREAD,
+      String.join(
+          "|",
+          ".*(stop|trigger|trail|peg|iceberg|discretion|limit|lmt|offset).*",
+          ".*(strike|expir|maturit|tenor|multiplier|putcall|callput|lasttradingday).*",
+          "(option|opt|instrument|asset|product|contract|order|price|qty|quantity)(type|class|kind)",
+          "(leg|net|aux|order|unit)?(price|px)|net(cost|debit|credit)|(leg)?ratio(qty|quantity)?",
+          "(leg|order|cash|cashorder|min|minimum|max|display|show)?(qty|quantity|size)",
+          "shares|lots|contracts|maxfloor|maxshow|hidden|allornone|aon|postonly|reduceonly",
+          "action|direction|buysell|bs|cp|short(sale|sell)?|openclose|positioneffect|type",
+          "exchange|(ex)?destination|route|ticker|localsymbol|(symbol)?(sfx|suffix)|underlying",
+          "execinst|duration|validity|good(til|after).*|gtd|effectivetime|outsiderth",
+          "settl(e|ement)?(date|type|currency|ccy)|valuedate|exp(date)?")),
 
   /** A remark, or a column that the user named with --ignore-column. */
   IGNORED("note", Kind.UNREAD, "notes?|comments?|remarks?"),
@@ -94,6 +112,15 @@ enum CsvColumn {
     return UNKNOWN;
   }
 
+  /** Throws if {@code name} is a column that is known to change an order. */
+  static void requireIgnorable(String name) {
+    CsvColumn column = findColumn(normalizeName(name));
+    if (column != UNKNOWN && column != IGNORED) {
+      throw new InvalidGroupException(
+          "column \"%.80s\" can change an order, so it cannot be ignored".formatted(name));
+    }
+  }
+
   /** Returns why the row of {@code leg} may not have {@code value} in this column, or null. */
   @Nullable String findMismatch(String value, Leg leg, Markets markets) {
     if (value.isEmpty()) {
@@ -101,6 +128,12 @@ enum CsvColumn {
     }
     if (this == UNKNOWN) {
       return "unknown column";
+    }
+    if (this == UNSUPPORTED) {
+      return "this order term is not supported";
+    }
+    if ((this == STRIKE_PRICE || this == MULTIPLIER) && value.contains(",")) {
+      return findMismatch(TextFields.parseDecimal(title, value).toPlainString(), leg, markets);
     }
     if (instrumentField != null) {
       return markets.findMismatch(leg, instrumentField, value);

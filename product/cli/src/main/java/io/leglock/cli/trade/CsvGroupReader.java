@@ -54,6 +54,7 @@ final class CsvGroupReader {
 
   private final LongHashSet finishedIdHashes = new LongHashSet();
   private final List<LegRow> groupRows = new ArrayList<>();
+  private final DecimalMarks decimalMarks = new DecimalMarks();
   private final CsvHeader header;
   private final Markets markets;
   private final Consumer<GroupRequest> consumer;
@@ -147,6 +148,7 @@ final class CsvGroupReader {
       List<String> legCells = new ArrayList<>();
       LEG_COLUMNS.forEach(column -> legCells.add(header.getCell(cells, column)));
       Leg leg = TextFields.parseLeg(legCells, header.separator() == ',', markets);
+      validateDecimalMarks(lineNumber, cells);
       header.validateValues(cells, leg, markets);
       String maxNetCost = header.getCell(cells, CsvColumn.MAX_NET_COST);
       String tradeDate = header.getCell(cells, CsvColumn.TRADE_DATE);
@@ -164,6 +166,19 @@ final class CsvGroupReader {
     } catch (InvalidGroupException e) {
       throw GroupFileReader.addLineNumber(lineNumber, e);
     }
+  }
+
+  private void validateDecimalMarks(int lineNumber, List<String> cells) {
+    String source = "line " + lineNumber;
+    decimalMarks.addOrderValue(source, header.getCell(cells, CsvColumn.QUANTITY));
+    decimalMarks.addOrderValue(source, header.getCell(cells, CsvColumn.LIMIT_PRICE));
+    String id = header.getCell(cells, CsvColumn.ID);
+    for (String cell : cells) {
+      if (!cell.equals(id)) {
+        decimalMarks.addOtherValue(source, cell);
+      }
+    }
+    decimalMarks.requireUnambiguous();
   }
 
   private long parseOptionalCell(List<String> cells, CsvColumn column, long max) {

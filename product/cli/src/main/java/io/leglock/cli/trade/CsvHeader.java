@@ -115,9 +115,7 @@ record CsvHeader(char separator, int lineNumber, List<String> names, List<CsvCol
       }
     }
     if (!errors.isEmpty()) {
-      throw new InvalidGroupException(
-          String.join(", ", errors)
-              + ": pass --ignore-column NAME for a column that does not change the order");
+      throw new InvalidGroupException(String.join(", ", errors));
     }
   }
 

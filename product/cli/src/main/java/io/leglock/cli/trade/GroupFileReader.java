@@ -31,6 +31,7 @@ final class GroupFileReader {
       Markets markets,
       Consumer<GroupRequest> consumer)
       throws IOException {
+    ignoredColumns.forEach(CsvColumn::requireIgnorable);
     InputStream in = new BufferedInputStream(source, PREFIX_BYTES);
     in.mark(PREFIX_BYTES);
     String prefix = new String(in.readNBytes(PREFIX_BYTES), StandardCharsets.UTF_8);

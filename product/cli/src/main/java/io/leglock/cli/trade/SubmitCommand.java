@@ -6,9 +6,7 @@ import io.leglock.client.LeglockClient;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
-import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.validation.FieldChecks;
 import java.io.FileInputStream;
@@ -76,7 +74,7 @@ public final class SubmitCommand implements Callable<Integer> {
       names = "--ignore-column",
       paramLabel = "NAME",
       split = ",",
-      description = "CSV columns that do not change the orders. Any other unknown one is an error.")
+      description = "CSV columns of your own, such as Desk. A term of an order is never ignored.")
   private List<String> ignoredColumns = new ArrayList<>();
 
   @Option(names = "--dry-run", description = "Prints the groups as JSON Lines and submits nothing.")
@@ -111,17 +109,9 @@ public final class SubmitCommand implements Callable<Integer> {
 
   private void readInput(GroupSpool spool, Markets markets) throws IOException {
     if (file == null && id != null && account != null) {
-      GroupId groupId = markets.createId(account, id);
-      spool.addGroup(
-          new GroupRequest(
-              new Group(
-                  groupId,
-                  legs.stream().map(leg -> parseLeg(leg, markets)).toList(),
-                  maxNetCost == null
-                      ? null
-                      : TextFields.parseDecimal("--max-net-cost", maxNetCost)),
-              null,
-              null));
+      Group group =
+          TextFields.parseArguments(markets.createId(account, id), legs, maxNetCost, markets);
+      spool.addGroup(new GroupRequest(group, null, null));
     } else if (file != null
         && id == null
         && account == null
@@ -138,15 +128,6 @@ public final class SubmitCommand implements Callable<Integer> {
       }
     } else {
       throw new IllegalArgumentException("expected either FILE, or --id, --account and --leg");
-    }
-  }
-
-  private static Leg parseLeg(String text, Markets markets) {
-    try {
-      return TextFields.parseLeg(
-          List.of(text.strip().split("\\s*:\\s*", -1)), /* usesDecimalPoint= */ true, markets);
-    } catch (InvalidGroupException e) {
-      throw new InvalidGroupException("--leg " + text + ": " + e.getMessage());
     }
   }
 

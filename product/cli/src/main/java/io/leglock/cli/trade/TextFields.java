@@ -1,15 +1,20 @@
 package io.leglock.cli.trade;
 
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Units;
 import io.leglock.protocol.market.Markets;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the fields of a group as people type them and spreadsheets format them. */
 final class TextFields {
@@ -22,7 +27,46 @@ final class TextFields {
   private static final Pattern GROUPED_NUMBER =
       Pattern.compile("-?[1-9]\\d{0,2}([.,'\\h])\\d{3}(\\1\\d{3})*((?!\\1)[.,]\\d+)?");
 
+  /** Only the symbol may contain a colon, as BTC/USDT:USDT does. */
+  private static final Pattern LEG_ARGUMENT =
+      Pattern.compile("([^:]*):(.*):([^:]*):([^:]*):([^:]*)");
+
   private TextFields() {}
+
+  /** Parses the values of {@code --leg}, and of {@code --max-net-cost} unless that is null. */
+  static Group parseArguments(
+      GroupId id, List<String> legTexts, @Nullable String maxNetCost, Markets markets) {
+    DecimalMarks decimalMarks = new DecimalMarks();
+    List<Leg> legs = new ArrayList<>();
+    for (String text : legTexts) {
+      String source = "--leg " + text;
+      Matcher matcher = LEG_ARGUMENT.matcher(text);
+      if (!matcher.matches()) {
+        throw new InvalidGroupException(source + ": expected VENUE:SYMBOL:SIDE:QUANTITY:PRICE");
+      }
+      List<String> fields =
+          IntStream.rangeClosed(1, LEG_FIELD_COUNT)
+              .mapToObj(index -> matcher.group(index).strip())
+              .toList();
+      try {
+        legs.add(parseLeg(fields, /* usesDecimalPoint= */ true, markets));
+      } catch (InvalidGroupException e) {
+        throw new InvalidGroupException(source + ": " + e.getMessage());
+      }
+      decimalMarks.addOrderValue(source, fields.get(3));
+      decimalMarks.addOrderValue(source, fields.get(4));
+    }
+    if (maxNetCost != null) {
+      decimalMarks.addOtherValue("--max-net-cost", maxNetCost);
+    }
+    decimalMarks.requireUnambiguous();
+    return new Group(
+        id, legs, maxNetCost == null ? null : parseDecimal("--max-net-cost", maxNetCost));
+  }
+
+  static boolean isAmbiguousNumber(String text) {
+    return AMBIGUOUS_NUMBER.matcher(text).matches();
+  }
 
   /**
    * Parses the venue, symbol, side, quantity and limit price in {@code fields}.
@@ -30,9 +74,6 @@ final class TextFields {
    * @param usesDecimalPoint false if the source's locale may group thousands with a point
    */
   static Leg parseLeg(List<String> fields, boolean usesDecimalPoint, Markets markets) {
-    if (fields.size() != LEG_FIELD_COUNT) {
-      throw new InvalidGroupException("expected VENUE:SYMBOL:SIDE:QUANTITY:PRICE");
-    }
     Side side =
         switch (fields.get(2).toUpperCase(Locale.ROOT).replace(' ', '_')) {
           case "BUY" -> Side.BUY;
@@ -55,7 +96,7 @@ final class TextFields {
 
   /** A value such as 151.235 is not ambiguous where its {@code unit} needs three decimal places. */
   private static BigDecimal parseDecimal(String field, String text, BigDecimal unit) {
-    return unit.scale() >= 3 && text.contains(".") && AMBIGUOUS_NUMBER.matcher(text).matches()
+    return unit.scale() >= 3 && text.contains(".") && isAmbiguousNumber(text)
         ? new BigDecimal(text)
         : parseDecimal(field, text);
   }
@@ -79,7 +120,7 @@ final class TextFields {
     if (text.length() > MAX_NUMBER_LENGTH) {
       throw createError(field, text, "at most " + MAX_NUMBER_LENGTH + " characters");
     }
-    if (AMBIGUOUS_NUMBER.matcher(text).matches()) {
+    if (isAmbiguousNumber(text)) {
       throw createError(
           field,
           text,

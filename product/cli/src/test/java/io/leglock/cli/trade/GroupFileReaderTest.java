@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupFileReaderTest {
   private static final String HEADER = "id,account,venue,symbol,side,quantity,limitPrice\n";
@@ -120,10 +121,33 @@ class GroupFileReaderTest {
 
   @Test
   void ignoresOnlyNamedColumns() throws IOException {
-    byte[] file = addColumns("Desk Name,TIF", "rates,DAY").getBytes(StandardCharsets.UTF_8);
+    byte[] file =
+        addColumns("Desk Name,Last Price", "rates,100.10").getBytes(StandardCharsets.UTF_8);
 
-    assertThat(readGroups(file, "deskname", "tif")).isEqualTo(readGroups(CSV));
-    assertThatThrownBy(() -> readGroups(file, "Desk Name")).hasMessageContaining("\"TIF\" is");
+    assertThat(readGroups(file, "deskname", "last price")).isEqualTo(readGroups(CSV));
+    assertThatThrownBy(() -> readGroups(file, "Desk Name"))
+        .hasMessageContaining("\"Last Price\" is");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Strike", "Right", "TIF", "Order Type", "Ccy", "maxNetCost", "Trade Date", "legCount",
+        "Stop Px", "AuxPrice", "Expiry", "Net Limit", "Min Qty", "Ratio", "Exchange", "Action"
+      })
+  void neverIgnoresAnOrderTerm(String name) {
+    byte[] file = addColumns("note," + name, "x,105").getBytes(StandardCharsets.UTF_8);
+
+    assertThatThrownBy(() -> readGroups(file, name))
+        .hasMessage("column \"" + name + "\" can change an order, so it cannot be ignored");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Strike", "StopPrice", "Desk"})
+  void neverSuggestsIgnoringAColumn(String name) {
+    assertThatThrownBy(() -> readGroups(addColumns(name, "105")))
+        .hasMessageContaining("\"" + name + "\" is \"105\"")
+        .hasMessageNotContaining("ignor");
   }
 
   @Test
