@@ -8,69 +8,161 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leglock.operations.Polling;
 import io.leglock.operations.PortAllocator;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.agrona.IoUtil;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A cluster directory that release 0.1.0 wrote opens whole. The script {@code create-fixture},
- * beside the fixture, shows what it contains.
+ * A cluster directory that an earlier build wrote opens whole, and its backup loads. The script
+ * {@code create-fixture}, beside the fixtures, shows what they contain.
  */
 class UpgradeEndToEndTest {
-  private static final int PORT_COUNT = 13;
+  /** Each port field of a fixture gets this many ports, since a node has two lanes. */
+  private static final int PORT_STRIDE = 2;
+
+  private static final int PORT_COUNT = 12 * PORT_STRIDE;
   private static final int OPEN_LEG_COUNT = 2;
 
   @TempDir private Path root;
+  private CliCluster cluster;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
 
   @Test
   void opensDirectoryOfFirstRelease() throws IOException {
-    extractFixture("/upgrade/a92b405.zip");
-    try (CliCluster cluster = new CliCluster(root)) {
-      assignFreePorts(cluster);
-      String oldLedger = cluster.runCommand("ledger export");
-      assertThat(countOpenLegs(oldLedger)).isGreaterThanOrEqualTo(OPEN_LEG_COUNT);
+    extractFixture("a92b405");
+    assertOpensWhole();
+    assertControlsHold();
+  }
 
-      cluster.runCommand("cluster up");
-      cluster.runCommand("cluster status --wait");
+  @Test
+  void opensDirectoryWithNamedMarketsAndTradeDates() throws IOException {
+    extractFixture("8d38d42");
+    assertOpensWhole();
+    assertThat(cluster.runCommand("trade-date list"))
+        .isEqualTo(readExpected("trade-dates.txt").strip());
+    assertNamedMarketsAndDatesIntact();
+    assertThat(cluster.runCommand("cluster history").lines())
+        .containsAll(readExpected("history.txt").lines().toList());
+    assertThat(cluster.runCommand("reconcile")).isEmpty();
+    assertControlsHold();
+  }
 
-      List<JsonNode> outcomes = parseLines(readExpected("outcomes.jsonl"));
-      for (JsonNode outcome : outcomes) {
-        assertThat(readGroup(cluster, outcome.get("id").asText())).isEqualTo(outcome);
-      }
-      for (String id : List.of("undecided", "undecided-on-one-venue")) {
-        JsonNode outcome = readGroup(cluster, id);
-        assertThat(outcome.get("status").asText()).isEqualTo("ABORTED");
-        outcomes.add(outcome);
-      }
-      String groupFile = root.resolve("expected/groups.jsonl").toString();
-      assertThat(parseLines(cluster.tryCommand("submit", groupFile).stdout()))
-          .containsExactlyInAnyOrderElementsOf(parseLines(cluster.runCommand("feed")))
-          .containsExactlyInAnyOrderElementsOf(outcomes);
-      String afterCursor =
-          cluster.runCommand("feed --cursor-file", root.resolve("expected/cursor").toString());
-      assertThat(parseLines(readExpected("before-cursor.jsonl") + afterCursor))
-          .containsExactlyInAnyOrderElementsOf(outcomes);
-      assertRefused(cluster, "A0008", "LIMIT_EXCEEDED");
-      assertRefused(cluster, "A0009", "HALTED");
-      assertRefused(cluster, "A0010", "FORBIDDEN");
-
-      Polling.waitUntilClear(
-          CliCluster.TIMEOUT,
-          () -> countOpenLegs(cluster.runCommand("ledger export")) == 0 ? null : "a lock is open");
-      String newLedger = cluster.runCommand("ledger export");
-      assertThat(countEvents(newLedger, "RESERVED")).isEqualTo(countEvents(oldLedger, "RESERVED"));
-      assertExecutionsMatch(parseLines(newLedger), outcomes);
-      JsonNode newOutcome =
-          cluster.sendUntilAnswered("C2", readToken(), "/v1/groups", formatGroup("A0007")).body();
-      assertThat(newOutcome.get("status").asText()).isEqualTo("COMMITTED");
+  @Test
+  void recoversFromBackupAndLedgersOfEarlierBuild() throws IOException {
+    extractFixture("8d38d42");
+    String oldLedger = cluster.runCommand("ledger export");
+    for (String node : List.of("C0", "C1", "C2")) {
+      IoUtil.delete(root.resolve("data").resolve(node).toFile(), false);
     }
+
+    cluster.tryCommand("cluster up");
+    Polling.waitUntilClear(
+        CliCluster.TIMEOUT,
+        () -> {
+          String status = cluster.runCommand("cluster status --json");
+          return countEvents(status, "\"STOPPED\"") == 2 ? null : status;
+        });
+    cluster.runCommand("restore", root.resolve("expected/backup").toString());
+    cluster.runCommand("cluster down --only V00,V01,V02");
+    cluster.runCommand("rebuild");
+    cluster.runCommand("cluster up");
+    cluster.runCommand("kill-switch off");
+
+    for (JsonNode outcome : parseLines(readExpected("before-cursor.jsonl"))) {
+      assertThat(readGroup(outcome)).isEqualTo(outcome);
+    }
+    for (JsonNode outcome : parseLines(readExpected("outcomes.jsonl"))) {
+      if (outcome.get("status").asText().equals("COMMITTED")) {
+        assertThat(readGroup(outcome).get("legs")).isEqualTo(outcome.get("legs"));
+      }
+    }
+    assertExecutionsMatch(readFinalLedger(oldLedger), parseLines(cluster.runCommand("feed")));
+    assertNamedMarketsAndDatesIntact();
+    assertControlsHold();
+  }
+
+  private void assertOpensWhole() throws IOException {
+    String oldLedger = cluster.runCommand("ledger export");
+    assertThat(countOpenLegs(oldLedger)).isGreaterThanOrEqualTo(OPEN_LEG_COUNT);
+
+    cluster.runCommand("cluster up");
+    cluster.runCommand("cluster status --wait");
+
+    List<JsonNode> outcomes = parseLines(readExpected("outcomes.jsonl"));
+    for (JsonNode outcome : outcomes) {
+      assertThat(readGroup(outcome)).isEqualTo(outcome);
+    }
+    for (String id : List.of("undecided", "undecided-on-one-venue")) {
+      JsonNode outcome =
+          readGroup(CliCluster.JSON.createObjectNode().put("id", id).put("account", "A0007"));
+      assertThat(outcome.get("status").asText()).isEqualTo("ABORTED");
+      outcomes.add(outcome);
+    }
+    String groupFile = root.resolve("expected/groups.jsonl").toString();
+    assertThat(parseLines(cluster.tryCommand("submit", groupFile).stdout()))
+        .containsExactlyInAnyOrderElementsOf(parseLines(cluster.runCommand("feed")))
+        .containsExactlyInAnyOrderElementsOf(outcomes);
+    String afterCursor =
+        cluster.runCommand("feed --cursor-file", root.resolve("expected/cursor").toString());
+    assertThat(parseLines(readExpected("before-cursor.jsonl") + "\n" + afterCursor))
+        .containsExactlyInAnyOrderElementsOf(outcomes);
+    assertExecutionsMatch(readFinalLedger(oldLedger), outcomes);
+  }
+
+  /** Waits until no lock is open, and asserts that none was taken since {@code oldLedger}. */
+  private List<JsonNode> readFinalLedger(String oldLedger) throws IOException {
+    Polling.waitUntilClear(
+        CliCluster.TIMEOUT,
+        () -> countOpenLegs(cluster.runCommand("ledger export")) == 0 ? null : "a lock is open");
+    String newLedger = cluster.runCommand("ledger export");
+    assertThat(countEvents(newLedger, "RESERVED")).isEqualTo(countEvents(oldLedger, "RESERVED"));
+    return parseLines(newLedger);
+  }
+
+  private void assertControlsHold() throws IOException {
+    String token = readToken();
+    assertRefused(token, formatGroup("A0008"), "LIMIT_EXCEEDED");
+    assertRefused(token, formatGroup("A0009"), "HALTED");
+    assertRefused(token, formatGroup("A0010"), "FORBIDDEN");
+    JsonNode newOutcome =
+        cluster.sendUntilAnswered("C2", token, "/v1/groups", formatGroup("A0007")).body();
+    assertThat(newOutcome.get("status").asText()).isEqualTo("COMMITTED");
+  }
+
+  private void assertNamedMarketsAndDatesIntact() throws IOException {
+    assertThat(cluster.runCommand("markets list")).isEqualTo(readExpected("markets.yaml").strip());
+    String adminToken = cluster.directory.readAdminToken();
+    for (String group : readExpected("dropped-groups.jsonl").lines().toList()) {
+      assertRefused(adminToken, group, "TRADE_DATE_DROPPED");
+    }
+    String namedGroup =
+        """
+        {"id": "new", "account": "desk/amy", "tradeDate": "%s", "timeoutMs": 10000, "legs": [
+          {"venue": "CME", "symbol": "ESH7", "side": "BUY", "quantity": 1, "limitPrice": "%s"},
+          {"venue": "V01", "symbol": "S0004", "side": "SELL", "quantity": 6, "limitPrice": "99"}]}
+        """;
+    assertRefused(adminToken, namedGroup.formatted("2027-01-05", "6050"), "TRADE_DATE_CLOSED");
+    // The tick size was 0.25 before the last change of the markets.
+    assertRefused(adminToken, namedGroup.formatted("2027-01-06", "6050.25"), "INVALID");
+    String validGroup = namedGroup.formatted("2027-01-06", "6050.5");
+    assertRefused(readExpected("revoked.token").strip(), validGroup, "UNAUTHENTICATED");
+    assertThat(cluster.sendUntilAnswered("C2", adminToken, "/v1/groups", validGroup).toString())
+        .contains("COMMITTED");
   }
 
   private static void assertExecutionsMatch(List<JsonNode> ledger, List<JsonNode> outcomes) {
@@ -91,14 +183,11 @@ class UpgradeEndToEndTest {
     return id + " " + leg.get("venue") + " " + leg.get("fills");
   }
 
-  private void assertRefused(CliCluster cluster, String account, String expectedCode)
-      throws IOException {
-    String token = readToken();
+  private void assertRefused(String token, String group, String expectedCode) {
     Polling.waitUntilClear(
         CliCluster.TIMEOUT,
         () -> {
-          CliCluster.Response response =
-              cluster.sendRequest("C1", token, "/v1/groups", formatGroup(account));
+          CliCluster.Response response = cluster.sendRequest("C1", token, "/v1/groups", group);
           assertThat(response.statusCode()).as("%s", response).isNotEqualTo(200);
           return response.body().get("code").asText().equals(expectedCode)
               ? null
@@ -106,12 +195,16 @@ class UpgradeEndToEndTest {
         });
   }
 
-  private JsonNode readGroup(CliCluster cluster, String id) throws IOException {
+  /** Reads the group with the {@code id}, {@code account} and {@code tradeDate} of {@code key}. */
+  private JsonNode readGroup(JsonNode key) {
+    String path =
+        "/v1/groups/" + key.get("id").asText() + "?account=" + key.get("account").asText();
+    if (key.has("tradeDate")) {
+      path += "&tradeDate=" + key.get("tradeDate").asText();
+    }
     JsonNode outcome =
-        cluster
-            .sendUntilAnswered("C0", readToken(), "/v1/groups/" + id + "?account=A0007", null)
-            .body();
-    removeDerivedFields(outcome);
+        cluster.sendUntilAnswered("C0", cluster.directory.readAdminToken(), path, null).body();
+    normalizeOutcome(outcome);
     return outcome;
   }
 
@@ -136,16 +229,21 @@ class UpgradeEndToEndTest {
     try (MappingIterator<JsonNode> lines =
         CliCluster.JSON.readerFor(JsonNode.class).readValues(text)) {
       List<JsonNode> nodes = lines.readAll();
-      nodes.forEach(UpgradeEndToEndTest::removeDerivedFields);
+      nodes.forEach(UpgradeEndToEndTest::normalizeOutcome);
       return nodes;
     }
   }
 
   /** Removes the fields that are not stored, which release 0.1.0 did not print. */
-  private static void removeDerivedFields(JsonNode outcome) {
+  private static void normalizeOutcome(JsonNode outcome) {
     ((ObjectNode) outcome).remove("replayed");
     for (JsonNode leg : outcome.path("legs")) {
       ((ObjectNode) leg).remove(List.of("filledQuantity", "averagePrice"));
+      // A resubmission prints the limit price with the decimal places of the current tick size.
+      if (leg.has("limitPrice")) {
+        BigDecimal limitPrice = new BigDecimal(leg.get("limitPrice").asText());
+        ((ObjectNode) leg).put("limitPrice", limitPrice.stripTrailingZeros().toPlainString());
+      }
     }
   }
 
@@ -158,20 +256,20 @@ class UpgradeEndToEndTest {
   }
 
   /** Edits the text, so that the file keeps its old format. */
-  private static void assignFreePorts(CliCluster cluster) throws IOException {
-    int offset =
-        PortAllocator.findFreePorts(PORT_COUNT, Set.of())
-            - cluster.directory.readConfig().getProcess("C0").port();
+  private void assignFreePorts() throws IOException {
+    AtomicInteger nextPort = new AtomicInteger(PortAllocator.findFreePorts(PORT_COUNT, Set.of()));
     Path file = cluster.directory.configFile();
     Files.writeString(
         file,
         Pattern.compile("(?<=[pP]ort: )\\d+")
             .matcher(Files.readString(file))
-            .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + offset)));
+            .replaceAll(port -> Integer.toString(nextPort.getAndAdd(PORT_STRIDE))));
   }
 
-  private void extractFixture(String resource) throws IOException {
-    try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream(resource))) {
+  private void extractFixture(String commit) throws IOException {
+    cluster = new CliCluster(root);
+    try (ZipInputStream zip =
+        new ZipInputStream(getClass().getResourceAsStream("/upgrade/" + commit + ".zip"))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         if (entry.isDirectory()) {
           Files.createDirectories(root.resolve(entry.getName()));
@@ -180,5 +278,6 @@ class UpgradeEndToEndTest {
         }
       }
     }
+    assignFreePorts();
   }
 }
