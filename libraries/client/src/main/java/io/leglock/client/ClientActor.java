@@ -33,7 +33,7 @@ public final class ClientActor implements Actor {
   public static final int ANY_NODE = -1;
 
   /** The detail of a refusal by the client itself, at {@code maxInFlight}. */
-  public static final String IN_FLIGHT_LIMIT_DETAIL = "the client has maxInFlight requests open";
+  static final String IN_FLIGHT_LIMIT_DETAIL = "the client has maxInFlight requests open";
 
   private final int maxInFlight;
   private final long resultTimeoutNs;

@@ -152,7 +152,7 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
     GroupId id = submit.group().id();
     if (id.text().startsWith("error-")) {
       ErrorCode code = ErrorCode.valueOf(id.text().substring("error-".length()));
-      host.send(sender, new Rejection(submit.requestId(), code, "scripted"));
+      host.send(sender, new Rejection(submit.requestId(), code, "scripted", code.isRefusal()));
       return;
     }
     if (storesGroups) {

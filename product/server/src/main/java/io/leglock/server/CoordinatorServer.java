@@ -9,6 +9,7 @@ import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.runtime.Server;
 import io.leglock.runtime.ServerContext;
 import io.leglock.runtime.config.ClusterConfig;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -39,8 +41,14 @@ final class CoordinatorServer implements Server {
   private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long HANDOVER_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  private static final long LOOKUP_TIMEOUT_MS = 1_000;
+
   private final ServerContext context;
   private final int node;
+
+  /** The counts of shards and lanes never change. */
+  private final Topology initialTopology;
+
   private final List<ServerContext.HostedActor<CoordinatorLane>> lanes = new ArrayList<>();
 
   private volatile boolean stopping;
@@ -49,7 +57,7 @@ final class CoordinatorServer implements Server {
     this.context = context;
     node = context.self.getIndex();
     ClusterConfig config = context.configStore.getConfig();
-    Topology topology = config.toTopology();
+    initialTopology = config.toTopology();
     ArchiveStore store =
         context.addResource(
             ArchiveStore.open(context.dataPath.resolve("archive"), context.diskFaults));
@@ -72,7 +80,7 @@ final class CoordinatorServer implements Server {
                 CoordinatorLane actor =
                     new CoordinatorLane(
                         address,
-                        topology,
+                        initialTopology,
                         context.configStore.getPolicy(),
                         new ShardSettings(config.lockTtlMs()),
                         host,
@@ -101,13 +109,14 @@ final class CoordinatorServer implements Server {
         context.addResource(
             context.directory.connectClient(context.configStore.getConfig(), serviceToken));
     if (context.self.fixPort() != 0) {
-      GatewayServer.startFix(context, context.self.fixPort());
+      GatewayServer.startFix(context, context.self.fixPort(), server::mayHaveOutcome);
     }
     context.addResource(
         HttpGateway.startCoordinator(
             context.createHttpSettings(context.self.httpPort()),
             context.registerServer(server, configRoutes),
             client,
+            server::mayHaveOutcome,
             server::listShardStatuses));
 
     context.addResource(
@@ -184,6 +193,13 @@ final class CoordinatorServer implements Server {
         }
       }
     } while (!pendingShards.isEmpty() && System.nanoTime() - startNs < HANDOVER_TIMEOUT_NS);
+  }
+
+  private CompletableFuture<Boolean> mayHaveOutcome(GroupId id) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    int lane = initialTopology.getLane(id.computeShard(initialTopology.shards().size()));
+    lanes.get(lane).runOnActor(actor -> result.complete(actor.hasOutcome(id)));
+    return result.completeOnTimeout(true, LOOKUP_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 
   private List<ShardStatus> listShardStatuses() {

@@ -1,5 +1,6 @@
 package io.leglock.server;
 
+import io.leglock.gateway.LocalOutcomes;
 import io.leglock.gateway.fix.FixGateway;
 import io.leglock.gateway.fix.FixSettings;
 import io.leglock.gateway.http.HttpGateway;
@@ -43,7 +44,7 @@ public final class GatewayServer {
         new ServerContext(directory, configStore, node, ServerRunner::haltProcess)) {
       followConfig(context);
       if (fixPort != 0) {
-        startFix(context, fixPort);
+        startFix(context, fixPort, LocalOutcomes.NONE);
       }
       if (httpPort != 0) {
         startHttp(context, httpPort);
@@ -76,17 +77,20 @@ public final class GatewayServer {
             settings,
             context.createNodeInfo(context.configStore::findWaitReason, Map.of()),
             context.connectClient(),
+            LocalOutcomes.NONE,
             List::of));
     LOG.info("the HTTP gateway listens on {}", settings.listen());
   }
 
   /** The gateway has its own client, so that FIX and HTTP share no in-flight limit. */
-  static void startFix(ServerContext context, int port) throws IOException {
+  static void startFix(ServerContext context, int port, LocalOutcomes localOutcomes)
+      throws IOException {
     FixSettings settings =
         new FixSettings(
             new Endpoint(context.getBindHost(), port),
             context.createHttpSettings(port).serverTls(),
             context.configStore,
+            localOutcomes,
             FixSettings.DEFAULT_MAX_LIST_AGE);
     context.addResource(new FixGateway(settings, context.connectClient(), context.metrics));
     LOG.info("the FIX gateway listens on {}", settings.listen());

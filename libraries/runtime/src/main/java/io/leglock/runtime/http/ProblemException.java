@@ -25,6 +25,7 @@ public final class ProblemException extends RuntimeException {
 
   private final int status;
   private final String code;
+  private @Nullable Boolean lookedUp;
 
   public ProblemException(int status, String code, @Nullable String detail) {
     super(abbreviateDetail(detail), null, false, false);
@@ -64,6 +65,11 @@ public final class ProblemException extends RuntimeException {
     return new ProblemException(500, "INTERNAL", "the request failed: see the node's log");
   }
 
+  /** Marks the refusal of a submission with whether a leader looked its ID up. */
+  public void setLookedUp(boolean lookedUp) {
+    this.lookedUp = lookedUp;
+  }
+
   public ApiResponse toResponse() {
     return toResponse(
         status == 401
@@ -82,6 +88,9 @@ public final class ProblemException extends RuntimeException {
               out.writeNumberField("status", status);
               out.writeStringField("code", code);
               out.writeStringField("detail", getMessage());
+              if (lookedUp != null) {
+                out.writeBooleanField("lookedUp", lookedUp);
+              }
               if (isRetryable()) {
                 out.writeNumberField("retryAfterMs", RETRY_AFTER_MS);
               }

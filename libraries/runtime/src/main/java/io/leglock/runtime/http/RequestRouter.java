@@ -92,18 +92,22 @@ final class RequestRouter {
       throw new ProblemException(
           ErrorCode.UNAUTHENTICATED, "the header \"Authorization: Bearer TOKEN\" is missing");
     }
-    if (route.access() != Route.Access.ADMIN_WITHOUT_LEASE && !accessPolicy.hasLease()) {
-      // Only submissions are concurrent.
-      if (route.concurrent()) {
+    boolean hasLease = accessPolicy.hasLease();
+    Grant grant = accessPolicy.getPolicy().findGrant(token);
+    boolean isSubmission = route.access() == Route.Access.TOKEN_WITHOUT_LEASE;
+    // An expired policy may lack a new token.
+    boolean needsLease =
+        isSubmission ? grant == null : route.access() != Route.Access.ADMIN_WITHOUT_LEASE;
+    if (needsLease && !hasLease) {
+      if (isSubmission) {
         metrics.getNoLeaderCounter().incrementAndGet();
       }
       throw new ProblemException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
     }
-    Grant grant = accessPolicy.getPolicy().findGrant(token);
     if (grant == null) {
       throw new ProblemException(ErrorCode.UNAUTHENTICATED, "the bearer token is unknown");
     }
-    if (route.access() != Route.Access.TOKEN && !grant.admin()) {
+    if (route.access() != Route.Access.TOKEN && !isSubmission && !grant.admin()) {
       throw new ProblemException(
           ErrorCode.FORBIDDEN,
           "token \"" + grant.name() + "\" is not an admin token, which " + route.path() + " needs");

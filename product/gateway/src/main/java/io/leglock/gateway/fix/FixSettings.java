@@ -1,5 +1,6 @@
 package io.leglock.gateway.fix;
 
+import io.leglock.gateway.LocalOutcomes;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.cluster.Endpoint;
 import io.netty.handler.ssl.SslContext;
@@ -17,6 +18,16 @@ public record FixSettings(
     Endpoint listen,
     @Nullable SslContext serverTls,
     PolicySource accessPolicy,
+    LocalOutcomes localOutcomes,
     Duration maxListAge) {
   public static final Duration DEFAULT_MAX_LIST_AGE = Duration.ofSeconds(5);
+
+  /** For a process that stores no outcomes. */
+  public FixSettings(
+      Endpoint listen,
+      @Nullable SslContext serverTls,
+      PolicySource accessPolicy,
+      Duration maxListAge) {
+    this(listen, serverTls, accessPolicy, LocalOutcomes.NONE, maxListAge);
+  }
 }

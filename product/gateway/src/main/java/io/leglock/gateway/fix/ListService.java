@@ -2,11 +2,11 @@ package io.leglock.gateway.fix;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
 import io.leglock.client.LeglockClient;
+import io.leglock.gateway.LeaseWaiter;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
@@ -28,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quickfix.FieldNotFound;
@@ -63,13 +64,22 @@ final class ListService {
   private final RecentLists recentLists = new RecentLists();
 
   private final Grant grant;
+  private final BooleanSupplier isGrantCurrent;
+  private final LeaseWaiter leaseWaiter;
   private final FixSettings settings;
   private final LeglockClient client;
   private final AtomicLong noLeaderCount;
 
-  ListService(Grant grant, FixSettings settings, LeglockClient client, Metrics metrics) {
+  ListService(
+      Grant grant,
+      BooleanSupplier isGrantCurrent,
+      FixSettings settings,
+      LeglockClient client,
+      Metrics metrics) {
     this.noLeaderCount = metrics.getNoLeaderCounter();
     this.grant = grant;
+    this.isGrantCurrent = isGrantCurrent;
+    this.leaseWaiter = new LeaseWaiter(settings.accessPolicy());
     this.settings = settings;
     this.client = client;
   }
@@ -105,13 +115,25 @@ final class ListService {
       return answerFailure(list, null, failure, eventLoop);
     }
     boolean isRepeated = !recentLists.addCopy(group, list.clientOrderIds()) || list.isResent();
-    return runRequest(
-            id,
-            1,
-            () ->
-                isFresh
-                    ? client.trySubmitOnBehalfOf(grant.name(), group, START_TIMEOUT)
-                    : findOutcome(id, group))
+    return leaseWaiter
+        .awaitLease(START_TIMEOUT)
+        .thenCompose(
+            waitDuration ->
+                runRequest(
+                    id,
+                    1,
+                    () ->
+                        isFresh
+                            ? client.trySubmitOnBehalfOf(
+                                grant.name(),
+                                group,
+                                LeaseWaiter.subtractWait(START_TIMEOUT, waitDuration))
+                            : findOutcome(id, group)))
+        .thenCompose(
+            result ->
+                grant.allowsAccount(id.account())
+                    ? settings.localOutcomes().verifyRefusal(result)
+                    : completedFuture(result))
         .thenComposeAsync(
             result -> {
               if (result.outcome() != null && getMarkets().haveSameTerms(group, result.group())) {
@@ -122,7 +144,7 @@ final class ListService {
                         result.outcome(),
                         isRepeated || result.replayed() || !isFresh));
               }
-              if (result.errorCode() == ErrorCode.UNKNOWN) {
+              if (result.status() == GroupStatus.UNKNOWN) {
                 return completedFuture(list.reports().createUnknown(result.detail()));
               }
               if (result.errorCode() == ErrorCode.NO_QUORUM) {
@@ -184,7 +206,7 @@ final class ListService {
     if (!settings.accessPolicy().hasLease()) {
       return createError(id, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
     }
-    if (!grant.allowsAccount(id.account())) {
+    if (!isGrantCurrent.getAsBoolean() || !grant.allowsAccount(id.account())) {
       return createError(
           id,
           ErrorCode.FORBIDDEN,
@@ -224,7 +246,7 @@ final class ListService {
     }
     if (!mayHaveEarlierCopy && code != ErrorCode.INVALID) {
       return completedFuture(
-          precedesLookup(failure)
+          failure.isRefusedWithoutLookup()
               ? list.reports().createMessageRejection(code, detail)
               : list.reports().createRejection(code, detail));
     }
@@ -254,13 +276,6 @@ final class ListService {
                   : createConflict(list, ErrorCode.CONFLICT, CONFLICT_DETAIL, stored);
             },
             eventLoop);
-  }
-
-  /** A shard refuses only IDs that it does not have. These refusals do not come from a shard. */
-  private static boolean precedesLookup(GroupResult failure) {
-    return failure.errorCode() == ErrorCode.NO_QUORUM
-        || failure.detail().equals(OPEN_REQUEST_DETAIL)
-        || failure.detail().equals(ClientActor.IN_FLIGHT_LIMIT_DETAIL);
   }
 
   /** An earlier copy of {@code list} may have traded under another account. */

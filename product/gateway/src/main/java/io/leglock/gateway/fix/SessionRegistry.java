@@ -106,7 +106,10 @@ final class SessionRegistry {
         tokenHash,
         unused ->
             new TokenSessions(
-                grant, new ListService(grant, settings, client, metrics), new LinkedHashMap<>()));
+                grant,
+                new ListService(
+                    grant, () -> isGrantCurrent(tokenHash, grant), settings, client, metrics),
+                new LinkedHashMap<>()));
   }
 
   private boolean isGrantCurrent(String tokenHash, Grant grant) {

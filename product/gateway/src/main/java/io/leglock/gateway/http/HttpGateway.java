@@ -1,6 +1,7 @@
 package io.leglock.gateway.http;
 
 import io.leglock.client.LeglockClient;
+import io.leglock.gateway.LocalOutcomes;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.runtime.http.ApiResponse;
 import io.leglock.runtime.http.HttpServer;
@@ -37,13 +38,19 @@ public final class HttpGateway {
       HttpSettings settings,
       NodeInfo node,
       LeglockClient client,
+      LocalOutcomes localOutcomes,
       Supplier<List<ShardStatus>> shardStatuses) {
     HttpServer server = new HttpServer(TcpServer.TRADING_EVENT_LOOP_COUNT);
     Executor workers = server.getWorkers();
     List<Route> routes =
         new ArrayList<>(
             new TradingRoutes(
-                    client, node.accessPolicy(), workers, server.getInputDelay(), node.metrics())
+                    client,
+                    node.accessPolicy(),
+                    localOutcomes,
+                    workers,
+                    server.getInputDelay(),
+                    node.metrics())
                 .listRoutes());
     routes.addAll(
         new MonitoringRoutes(node, shardStatuses, workers)

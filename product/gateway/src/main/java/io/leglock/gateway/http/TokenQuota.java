@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Limits each token's open requests, so that one caller cannot fill the gateway's client. */
@@ -21,11 +22,23 @@ final class TokenQuota {
   }
 
   <T> CompletableFuture<T> runRequest(Grant grant, Supplier<CompletableFuture<T>> request) {
+    return runRequest(
+        grant,
+        request,
+        detail -> {
+          throw new ProblemException(ErrorCode.RATE_LIMITED, detail);
+        });
+  }
+
+  /** Over the limit, returns what {@code refusalFactory} makes of the refusal's detail. */
+  <T> CompletableFuture<T> runRequest(
+      Grant grant,
+      Supplier<CompletableFuture<T>> request,
+      Function<String, CompletableFuture<T>> refusalFactory) {
     Semaphore permits =
         permitsByGrantName.computeIfAbsent(grant.name(), name -> new Semaphore(maxOpenCount));
     if (!permits.tryAcquire()) {
-      throw new ProblemException(
-          ErrorCode.RATE_LIMITED,
+      return refusalFactory.apply(
           "token \""
               + grant.name()
               + "\" has "

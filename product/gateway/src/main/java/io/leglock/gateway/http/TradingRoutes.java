@@ -4,7 +4,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.FeedBatch;
 import io.leglock.client.GroupResult;
+import io.leglock.client.GroupStatus;
 import io.leglock.client.LeglockClient;
+import io.leglock.gateway.LeaseWaiter;
+import io.leglock.gateway.LocalOutcomes;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.protocol.access.Grant;
@@ -12,6 +15,7 @@ import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Halt;
@@ -49,6 +53,8 @@ final class TradingRoutes {
   private final TokenQuota feedQuota = new TokenQuota("feed reads", 8);
   private final LeglockClient client;
   private final PolicySource policy;
+  private final LeaseWaiter leaseWaiter;
+  private final LocalOutcomes localOutcomes;
   private final Executor workers;
   private final InputDelay inputDelay;
   private final AtomicLong noLeaderCount;
@@ -56,6 +62,7 @@ final class TradingRoutes {
   TradingRoutes(
       LeglockClient client,
       PolicySource policy,
+      LocalOutcomes localOutcomes,
       Executor workers,
       InputDelay inputDelay,
       Metrics metrics) {
@@ -63,6 +70,8 @@ final class TradingRoutes {
     this.inputDelay = inputDelay;
     this.client = client;
     this.policy = policy;
+    this.leaseWaiter = new LeaseWaiter(policy);
+    this.localOutcomes = localOutcomes;
     this.workers = workers;
   }
 
@@ -71,7 +80,7 @@ final class TradingRoutes {
         new Route(
             HttpMethod.POST,
             GROUPS_PATH,
-            Access.TOKEN,
+            Access.TOKEN_WITHOUT_LEASE,
             Route.MAX_BODY_BYTES,
             true,
             this::submitGroup),
@@ -84,6 +93,35 @@ final class TradingRoutes {
   }
 
   private CompletableFuture<ApiResponse> submitGroup(ApiRequest request) {
+    GroupRequest submission;
+    try {
+      submission = readSubmission(request);
+    } catch (InvalidGroupException | ProblemException e) {
+      // An expired policy may lack a new name or a new grant.
+      if (policy.hasLease()) {
+        throw e;
+      }
+      noLeaderCount.incrementAndGet();
+      throw new ProblemException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
+    }
+    Duration timeout =
+        Objects.requireNonNullElse(submission.timeout(), ClientSettings.DEFAULT_START_TIMEOUT);
+    Duration startTimeout = inputDelay.subtractFrom(timeout);
+    // A stall shortens only the start timeout, because a known ID is answered after that too.
+    return leaseWaiter
+        .awaitLease(timeout)
+        .thenCompose(
+            waitDuration ->
+                startGroup(
+                    request.token,
+                    submission.group(),
+                    LeaseWaiter.subtractWait(startTimeout, waitDuration)))
+        .thenCompose(localOutcomes::verifyRefusal)
+        .thenApply(this::countRefusal)
+        .thenApply(this::toResponse);
+  }
+
+  private GroupRequest readSubmission(ApiRequest request) {
     request.validateParameters();
     GroupRequest submission = GroupJson.readRequest(request.body, policy.getMarkets());
     if (submission.atMicros() != null) {
@@ -93,16 +131,28 @@ final class TradingRoutes {
     Group group = submission.group();
     policy.getMarkets().validateGroup(group);
     authorizeAccount(request.grant, group.id().account());
-    Duration timeout =
-        Objects.requireNonNullElse(submission.timeout(), ClientSettings.DEFAULT_START_TIMEOUT);
-    return groupQuota
-        .runRequest(
-            request.grant,
-            () ->
-                client.trySubmitOnBehalfOf(
-                    request.grant.name(), group, inputDelay.subtractFrom(timeout)))
-        .thenApply(this::countRefusal)
-        .thenApply(this::toResponse);
+    return submission;
+  }
+
+  private CompletableFuture<GroupResult> startGroup(
+      String token, Group group, Duration startTimeout) {
+    if (!policy.hasLease()) {
+      return refuseGroup(group, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
+    }
+    Grant grant = policy.getPolicy().findGrant(token);
+    if (grant == null) {
+      throw new ProblemException(ErrorCode.UNAUTHENTICATED, "the bearer token is unknown");
+    }
+    authorizeAccount(grant, group.id().account());
+    return groupQuota.runRequest(
+        grant,
+        () -> client.trySubmitOnBehalfOf(grant.name(), group, startTimeout),
+        detail -> refuseGroup(group, ErrorCode.RATE_LIMITED, detail));
+  }
+
+  private static CompletableFuture<GroupResult> refuseGroup(
+      Group group, ErrorCode code, String detail) {
+    return CompletableFuture.completedFuture(GroupResult.ofError(group.id(), group, code, detail));
   }
 
   private CompletableFuture<ApiResponse> readStatusByPath(ApiRequest request) {
@@ -237,7 +287,12 @@ final class TradingRoutes {
 
   private ApiResponse toResponse(GroupResult result) {
     if (result.errorCode() != null) {
-      return ProblemException.ofClusterError(result.errorCode(), result.detail()).toResponse();
+      ProblemException problem =
+          ProblemException.ofClusterError(result.errorCode(), result.detail());
+      if (result.status() == GroupStatus.REFUSED) {
+        problem.setLookedUp(result.lookedUp());
+      }
+      return problem.toResponse();
     }
     Group group = Objects.requireNonNull(result.group());
     return ApiResponse.ofDeferredJson(

@@ -175,6 +175,9 @@ components:
               status: {type: integer}
               code: {type: string, examples: [INVALID, CONFLICT, NO_QUORUM, UNKNOWN]}
               detail: {type: string}
+              lookedUp:
+                type: boolean
+                description: On a refused submission. Unless it is true, an earlier submission of the ID may have traded.
               retryAfterMs: {type: integer}
   schemas:
     Halt:

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +86,7 @@ abstract class GatewayFixture {
             new HttpSettings(new Endpoint("127.0.0.1", 0), null, null, idleTimeout),
             createNodeInfo("C0"),
             client,
+            id -> CompletableFuture.completedFuture(coordinator.groups.containsKey(id)),
             () ->
                 List.of(
                     new ShardStatus(0, 0, 0, 3, 42, List.of(0), null, List.of(), null, List.of())));

@@ -1,0 +1,64 @@
+package io.leglock.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.protocol.access.AccessPolicy;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class HttpResubmissionTest extends GatewayFixture {
+  @Test
+  void waitsForTheLeaseAndReturnsTheOutcome() {
+    submitGroup(TRADER, "A0007", "id");
+    hasLease = false;
+    restoreLeaseLater(policy);
+
+    assertThat(submitWithTimeout("id", 30_000).body()).contains("COMMITTED");
+  }
+
+  @Test
+  void rejectsATokenThatWasRevokedDuringTheWait() {
+    hasLease = false;
+    restoreLeaseLater(new AccessPolicy(Map.of(), List.of()));
+
+    assertThat(submitWithTimeout("id", 30_000).statusCode()).isEqualTo(401);
+    assertThat(coordinator.groups).isEmpty();
+  }
+
+  @Test
+  void withoutALeaseAnIdWithALocalOutcomeIsUnknown() throws IOException {
+    submitGroup(TRADER, "A0007", "id");
+    hasLease = false;
+
+    assertThat(parseJson(submitWithTimeout("id", 1).body()).get("code").asText())
+        .isEqualTo("UNKNOWN");
+    assertThat(submitGroup("wrong", "A0007", "id").statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void refusalSaysWhetherALeaderLookedUpTheId() {
+    assertThat(submitGroup(TRADER, "A0007", "error-HALTED").body()).contains("\"lookedUp\":true");
+    hasLease = false;
+    assertThat(submitWithTimeout("new", 1).body()).contains("NO_QUORUM", "\"lookedUp\":false");
+  }
+
+  private void restoreLeaseLater(AccessPolicy newPolicy) {
+    CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              policy = newPolicy;
+              hasLease = true;
+            });
+  }
+
+  private HttpResponse<String> submitWithTimeout(String id, int timeoutMs) {
+    String body =
+        formatGroup("A0007", id).replace("\"legs", "\"timeoutMs\": " + timeoutMs + ", \"legs");
+    return sendRequest("POST", "/v1/groups", TRADER, body);
+  }
+}
