@@ -6,18 +6,28 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.leglock.participant.Liquidity;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.Units;
 import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.market.Contract;
+import io.leglock.protocol.market.Instrument;
+import io.leglock.protocol.market.InstrumentField;
+import io.leglock.protocol.market.MarketTable;
+import io.leglock.protocol.market.TradingStatus;
 import io.leglock.runtime.config.VenueSettings.Books;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MarketTest {
   private static final long MS = 1_000_000;
@@ -73,6 +83,56 @@ class MarketTest {
       market.release(hold, nowNs);
     }
     assertThat(bestAsks).hasSize(11).startsWith(9_996L).endsWith(10_006L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OPT, 2", "OPT, 0", "CS, 1"})
+  void neverFillsAnOptionOrAStockBelowOneTick(String securityType, long referenceTicks) {
+    Market market = createNamedMarket(securityType, referenceTicks);
+    TreeSet<Long> prices = new TreeSet<>();
+    for (long nowNs = 0; nowNs < 500_000 * MS; nowNs += 500 * MS) {
+      assertThat(lockNamedLeg(market, Side.BUY, 1, 0, nowNs)).isEmpty();
+      assertThat(lockNamedLeg(market, Side.SELL, 100, -100, nowNs)).isEmpty();
+      List<Fill> purchases = lockNamedLeg(market, Side.BUY, 100, 100, nowNs);
+      assertThat(purchases.stream().mapToLong(Fill::quantity).sum()).isEqualTo(100);
+      assertThat(purchases).extracting(Fill::priceTicks).doesNotHaveDuplicates();
+      purchases.forEach(fill -> prices.add(fill.priceTicks()));
+      lockNamedLeg(market, Side.SELL, 1, -100, nowNs)
+          .forEach(fill -> prices.add(fill.priceTicks()));
+    }
+    assertThat(prices).startsWith(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MLEG, 2", "FUT, 2", "SWAP, 0"})
+  void fillsASpreadBelowZero(String securityType, long referenceTicks) {
+    assertThat(
+            lockNamedLeg(createNamedMarket(securityType, referenceTicks), Side.SELL, 100, -100, 0))
+        .last()
+        .extracting(Fill::priceTicks)
+        .isEqualTo(referenceTicks - 10);
+  }
+
+  private static Market createNamedMarket(String securityType, long referenceTicks) {
+    Contract contract =
+        new Contract(Units.NUMBERED, "USD", Map.of(InstrumentField.SECURITY_TYPE, securityType));
+    Instrument instrument =
+        new Instrument("X", contract, referenceTicks, Instrument.NO_COLLAR, TradingStatus.ACTIVE);
+    Market market = createMarket(0, WITHOUT_TAKERS);
+    market.updateInstruments(MarketTable.of(List.of(instrument)), 0);
+    return market;
+  }
+
+  /** Returns the fills of a lock, which it releases, or no fills after a refusal. */
+  private static List<Fill> lockNamedLeg(
+      Market market, Side side, long quantity, long limitTicks, long nowNs) {
+    Leg leg = new Leg(0, Catalog.FIRST_NAMED_INDEX, side, quantity, limitTicks);
+    VenueOrder order = new VenueOrder(new GroupId(0, "id"), List.of(new IndexedLeg(0, leg)));
+    if (market.lock(order, nowNs) instanceof Liquidity.Hold hold) {
+      market.release(hold, nowNs);
+      return hold.fills();
+    }
+    return List.of();
   }
 
   private static Market createMarket(int symbolCount, Books settings) {
