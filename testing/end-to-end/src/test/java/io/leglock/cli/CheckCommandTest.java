@@ -178,6 +178,17 @@ class CheckCommandTest {
   }
 
   @Test
+  void distinguishesSymbolsByLetterCase() throws IOException {
+    String command = "check --ledger $D/ledger --history $D/history";
+    writeInput(new Input(COMMITTED.replace("S0001", "tpc"), LEDGER.replace("S0001", "TPC")));
+    assertThat(runCommand(command)).as("%s", err).isZero();
+
+    writeInput(new Input(COMMITTED.replace("S0001", "TpC"), LEDGER.replace("S0001", "TPC")));
+    assertThat(runCommand(command)).isEqualTo(1);
+    assertThat(err.toString()).contains("WRONG_LEG");
+  }
+
+  @Test
   void passesACorrectRunAndWritesBothReports() throws IOException {
     writeInput(new Input(COMMITTED, LEDGER));
 

@@ -16,7 +16,6 @@ import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON Lines forms of a ledger event and of a client request. */
@@ -153,7 +152,7 @@ final class JsonRecords {
     return new OrderLeg(
         index,
         leg.readVenue(venueNames),
-        leg.readText("symbol").toUpperCase(Locale.ROOT),
+        Names.normalizeSymbol(leg.readText("symbol")),
         leg.readEnum("side", OrderLeg.Side.values()),
         leg.readDecimal("quantity"),
         request == null ? BigDecimal.ZERO : leg.readDecimal("limitPrice"),

@@ -2,6 +2,7 @@ package io.leglock.checker.model;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -24,6 +25,13 @@ public final class Names {
     return symbol < COMMON_SYMBOLS.size()
         ? COMMON_SYMBOLS.get(symbol)
         : formatIndex("S0000", symbol);
+  }
+
+  /** Only an all-lower-case symbol is another spelling: TpC and TPC are different instruments. */
+  public static String normalizeSymbol(String symbol) {
+    return symbol.equals(symbol.toLowerCase(Locale.ROOT))
+        ? symbol.toUpperCase(Locale.ROOT)
+        : symbol;
   }
 
   /** Returns the index that {@code formatter} spells as {@code name}, or -1. */

@@ -13,7 +13,6 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Units;
-import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -37,7 +36,7 @@ public final class Conversions {
       int index, int venue, Leg leg, @Nullable Group submitted, Markets markets) {
     String symbol =
         Catalog.isNamed(leg.symbol())
-            ? MarketTable.toKey(markets.formatSymbol(leg))
+            ? Names.normalizeSymbol(markets.formatSymbol(leg))
             : Names.formatSymbol(leg.symbol());
     OrderLeg.Side side =
         switch (leg.side()) {
