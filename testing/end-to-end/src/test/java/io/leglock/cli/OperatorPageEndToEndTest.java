@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -98,6 +99,10 @@ class OperatorPageEndToEndTest {
       Polling.waitUntilClear(
           CliCluster.TIMEOUT,
           () -> client.submit(unfillable).join().outcome() == null ? "no outcome" : null);
+      Group dated = unfillable.withTradeDate(LocalDate.of(2027, 3, 3));
+      Polling.waitUntilClear(
+          CliCluster.TIMEOUT,
+          () -> client.submit(dated).join().outcome() == null ? "no outcome" : null);
     }
     browser.typeText("[name=account]", "A0007");
     browser.typeText("[name=id]", "x".repeat(65) + "\n");
@@ -105,6 +110,10 @@ class OperatorPageEndToEndTest {
     browser.typeText("[name=id]", MARKUP_ID + "\n");
     browser.waitForText("#lookup-result", "(?s)ABORTED A0007 \\Q" + MARKUP_ID + "\\E.*150\\.00");
     assertThat(browser.driver.findElements(By.tagName("img"))).isEmpty();
+    // A date field takes keys in the browser's locale, so the day equals the month.
+    browser.driver.findElement(By.name("tradeDate")).sendKeys("03032027");
+    browser.typeText("[name=id]", MARKUP_ID + "\n");
+    browser.waitForText("#lookup-result", "ABORTED A0007 \\Q" + MARKUP_ID + "\\E of 2027-03-03");
     browser.waitForText("#reasons", "aborted [A-Z_]+");
   }
 

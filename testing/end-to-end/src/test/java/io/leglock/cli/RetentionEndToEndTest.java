@@ -94,12 +94,18 @@ class RetentionEndToEndTest extends TradingFixture {
     assertThat(cluster.runCommand("feed --since " + decidedAt.plusMillis(1)))
         .hasLineCount(2)
         .doesNotContain("\"2027-03-01\"");
-    assertThat(cluster.tryCommand("status hedge --account A0007").stdout()).contains("NOT_FOUND");
+    assertThat(cluster.tryCommand("status hedge --account A0007").stdout())
+        .contains("NOT_FOUND", "and no tradeDate");
+    assertThat(cluster.tryCommand("status hedge --account A0007 --trade-date 2027-03-09").stdout())
+        .contains("NOT_FOUND", "and tradeDate 2027-03-09");
     try (FixTrader trader = connectTrader("C2", "STATUS")) {
       Message request = new ListStatusRequest();
       request.setString(ListID.FIELD, "hedge");
+      assertThat(trader.sendRequest(request).getText()).contains("and no tradeDate");
       request.setString(20_075, "20270301");
-      assertThat(trader.sendRequest(request).getText()).isEqualTo("COMMITTED");
+      var reply = trader.sendRequest(request);
+      assertThat(reply.getText()).isEqualTo("COMMITTED");
+      assertThat(reply.last().toString()).contains("58=TradeDate 20270301");
     }
     assertExecutedOnce(group);
   }

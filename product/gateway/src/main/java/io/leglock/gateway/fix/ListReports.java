@@ -7,6 +7,8 @@ import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -146,6 +148,7 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
             outcome == null ? ListOrderStatus.EXECUTING : ListOrderStatus.ALL_DONE,
             text,
             group.legs().size());
+    LocalDate tradeDate = group.id().tradeDate();
     for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {
       addOrder(
           status,
@@ -155,6 +158,11 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
           orderStatus,
           markets.getQuantity(group.legs().get(legIndex)),
           FillTotal.sumLegFills(fills, legIndex));
+      if (tradeDate != null) {
+        // A ListStatus has no TradeDate, and an engine that validates it would reject one.
+        status.addString(
+            Text.FIELD, "TradeDate " + tradeDate.format(DateTimeFormatter.BASIC_ISO_DATE));
+      }
     }
     if (outcome != null) {
       ExecutionReports.addTransactTime(status, outcome.getDecidedAt());

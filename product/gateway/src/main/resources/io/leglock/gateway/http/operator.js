@@ -202,7 +202,8 @@ async function refreshDashboard() {
 function createGroupView(group) {
   const summary = createElement("p", "",
     createBadge(STATUS_LEVELS[group.status], group.status), ` ${group.account} `,
-    createElement("code", "", group.id), " ", createElement("span", "muted", group.reason ?? ""));
+    createElement("code", "", group.id), group.tradeDate ? ` of ${group.tradeDate} ` : " ",
+    createElement("span", "muted", group.reason ?? ""));
   return [summary, createTable([
     ["Venue", (leg) => leg.venue],
     ["Symbol", (leg) => leg.symbol],
