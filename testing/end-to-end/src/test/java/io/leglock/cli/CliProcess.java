@@ -39,6 +39,7 @@ final class CliProcess {
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().remove("LEGLOCK_DIR");
+    builder.environment().remove("LEGLOCK_TOKEN");
     builder.environment().put("LEGLOCK_COORDINATOR_OPTIONS", SERVER_OPTIONS);
     builder.environment().put("LEGLOCK_VENUE_OPTIONS", SERVER_OPTIONS);
     builder.environment().put("LEGLOCK_GATEWAY_OPTIONS", SERVER_OPTIONS);

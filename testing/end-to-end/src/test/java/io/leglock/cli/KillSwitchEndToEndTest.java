@@ -138,6 +138,30 @@ class KillSwitchEndToEndTest {
     assertHalted("typo");
   }
 
+  @Test
+  void operatorCommandsUseTheTokenOfTheEnvironment() {
+    String operator = cluster.runCommand("token create alice --accounts all --admin").strip();
+    String trader = cluster.runCommand("token create bob --accounts A0001").strip();
+
+    for (String command : List.of("kill-switch on", "limit set A0002 --max-quantity 0.5")) {
+      CliProcess.Result forbidden = runWithToken(trader, command);
+      assertThat(forbidden.exitCode()).isEqualTo(2);
+      assertThat(forbidden.stderr()).contains("admin");
+      CliProcess.Result allowed = runWithToken(operator, command);
+      assertThat(allowed.exitCode()).as(allowed.stderr()).isZero();
+    }
+    assertThat(cluster.runCommand("cluster history"))
+        .contains("\talice\tkill switch for all accounts: on")
+        .containsPattern("\talice\tlimits.A0002.*0\\.5");
+  }
+
+  private static CliProcess.Result runWithToken(String token, String command) {
+    ProcessBuilder builder = CliProcess.createBuilder(List.of(command.split(" ")));
+    builder.environment().put("LEGLOCK_TOKEN", token);
+    builder.environment().put("LEGLOCK_DIR", cluster.directory.root().toString());
+    return CliProcess.runProcess(builder);
+  }
+
   private static long putHalt() throws IOException {
     String response = exchangeText(formatRequest("PUT", PATH, ""));
     assertThat(response).startsWith("HTTP/1.1 200");
