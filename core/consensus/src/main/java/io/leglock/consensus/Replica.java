@@ -61,6 +61,13 @@ public interface Replica {
   void setDesiredNodes(List<Integer> nodes);
 
   /**
+   * Starts an empty shard on its desired nodes, without an initial node that is no longer desired.
+   * The caller vouches that this node is gone, and that all desired nodes have the same placement.
+   * It does nothing unless every desired node has reported a log that is empty and not lost.
+   */
+  default void bootstrapOnDesiredNodes() {}
+
+  /**
    * Returns true once this undesired replica has left the group and its log is durably discarded.
    * It never calls the machine again, and {@link ReplicaHost#openReplica} may create a new one.
    */

@@ -23,7 +23,10 @@ class ConsensusMutantTest {
           "PipeliningTest",
           "MembershipChangeTest",
           "RestartTest",
-          "DurabilityTest");
+          "DurabilityTest",
+          "FormerVoterTest",
+          "SnapshotReplayTest",
+          "InvalidMessageTest");
 
   @TempDir Path outputDirectory;
 

@@ -50,9 +50,14 @@ public final class ShardLog {
     writeRecord(RecordType.RESET, out -> {});
   }
 
+  /** Returns whether all records written so far are durable. */
+  public boolean isDurable() {
+    return log.getDurablePosition() >= appendedPosition;
+  }
+
   /** Runs {@code action} once the records written so far are durable, which may be at once. */
   public void runWhenDurable(Runnable action) {
-    if (deferredActions.isEmpty() && log.getDurablePosition() >= appendedPosition) {
+    if (deferredActions.isEmpty() && isDurable()) {
       action.run();
     } else {
       deferredActions.add(new Deferred(appendedPosition, action));

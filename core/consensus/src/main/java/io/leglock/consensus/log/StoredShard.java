@@ -167,7 +167,8 @@ public final class StoredShard {
     long index = image.position().index();
     if (containsEntry(image.position())) {
       entries.subList(0, (int) (index + 1 - getFirstIndex())).clear();
-    } else if (getFirstIndex() != index + 1) {
+    } else if (getFirstIndex() != index + 1
+        || (!entries.isEmpty() && entries.get(0).term() < image.position().term())) {
       entries.clear();
       commitIndex = index;
     }

@@ -96,6 +96,11 @@ final class Applier {
     machine.installSnapshot(image.data());
     position = image.position();
     membership = image.membership();
+    if (position.index() < entries.getLastIndex()) {
+      // Replay discards the later entries only if it sees this conflicting one, whose original
+      // may be in a segment that a running checkpoint deletes.
+      log.writeEntry(entries.getEntry(position.index()), LogPosition.ORIGIN.index());
+    }
     entries.reset(position);
     log.writeSnapshot(image);
     checkpoint = null;

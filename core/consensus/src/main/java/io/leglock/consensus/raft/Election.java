@@ -126,7 +126,8 @@ final class Election {
       clock.recordSuspicion(core.getLeaderNode());
       dropLeader(desiredNodes);
     }
-    if (core.isLeader() || !canCampaign()) {
+    // With a stalled disk this replica would collect votes, and never be able to count its own.
+    if (core.isLeader() || !canCampaign() || !log.isDurable()) {
       return Actor.NO_DEADLINE;
     }
     if (clock.getNowNs() >= campaignDeadlineNs) {

@@ -167,6 +167,10 @@ final class FollowerLink {
     if (!isCurrentChallenge || reply.sequence() <= rewindSequence) {
       return;
     }
+    if (reply.index() > entries.getLastIndex()) {
+      context.metrics().countEvent("raft_message_rejected");
+      return;
+    }
     if (!reply.isSuccess()) {
       rewindTo(reply.index());
       return;

@@ -8,6 +8,7 @@ import io.leglock.consensus.log.SnapshotImage;
 import io.leglock.consensus.log.StoredShard;
 import io.leglock.consensus.raft.PeerMessage.Append;
 import io.leglock.consensus.raft.PeerMessage.VoteRequest;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
@@ -226,10 +227,13 @@ final class RaftCore {
 
   /** Returns whether {@code append} has another entry at an index that is committed here. */
   boolean contradictsCommit(Append append) {
-    return append.previous().index() < commitIndex
-        && append.entries().stream()
-            .map(Entry::getPosition)
-            .anyMatch(position -> position.index() <= commitIndex && !containsEntry(position));
+    return contradictsCommit(append.previous())
+        || (append.previous().index() < commitIndex
+            && append.entries().stream().anyMatch(entry -> contradictsCommit(entry.getPosition())));
+  }
+
+  private boolean contradictsCommit(LogPosition position) {
+    return position.index() <= commitIndex && !containsEntry(position);
   }
 
   /** Commits up to the leader's {@code committed} entry, if the log has it. */
@@ -252,6 +256,19 @@ final class RaftCore {
   void onSnapshotInstalled(SnapshotImage image) {
     effectiveMembership = image.membership();
     commitUpTo(image.position().index());
+  }
+
+  /**
+   * Starts an empty log with a committed membership of {@code voters}. No leader has its term 0, so
+   * the entry cannot match one of an earlier history.
+   */
+  void bootstrap(List<Integer> voters) {
+    becomeFollower(1);
+    long index = LogPosition.ORIGIN.index() + 1;
+    Entry entry = new Entry(0, index, null, new Membership(index, voters, List.of()));
+    addEntry(entry);
+    commitUpTo(index);
+    listener.onEntryAppended(entry);
   }
 
   void replicate(byte[] data) {

@@ -157,6 +157,14 @@ final class RaftReplica implements Replica {
   }
 
   @Override
+  public void bootstrapOnDesiredNodes() {
+    if (core.getLeaderNode() < 0 && probe.permitsBootstrap(exchange.summarizeLog(), desiredNodes)) {
+      core.bootstrap(desiredNodes);
+      context.metrics().countEvent("raft_bootstrapped");
+    }
+  }
+
+  @Override
   public boolean isRemoved() {
     return isRemoved;
   }

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +84,18 @@ final class RestartProbe {
         && (isRecovered || !request.last().isBefore(floor));
   }
 
+  /** Returns whether all logs are empty, none is lost, and only undesired nodes are silent. */
+  boolean permitsBootstrap(LogSummary own, List<Integer> desiredNodes) {
+    LogSummary latest = findLatest(own);
+    return latest.position().equals(LogPosition.ORIGIN)
+        && !isLogLost()
+        && replies.values().stream().noneMatch(ProbeReply::isLogLost)
+        && desiredNodes.contains(node)
+        && findSilentNodes(desiredNodes, selectCountedReplies(latest.committed(), desiredNodes))
+            .isEmpty()
+        && !findSilentNodes(latest.committed().voters(), replies).isEmpty();
+  }
+
   /** Adds {@code sender} to the next probe, since it may belong to a membership unknown here. */
   void addTarget(int sender) {
     senders.add(sender);
@@ -143,19 +157,16 @@ final class RestartProbe {
     LogSummary latest = findLatest(own);
     Set<Integer> missingNodes = new TreeSet<>();
     for (Membership membership : List.of(latest.committed(), latest.effective())) {
-      if (!hasMajority(membership)) {
+      Map<Integer, ProbeReply> counted = selectCountedReplies(membership, desiredNodes);
+      if (!hasMajority(membership, counted)) {
         // Replies from all other voters always suffice, so that all can restart at once.
-        missingNodes.addAll(membership.voters());
+        missingNodes.addAll(findSilentNodes(membership.voters(), counted));
       }
-      if (membership.voters().size() <= 2 || latest.position().equals(LogPosition.ORIGIN)) {
-        // The other voters are no majority, or have no log, so the group may have moved on without
-        // them.
-        missingNodes.addAll(membership.learners());
-        missingNodes.addAll(desiredNodes);
+      if (latest.position().equals(LogPosition.ORIGIN) || mayBeSuperseded(membership, own)) {
+        missingNodes.addAll(findSilentNodes(membership.learners(), replies));
+        missingNodes.addAll(findSilentNodes(desiredNodes, replies));
       }
     }
-    missingNodes.remove(node);
-    missingNodes.removeAll(replies.keySet());
     return missingNodes;
   }
 
@@ -180,12 +191,53 @@ final class RestartProbe {
     return latest.position().equals(LogPosition.ORIGIN) ? lostNodes : Set.of();
   }
 
+  private List<Integer> findSilentNodes(List<Integer> nodes, Map<Integer, ProbeReply> counted) {
+    return nodes.stream().filter(other -> other != node && !counted.containsKey(other)).toList();
+  }
+
+  /**
+   * Returns the replies without those that show {@code membership} or {@code desiredNodes} to be
+   * outdated. A voter with neither a replica nor a tombstone has lost its disk, and its own
+   * placement omits it. In a current membership only a minority of undesired voters can do so.
+   */
+  private Map<Integer, ProbeReply> selectCountedReplies(
+      Membership membership, List<Integer> desiredNodes) {
+    IntPredicate hasNoRecord =
+        voter -> matchesReply(voter, reply -> reply.summary().equals(LogSummary.EMPTY));
+    boolean isOutdated = membership.hasMajority(hasNoRecord);
+    Map<Integer, ProbeReply> counted = new TreeMap<>(replies);
+    counted
+        .keySet()
+        .removeIf(voter -> hasNoRecord.test(voter) && (isOutdated || desiredNodes.contains(voter)));
+    return counted;
+  }
+
+  /**
+   * Returns whether a later membership may have committed although no other voter of {@code
+   * membership} reports it: they are no majority, or one may have lost its log after its removal.
+   */
+  private boolean mayBeSuperseded(Membership membership, LogSummary own) {
+    Predicate<LogSummary> hasNoLog = summary -> summary.position().equals(LogPosition.ORIGIN);
+    boolean hasVoterWithoutLog =
+        hasNoLog.test(own)
+            || membership.voters().stream()
+                .anyMatch(voter -> matchesReply(voter, reply -> hasNoLog.test(reply.summary())));
+    return membership.voters().size() <= 2
+        || (hasVoterWithoutLog
+            && !membership.hasMajority(voter -> matchesReply(voter, ProbeReply::isRecovered)));
+  }
+
+  private boolean matchesReply(int sender, Predicate<ProbeReply> condition) {
+    ProbeReply reply = replies.get(sender);
+    return reply != null && condition.test(reply);
+  }
+
   /** Returns whether a majority replied, not counting replies that may come from old disks. */
-  private boolean hasMajority(Membership membership) {
+  private static boolean hasMajority(Membership membership, Map<Integer, ProbeReply> counted) {
     int replyCount = 0;
     int unrecoveredCount = 0;
     for (int voter : membership.voters()) {
-      ProbeReply reply = replies.get(voter);
+      ProbeReply reply = counted.get(voter);
       if (reply != null) {
         replyCount++;
         unrecoveredCount += reply.isRecovered() ? 0 : 1;
@@ -198,7 +250,7 @@ final class RestartProbe {
 
   /**
    * Returns the most advanced log. If a membership after its own had committed, one of any majority
-   * of its voters would have reported a more advanced log.
+   * of its voters would have reported a more advanced log, unless {@link #mayBeSuperseded}.
    */
   private LogSummary findLatest(LogSummary own) {
     LogSummary latest = own;

@@ -8,7 +8,11 @@ import io.leglock.consensus.raft.PeerMessage.HeartbeatReply;
 import io.leglock.consensus.raft.PeerMessage.VoteRequest;
 import io.leglock.protocol.actor.Address;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All durations are simulated time. */
 class FailoverTest {
@@ -41,6 +45,37 @@ class FailoverTest {
     cluster.setLoadedShardCount(1);
 
     assertConvergesInSameTerm();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void followerWithAStalledDiskStartsAtMostOneElection(int loadedShardCount) {
+    for (int seed = 0; seed < 100; seed++) {
+      SimulatedCluster group = new SimulatedCluster(seed, 5, 5, 1);
+      group.startAll();
+      group.awaitConvergence();
+      group.setLoadedShardCount(loadedShardCount);
+      group.runFor(100);
+      List<Integer> members = group.listNodesLeaderFirst();
+      int stalledNode = members.get(1);
+      group.getNode(stalledNode).stallDisk(60_000);
+      group.runFor(500);
+      Set<Integer> terms = new TreeSet<>();
+      group.setFilter(
+          (sender, receiver, message) -> {
+            if (sender == stalledNode
+                && message instanceof VoteRequest request
+                && !request.isPreVote()) {
+              terms.add(request.term());
+            }
+            return false;
+          });
+      group.getNode(members.get(0)).kill();
+
+      // An idle replica has no pending write, so only its own vote reveals the stall.
+      assertThat(group.awaitNewLeader()).as("seed %d", seed).isLessThan(200);
+      assertThat(terms).as("seed %d", seed).hasSizeLessThanOrEqualTo(1 - loadedShardCount);
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.leglock.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.storage.log.MemoryLog;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,16 @@ final class FaultSchedule {
   private static final int FAULT_COUNT = 60;
   private static final int[] REPLICA_COUNTS = {1, 3, 3, 3, 5, 5};
 
+  private record Backup(SimulatedNode.Disk disk, List<ShardPlacement> placements) {}
+
   private final SimulatedCluster cluster;
+  private final List<ShardPlacement> initialPlacements;
   private final Random random;
   private final int replicaCount;
   private final int nodeCount;
   private final boolean isResizing;
   private final int maxOldDiskCount;
-  private final Map<Integer, SimulatedNode.Disk> backups = new TreeMap<>();
+  private final Map<Integer, Backup> backups = new TreeMap<>();
   private final Set<Integer> oldDiskNodes = new TreeSet<>();
 
   FaultSchedule(long seed) {
@@ -36,10 +40,14 @@ final class FaultSchedule {
     maxOldDiskCount = isResizing ? 0 : replicaCount / 2;
     cluster =
         new SimulatedCluster(random.nextLong(), nodeCount, replicaCount, 1 + random.nextInt(2));
+    initialPlacements = cluster.copyPlacements();
   }
 
   SimulatedCluster run() {
     cluster.startAll();
+    if (nodeCount > replicaCount && maxOldDiskCount > 0 && random.nextBoolean()) {
+      createBackupsOfAnEarlierMembership();
+    }
     for (int count = 0; count < FAULT_COUNT; count++) {
       cluster.runFor(random.nextInt(random.nextBoolean() ? 30 : 600));
       injectFault(random.nextInt(nodeCount), random.nextInt(cluster.getShardCount()));
@@ -54,12 +62,39 @@ final class FaultSchedule {
     return cluster;
   }
 
+  /** Moves all shards twice with backups in between, and erases the nodes that they have left. */
+  private void createBackupsOfAnEarlierMembership() {
+    moveAllShards();
+    IntStream.range(0, nodeCount).forEach(this::takeBackup);
+    moveAllShards();
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (node.getMembers().isEmpty() && random.nextInt(4) > 0) {
+        node.kill();
+        node.eraseDisk();
+        node.start();
+        cluster.awaitConvergence();
+      }
+    }
+  }
+
+  private void moveAllShards() {
+    List<Integer> nodes = drawNodes(replicaCount);
+    IntStream.range(0, cluster.getShardCount())
+        .forEach(shard -> cluster.setDesiredNodes(shard, nodes));
+    cluster.awaitConvergence();
+  }
+
+  private void takeBackup(int index) {
+    backups.put(
+        index, new Backup(cluster.getNode(index).getDisk().copy(), cluster.copyPlacements()));
+  }
+
   private void injectFault(int index, int shard) {
     SimulatedNode node = cluster.getNode(index);
     switch (random.nextInt(18)) {
       case 0, 1 -> restartNode(node);
       case 2, 3 -> restartOnOldDisk(index);
-      case 4 -> backups.put(index, node.getDisk().copy());
+      case 4 -> takeBackup(index);
       case 5 -> node.pause(random.nextInt(600));
       case 6 -> node.stallDisk(random.nextInt(600));
       case 7 -> cluster.isolateNodes(drawNodes(1 + random.nextInt(nodeCount)));
@@ -112,10 +147,15 @@ final class FaultSchedule {
       oldDiskNodes.add(index);
       SimulatedNode node = cluster.getNode(index);
       restartNode(node);
-      if (backups.containsKey(index) && random.nextInt(4) > 0) {
-        node.replaceDisk(backups.get(index));
+      Backup backup = random.nextInt(4) > 0 ? backups.get(index) : null;
+      if (backup != null) {
+        node.replaceDisk(backup.disk());
       } else {
         node.eraseDisk();
+      }
+      if (random.nextBoolean()) {
+        node.useStalePlacements(
+            backup != null ? backup.placements() : initialPlacements, random.nextInt(3000));
       }
     }
   }
@@ -126,6 +166,7 @@ final class FaultSchedule {
   private boolean confirmRecovery(int index) {
     SimulatedNode node = cluster.getNode(index);
     if (!node.isRunning()
+        || node.hasStalePlacements()
         || !IntStream.range(0, cluster.getShardCount())
             .allMatch(shard -> isRecovered(index, shard))) {
       return false;

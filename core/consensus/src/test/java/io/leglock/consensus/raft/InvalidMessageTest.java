@@ -7,10 +7,13 @@ import io.leglock.consensus.Health;
 import io.leglock.consensus.log.Entry;
 import io.leglock.consensus.log.LogPosition;
 import io.leglock.consensus.raft.PeerMessage.Append;
+import io.leglock.consensus.raft.PeerMessage.AppendReply;
 import io.leglock.consensus.raft.PeerMessage.Heartbeat;
 import io.leglock.protocol.cluster.ShardStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InvalidMessageTest {
   private final SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
@@ -66,6 +69,39 @@ class InvalidMessageTest {
 
     assertThat(cluster.getStatus(nodes.get(1)).waitReason())
         .contains("DATA_LOST", "leads term " + replacement.term() + " without a committed entry");
+  }
+
+  @Test
+  void leaderWhoseLogEndsBeforeTheCommitIndexStopsTheReplicaWithAReason() {
+    ShardStatus status = cluster.getStatus(nodes.get(1));
+    LogPosition previous = new LogPosition(status.term() + 1, status.appliedIndex() - 2);
+    Append append = new Append(previous.term(), previous, List.of(), 0, 1);
+    deliverPayload(new Envelope(0, 0, Health.BEST, append).encodePayload());
+
+    assertThat(cluster.getStatus(nodes.get(1)).waitReason())
+        .contains("DATA_LOST", "leads term " + previous.term() + " without a committed entry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replyWithAnIndexBeyondTheLeadersLogIsCountedAndIgnored(boolean isSuccess) {
+    List<SimulatedCluster.HeldMessage> heldMessages =
+        cluster.holdMessages((sender, receiver, message) -> message instanceof AppendReply);
+    cluster.runUntil("an acknowledgement", () -> !heldMessages.isEmpty());
+    SimulatedCluster.HeldMessage held = heldMessages.get(0);
+    Envelope original = Envelope.decode(held.message().payload());
+    AppendReply reply = (AppendReply) original.message();
+    Envelope invalid =
+        new Envelope(
+            original.restartToken(),
+            original.challenge(),
+            original.health(),
+            new AppendReply(reply.term(), isSuccess, reply.index() + 1000, reply.sequence()));
+    cluster.deliverPayload(held.sender(), held.receiver(), invalid.encodePayload());
+    cluster.releaseMessages();
+    cluster.awaitConvergence();
+
+    assertThat(cluster.getEventCount("raft_message_rejected")).isOne();
   }
 
   private void deliverPayload(byte[] payload) {

@@ -29,7 +29,7 @@ class RestartTest {
     restarted.start();
     cluster.healPartition();
 
-    assertNoProgress(cluster);
+    cluster.assertNoProgress();
     assertThat(cluster.getStatus(nodes.get(1)).waitReason())
         .contains("log positions of C" + nodes.get(0) + ", because", "start or reconnect");
     cluster.startAll();
@@ -46,7 +46,7 @@ class RestartTest {
         (sender, receiver, message) -> sender == nodes.get(0) && !(message instanceof ProbeReply));
     restartWithEmptyDisk(cluster.getNode(nodes.get(1)));
 
-    assertNoProgress(cluster);
+    cluster.assertNoProgress();
     assertThat(cluster.getEventCount("raft_vote_fenced")).isPositive();
     cluster.healPartition();
     cluster.awaitConvergence();
@@ -78,13 +78,13 @@ class RestartTest {
     cluster.runFor(500);
     nodes.subList(0, 2).forEach(node -> restartWithLostLog(cluster.getNode(node)));
     cluster.healPartition();
-    assertNoProgress(cluster);
+    cluster.assertNoProgress();
 
     nodes.forEach(node -> cluster.getNode(node).kill());
     // Only the new logs still record the loss.
     nodes.subList(0, 2).forEach(node -> cluster.getNode(node).getDisk().durableCounts()[0] = 0);
     cluster.startAll();
-    assertNoProgress(cluster);
+    cluster.assertNoProgress();
     assertThat(nodes).allMatch(node -> cluster.getStatus(node).stop() != null);
   }
 
@@ -94,7 +94,7 @@ class RestartTest {
     restartWithLostLog(cluster.getNode(0));
     restartWithEmptyDisk(cluster.getNode(1));
     restartWithEmptyDisk(cluster.getNode(2));
-    assertNoProgress(cluster);
+    cluster.assertNoProgress();
     assertThat(cluster.getStatus(1).waitReason()).contains("DATA_LOST", "missing on C0");
   }
 
@@ -110,7 +110,7 @@ class RestartTest {
     assertThat(cluster.getStatus(follower).waitReason()).startsWith("no leader");
 
     nodes.subList(0, 2).forEach(node -> restartWithLostLog(cluster.getNode(node)));
-    assertNoProgress(cluster);
+    cluster.assertNoProgress();
     assertThat(cluster.getStatus(follower).waitReason()).contains("DATA_LOST");
   }
 
@@ -184,7 +184,7 @@ class RestartTest {
     nodes.subList(1, 3).forEach(node -> restartWithEmptyDisk(cluster.getNode(node)));
     cluster.healPartition();
 
-    assertNoProgress(cluster);
+    cluster.assertNoProgress();
     cluster.startAll();
     cluster.awaitConvergence();
   }
@@ -284,7 +284,7 @@ class RestartTest {
     cluster.healPartition();
     cluster.setDesiredNodes(0, nodes);
 
-    assertNoProgress(cluster);
+    cluster.assertNoProgress();
     cluster.startAll();
     cluster.awaitConvergence();
   }
@@ -293,15 +293,5 @@ class RestartTest {
     node.losePower();
     node.eraseDisk();
     node.start();
-  }
-
-  private static void assertNoProgress(SimulatedCluster cluster) {
-    cluster.runFor(10);
-    int committedCount = cluster.getHistory(0).getSize();
-    int leadershipCount = cluster.getHistory(0).getLeadershipCount();
-    cluster.runFor(5000);
-
-    assertThat(cluster.getHistory(0).getSize()).isEqualTo(committedCount);
-    assertThat(cluster.getHistory(0).getLeadershipCount()).isEqualTo(leadershipCount);
   }
 }

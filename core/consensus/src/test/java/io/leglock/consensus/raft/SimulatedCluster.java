@@ -1,5 +1,7 @@
 package io.leglock.consensus.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leglock.consensus.ConsensusSettings;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
@@ -96,6 +98,10 @@ public final class SimulatedCluster {
 
   ShardPlacement getPlacement(int shard) {
     return placements.get(shard);
+  }
+
+  List<ShardPlacement> copyPlacements() {
+    return List.copyOf(placements);
   }
 
   public SimulatedNode getNode(int node) {
@@ -240,6 +246,17 @@ public final class SimulatedCluster {
                     shard ->
                         IntStream.range(0, nodes.size())
                             .allMatch(node -> hasConverged(shard, node, sizes[shard] + 10))));
+  }
+
+  /** Runs for 5 s, in which shard 0 may neither commit nor elect a leader. */
+  void assertNoProgress() {
+    runFor(10);
+    int committedCount = getHistory(0).getSize();
+    int leadershipCount = getHistory(0).getLeadershipCount();
+    runFor(5000);
+
+    assertThat(getHistory(0).getSize()).isEqualTo(committedCount);
+    assertThat(getHistory(0).getLeadershipCount()).isEqualTo(leadershipCount);
   }
 
   RaftReplicaHost createHost(int node, DurableLog log) {

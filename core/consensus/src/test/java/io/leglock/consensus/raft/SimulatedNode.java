@@ -28,6 +28,8 @@ public final class SimulatedNode {
   private final Map<Integer, Member> members = new TreeMap<>();
   private Disk disk;
   private RaftReplicaHost host;
+  private List<ShardPlacement> stalePlacements;
+  private long staleUntilNs;
   private long pausedUntilNs;
   private long diskStalledUntilNs;
   private long pollNs;
@@ -65,6 +67,17 @@ public final class SimulatedNode {
 
   void eraseDisk() {
     disk = new Disk(new MemoryLog(), new int[cluster.getShardCount()]);
+  }
+
+  /** Makes this node use {@code placements}, as from an old config, for {@code durationMs}. */
+  void useStalePlacements(List<ShardPlacement> placements, long durationMs) {
+    stalePlacements = placements;
+    staleUntilNs = cluster.getNowNs() + durationMs * SimulatedCluster.NS_PER_MS;
+    cluster.scheduleAt(staleUntilNs, () -> deliverEvent(unused -> updateReplicas()));
+  }
+
+  boolean hasStalePlacements() {
+    return cluster.getNowNs() < staleUntilNs;
   }
 
   void start() {
@@ -131,7 +144,7 @@ public final class SimulatedNode {
 
   void updateReplicas() {
     for (int shard = 0; shard < cluster.getShardCount(); shard++) {
-      ShardPlacement placement = cluster.getPlacement(shard);
+      ShardPlacement placement = getPlacement(shard);
       Member member = members.get(shard);
       if (member != null) {
         member.replica().setDesiredNodes(placement.nodes());
@@ -142,10 +155,13 @@ public final class SimulatedNode {
     }
   }
 
+  private ShardPlacement getPlacement(int shard) {
+    return hasStalePlacements() ? stalePlacements.get(shard) : cluster.getPlacement(shard);
+  }
+
   private void openReplica(int shard) {
     CheckedMachine machine = new CheckedMachine(cluster, shard, disk.durableCounts());
-    members.put(
-        shard, new Member(host.openReplica(shard, cluster.getPlacement(shard), machine), machine));
+    members.put(shard, new Member(host.openReplica(shard, getPlacement(shard), machine), machine));
   }
 
   private void runInProcess(RaftReplicaHost process, Runnable action) {
