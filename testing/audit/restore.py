@@ -1,4 +1,4 @@
-"""Replaces every coordinator's disk under load, follows the runbook's restore and rebuild, and checks each group."""
+"""Replaces every coordinator's disk under load, follows the runbook's recovery, and checks each group."""
 
 import asyncio
 import shutil
@@ -53,9 +53,8 @@ def replace_disks_and_restore(deployment: Deployment, directory: Path, disk: str
     else:
         raise RuntimeError(f"cluster up succeeded although every node has an {disk} disk")
     time.sleep(PHASE_DURATION_S)
-    deployment.run_command("restore", str(directory / "backup"))
     deployment.run_command("cluster", "down", "--only", venues)
-    (directory / "rebuilt.jsonl").write_text(deployment.run_command("rebuild"))
+    (directory / "findings.jsonl").write_text(deployment.run_command("recover", "--backup", str(directory / "backup")))
     for command in ("cluster up", "cluster status --wait", "reconcile", "kill-switch off"):
         deployment.run_command(*command.split())
     recovery_s = time.time()

@@ -16,7 +16,6 @@ import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.message.client.HaltRequest;
-import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Welcome;
@@ -36,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -293,11 +293,11 @@ public final class LeglockClient implements AutoCloseable {
 
   /** Sends a {@link RecoveryRequest}. It serves the operator commands, and is not a stable API. */
   public CompletableFuture<RecoveryReply> sendRecoveryRequest(
-      int shard, long position, @Nullable RecoveryChange change) {
+      int shard, LongFunction<RecoveryRequest> requestFactory) {
     return startClusterRequest(
             new ClusterRequest(
                 shard,
-                (attemptId, link) -> new RecoveryRequest(attemptId, shard, position, change),
+                (attemptId, link) -> requestFactory.apply(attemptId),
                 ActorHost.getNowNs() + resultTimeoutNs))
         .thenApply(RecoveryReply.class::cast);
   }

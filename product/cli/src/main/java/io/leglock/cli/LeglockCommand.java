@@ -31,8 +31,7 @@ import picocli.CommandLine.Command;
       KillSwitchCommand.class,
       TradeDateCommand.class,
       RecoveryCommand.BackupCommand.class,
-      RecoveryCommand.RestoreCommand.class,
-      RecoveryCommand.RebuildCommand.class,
+      RecoveryCommand.RecoverCommand.class,
       RecoveryCommand.ReconcileCommand.class,
       CommandLine.HelpCommand.class,
     })

@@ -7,10 +7,11 @@ import io.leglock.operations.AdminClient;
 import io.leglock.operations.ClusterException;
 import io.leglock.operations.ConfigClient;
 import io.leglock.operations.recovery.Backup;
+import io.leglock.operations.recovery.ClusterRecovery;
 import io.leglock.operations.recovery.GroupEvidence;
+import io.leglock.operations.recovery.LedgerSet;
 import io.leglock.operations.recovery.Reconciler;
 import io.leglock.operations.recovery.ShardClient;
-import io.leglock.operations.recovery.ShardRebuilder;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
@@ -18,13 +19,14 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -58,16 +60,6 @@ abstract class RecoveryCommand implements Callable<Integer> {
     }
   }
 
-  private static List<ShardClient> selectStoppedShards(List<ShardClient> shards) {
-    List<ShardClient> stopped =
-        shards.stream().filter(shard -> shard.readState().isStopped()).toList();
-    if (stopped.isEmpty()) {
-      throw new ClusterException(
-          "no shard is stopped: a shard that has lost groups stops when its venues log on");
-    }
-    return stopped;
-  }
-
   private static void printFinding(Markets markets, GroupId id, @Nullable String finding) {
     ObjectNode line =
         JSON.createObjectNode()
@@ -88,18 +80,12 @@ abstract class RecoveryCommand implements Callable<Integer> {
     private @Nullable Path root;
 
     List<Path> listLedgers(ClusterDirectory directory, ClusterConfig config) {
-      List<Path> ledgers = new ArrayList<>();
-      for (ProcessConfig venue : config.venues()) {
-        Path ledger =
-            (root == null ? directory.getDataDirectory(venue) : root.resolve(venue.name()))
-                .resolve("ledger");
-        if (!Files.isDirectory(ledger)) {
-          throw new ClusterException(
-              ledger + " is missing: every venue's ledger is needed, see --ledgers");
-        }
-        ledgers.add(ledger);
-      }
-      return ledgers;
+      return config.venues().stream()
+          .map(
+              venue ->
+                  root == null ? directory.getDataDirectory(venue) : root.resolve(venue.name()))
+          .map(dataDirectory -> dataDirectory.resolve("ledger"))
+          .toList();
     }
   }
 
@@ -119,51 +105,66 @@ abstract class RecoveryCommand implements Callable<Integer> {
     }
   }
 
-  @Command(name = "restore", description = "Loads a backup into the stopped shards.")
-  static final class RestoreCommand extends RecoveryCommand {
-    @Parameters(paramLabel = "BACKUP", description = "A directory that `backup` wrote.")
-    private Path inputDirectory = Path.of("");
-
-    @Override
-    int runOnShards(ClusterConfig config, Markets markets, List<ShardClient> shards) {
-      for (ShardClient shard : selectStoppedShards(shards)) {
-        new Backup(inputDirectory, config.clusterId()).restoreShard(shard);
-        System.err.println(
-            "Restored shard " + shard.index() + ", which is stopped until `leglock rebuild`.");
-      }
-      return 0;
-    }
-  }
-
   @Command(
-      name = "rebuild",
-      description =
-          "Rebuilds the stopped shards' lost outcomes from the ledgers, and lifts the stop.")
-  static final class RebuildCommand extends RecoveryCommand {
+      name = "recover",
+      description = "Stops every shard, and gives it what only a backup or the ledgers have.")
+  static final class RecoverCommand extends RecoveryCommand {
     @Mixin private LedgerOption ledgers = new LedgerOption();
 
+    @Option(names = "--backup", paramLabel = "DIRECTORY", description = "What `backup` wrote.")
+    private @Nullable Path backupDirectory;
+
+    @Option(
+        names = "--accept-incomplete",
+        split = ",",
+        paramLabel = "VENUE",
+        description = "Venues that have no whole, current ledger. Lost IDs can trade again.")
+    private List<String> incompleteVenues = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      requireProcessStates(cluster.getDirectory().readConfig());
+      return super.call();
+    }
+
     @Override
     int runOnShards(ClusterConfig config, Markets markets, List<ShardClient> shards) {
-      List<ShardClient> stopped = selectStoppedShards(shards);
-      AdminClient admin = new AdminClient(cluster.getDirectory());
-      List<Boolean> runningByVenue =
-          config.venues().stream().map(venue -> admin.isListening(venue.name())).toList();
-      List<Path> ledgerByVenue = ledgers.listLedgers(cluster.getDirectory(), config);
-      stopped.forEach(shard -> ShardRebuilder.dropTradeDates(shard, ledgerByVenue));
-      Reconciler reconciler = new Reconciler(stopped, ledgerByVenue);
-      reconciler.scanRanges();
-      reconciler.loadEvidence();
-      ShardRebuilder rebuilder =
-          new ShardRebuilder(
-              reconciler,
+      requireProcessStates(config);
+      new ClusterRecovery(
+              shards,
               markets,
-              runningByVenue::get,
-              (id, finding) -> printFinding(markets, id, finding));
-      for (ShardClient shard : stopped) {
-        rebuilder.rebuildShard(shard);
-        System.err.println("Rebuilt shard " + shard.index() + ", whose kill switch is now on.");
-      }
+              backupDirectory == null ? null : new Backup(backupDirectory, config.clusterId()),
+              new LedgerSet(
+                  ledgers.listLedgers(cluster.getDirectory(), config),
+                  config.clusterId(),
+                  incompleteVenues.stream()
+                      .map(name -> config.getProcess(name).requireRole("venue").getIndex())
+                      .collect(Collectors.toSet())),
+              (id, finding) -> printFinding(markets, id, finding),
+              System.err::println)
+          .recoverShards();
+      System.err.println(
+          "Recovered every shard, with the kill switch on. Start the venues, and run `leglock reconcile`.");
       return 0;
+    }
+
+    /** A running venue still writes its ledger, and would not ask for the restored trades. */
+    private void requireProcessStates(ClusterConfig config) {
+      AdminClient admin = new AdminClient(cluster.getDirectory());
+      List<String> runningVenues =
+          config.venues().stream().map(ProcessConfig::name).filter(admin::isListening).toList();
+      if (!runningVenues.isEmpty()) {
+        throw new ClusterException(
+            "stop the venues first: leglock cluster down --only "
+                + String.join(",", runningVenues));
+      }
+      for (ProcessConfig node : config.coordinators()) {
+        if (!node.drained() && !admin.isListening(node.name())) {
+          throw new ClusterException(
+              node.name()
+                  + " is down, and may have outcomes: start it, with an empty disk if its own is lost");
+        }
+      }
     }
   }
 
@@ -180,13 +181,19 @@ abstract class RecoveryCommand implements Callable<Integer> {
     int runOnShards(ClusterConfig config, Markets markets, List<ShardClient> shards)
         throws InterruptedException {
       Reconciler reconciler =
-          new Reconciler(shards, ledgers.listLedgers(cluster.getDirectory(), config));
+          new Reconciler(
+              shards,
+              new LedgerSet(
+                  ledgers.listLedgers(cluster.getDirectory(), config),
+                  config.clusterId(),
+                  Set.of()));
       long outcomeCount = reconciler.scanRanges();
       Thread.sleep(config.lockTtlMs() + TERMINATION_MS);
       reconciler.loadEvidence();
       List<GroupEvidence> differences =
           shards.stream()
-              .flatMap(shard -> reconciler.listDifferences(shard, markets).stream())
+              .flatMap(shard -> reconciler.listEvidence(shard).stream())
+              .filter(evidence -> evidence.findDifference(markets) != null)
               .toList();
       differences.forEach(
           evidence -> printFinding(markets, evidence.getId(), evidence.findDifference(markets)));

@@ -28,7 +28,8 @@ final class FeedPages {
 
   /** Sends the page unless it is the last, and returns whether it did. */
   boolean trySendInnerPage(Requester requester, Grant grant, FeedQuery query) {
-    if (query.position() >= state.getOutcomeCount() - PAGE_GROUPS) {
+    long position = toArchivePosition(query);
+    if (position < 0 || position >= state.getOutcomeCount() - PAGE_GROUPS) {
       return false;
     }
     FeedPage page = readPage(grant, query);
@@ -40,10 +41,12 @@ final class FeedPages {
 
   /** The last page is right only if this replica has applied every outcome that was reported. */
   void sendPage(Requester requester, Grant grant, FeedQuery query) {
-    if (query.position() > state.getOutcomeCount()) {
+    long position = toArchivePosition(query);
+    if (position < 0 || position > state.getOutcomeCount()) {
       requester.sendError(
           ErrorCode.INVALID,
-          "the cursor's position %d is beyond the shard's %d outcomes"
+          ("the cursor's position %d is not among the shard's %d outcomes, as after a recovery:"
+                  + " read again without a cursor, and skip the IDs that you have")
               .formatted(query.position(), state.getOutcomeCount()));
     } else {
       requester.sendReply(readPage(grant, query));
@@ -51,24 +54,34 @@ final class FeedPages {
   }
 
   private FeedPage readPage(Grant grant, FeedQuery query) {
-    List<ArchivedGroup> groups = readGroups(query);
+    List<ArchivedGroup> groups = readGroups(query, toArchivePosition(query));
     long nextPosition =
         groups.size() < PAGE_GROUPS
             ? state.getOutcomeCount()
             : groups.get(PAGE_GROUPS - 1).position() + 1;
     List<FinalGroup> visibleGroups =
         groups.stream()
-            .map(ArchivedGroup::finalGroup)
+            .map(group -> state.getCompletedGroups().resolveGroup(group.finalGroup()))
             .filter(entry -> grant.allowsAccount(entry.group().id().account()))
             .filter(entry -> getDecidedAtMs(entry) >= query.sinceMs())
             .toList();
     return new FeedPage(
-        query.requestId(), nextPosition, nextPosition == state.getOutcomeCount(), visibleGroups);
+        query.requestId(),
+        state.getFeedOffset() + nextPosition,
+        nextPosition == state.getOutcomeCount(),
+        visibleGroups);
   }
 
-  private List<ArchivedGroup> readGroups(FeedQuery query) {
+  /**
+   * A recovery can reorder the outcomes, so it moves all earlier cursors out of the valid range.
+   */
+  private long toArchivePosition(FeedQuery query) {
+    return query.position() == 0 ? 0 : query.position() - state.getFeedOffset();
+  }
+
+  private List<ArchivedGroup> readGroups(FeedQuery query, long position) {
     Predicate<ArchivedGroup> startCondition =
-        group -> group.position() >= query.position() && group.maxDecidedAtMs() >= query.sinceMs();
+        group -> group.position() >= position && group.maxDecidedAtMs() >= query.sinceMs();
     if (query.epochDay() == TradeDates.NONE) {
       return archive.readGroups(startCondition, state.getOutcomeCount(), PAGE_GROUPS);
     }

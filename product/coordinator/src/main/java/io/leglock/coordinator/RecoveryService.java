@@ -2,6 +2,7 @@ package io.leglock.coordinator;
 
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
+import io.leglock.coordinator.state.CompletedGroups;
 import io.leglock.coordinator.state.SequenceGaps;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.cluster.ShardStop;
@@ -20,20 +21,26 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
-/** Serves backups and restores on a shard's Raft leader, which a stopped shard has too. */
+/** Serves backups and recoveries on a shard's Raft leader, which a stopped shard has too. */
 record RecoveryService(ShardContext context) {
   private static final int PAGE_GROUPS = 1_024;
 
   void onRequest(Requester requester, RecoveryRequest request) {
     RecoveryChange change = request.change();
-    if (change == null) {
-      context
-          .replica()
-          .readLinearizably(
-              () -> runOrRedirect(requester, () -> sendPage(requester, request.position())));
+    Runnable reply = () -> runOrRedirect(requester, () -> sendReply(requester, request));
+    if (!request.stopsShard() && (change == null || context.state().getStop() == null)) {
+      context.replica().readLinearizably(reply);
+    } else if (context.state().isArchiveAhead()) {
+      requester.sendError(
+          ErrorCode.SHARD_STOPPED, ShardStop.LOG_BEHIND_ARCHIVE.describeShard(context.shard()));
+    } else if (change == null) {
+      long feedOffset = context.lane().getRandom().nextLong(1L << 48, 1L << 62);
+      proposeCommands(requester, List.of(new Command.BeginRecovery(feedOffset)), reply);
     } else {
-      runOrRedirect(requester, () -> proposeChange(requester, change));
+      runOrRedirect(requester, () -> proposeChange(requester, change, reply));
     }
   }
 
@@ -45,79 +52,93 @@ record RecoveryService(ShardContext context) {
     }
   }
 
-  private void sendPage(Requester requester, long position) {
+  private void sendReply(Requester requester, RecoveryRequest request) {
     ShardState state = context.state();
-    List<ArchivedGroup> groups =
+    List<ArchivedGroup> page =
         context
             .archive()
             .readGroups(
-                group -> group.position() >= position, state.getOutcomeCount(), PAGE_GROUPS);
+                group -> group.position() >= request.position(),
+                state.getOutcomeCount(),
+                PAGE_GROUPS);
+    List<FinalGroup> groups =
+        Stream.concat(
+                page.stream().map(ArchivedGroup::finalGroup),
+                request.ids().stream().map(context.archive()::find).filter(Objects::nonNull))
+            .map(state.getCompletedGroups()::resolveGroup)
+            .toList();
     requester.sendReply(
         new RecoveryReply(
             requester.requestId(),
-            state.getStop() != null,
+            state.getStop(),
             new ShardControls(state.listHalts(), state.listTradeDates()),
-            groups.stream().map(ArchivedGroup::finalGroup).toList(),
-            groups.isEmpty()
-                ? state.getOutcomeCount()
-                : groups.get(groups.size() - 1).position() + 1));
+            groups,
+            request.ids().stream().filter(mapOpenSequences()::containsKey).toList(),
+            page.isEmpty() ? state.getOutcomeCount() : page.get(page.size() - 1).position() + 1,
+            state.getNextSequence()));
   }
 
-  private void proposeChange(Requester requester, RecoveryChange change) {
+  /** An ID keeps the group that the shard has for it, even one that began after the loss. */
+  private void proposeChange(Requester requester, RecoveryChange change, Runnable reply) {
     ShardState state = context.state();
-    if (state.getStop() == null) {
-      sendPage(requester, Long.MAX_VALUE);
-      return;
+    Map<GroupId, Long> sequenceById = mapOpenSequences();
+    List<FinalGroup> newGroups = new ArrayList<>();
+    List<FinalGroup> completedGroups = new ArrayList<>();
+    for (FinalGroup group : change.groups()) {
+      GroupId id = group.group().id();
+      FinalGroup archived = context.archive().find(id);
+      if (archived != null) {
+        if (group.completes(state.getCompletedGroups().resolveGroup(archived))) {
+          completedGroups.add(group);
+        }
+      } else if (!context.archive().isDropped(id.epochDay())
+          && sequenceById.computeIfAbsent(id, unused -> group.sequence()) == group.sequence()) {
+        newGroups.add(group);
+      }
     }
-    if (state.isArchiveAhead()) {
+    if (state.getCompletedGroups().getGroupCount() + completedGroups.size()
+        > CompletedGroups.MAX_GROUP_COUNT) {
       requester.sendError(
           ErrorCode.SHARD_STOPPED,
-          ShardStop.LOG_BEHIND_ARCHIVE.detail() + ": rebuild on empty data directories");
+          "more than " + CompletedGroups.MAX_GROUP_COUNT + " rebuilt groups are incomplete");
       return;
     }
-    Command.Recover command =
-        new Command.Recover(
-            state.getOutcomeCount(),
-            change.withGroups(selectNewGroups(change.groups())),
-            SequenceGaps.drawLength(context.lane().getRandom()));
+    proposeCommands(
+        requester,
+        List.of(
+            new Command.CompleteGroups(completedGroups),
+            new Command.Recover(
+                state.getOutcomeCount(),
+                change.withGroups(newGroups),
+                SequenceGaps.drawLength(context.lane().getRandom()))),
+        reply);
+  }
+
+  /** Runs {@code reply} if the last command takes effect. Otherwise the client repeats it. */
+  private void proposeCommands(Requester requester, List<Command> commands, Runnable reply) {
+    context
+        .state()
+        .setRecoveryListener(
+            applied -> {
+              if (applied.equals(commands.get(commands.size() - 1))) {
+                reply.run();
+              }
+            });
     CommandBatch batch =
         new CommandBatch(
-            context.replica().getStatus().term(), context.lane().getUnixTimeMs(), List.of(command));
-    // The client repeats a request that gets no reply.
-    state.setRecoveryListener(
-        applied -> {
-          if (applied.gapLength() == command.gapLength()) {
-            requester.sendReply(
-                new RecoveryReply(
-                    requester.requestId(),
-                    state.getStop() != null,
-                    ShardControls.NONE,
-                    List.of(),
-                    state.getOutcomeCount()));
-          }
-        });
+            context.replica().getStatus().term(), context.lane().getUnixTimeMs(), commands);
     if (!context.replica().propose(new Encoder().write(batch).toByteArray())) {
       requestRetry(requester);
     }
   }
 
-  /** An ID keeps the group that the shard has for it, even one that began after the loss. */
-  private List<FinalGroup> selectNewGroups(List<FinalGroup> groups) {
+  private Map<GroupId, Long> mapOpenSequences() {
     Map<GroupId, Long> sequenceById = new HashMap<>();
     context
         .state()
         .listOpenGroups()
         .forEach(open -> sequenceById.put(open.getId(), open.getSequence()));
-    List<FinalGroup> newGroups = new ArrayList<>();
-    for (FinalGroup group : groups) {
-      GroupId id = group.group().id();
-      if (!context.archive().isDropped(id.epochDay())
-          && context.archive().find(id) == null
-          && sequenceById.computeIfAbsent(id, unused -> group.sequence()) == group.sequence()) {
-        newGroups.add(group);
-      }
-    }
-    return newGroups;
+    return sequenceById;
   }
 
   private void requestRetry(Requester requester) {

@@ -14,11 +14,12 @@ import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.group.AbortCode;
-import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.market.Resubmissions;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
@@ -146,17 +147,18 @@ final class ShardReplica implements ReplicatedStateMachine {
         // The client retries, and reports NO_QUORUM at its timeout.
         LeaderMetrics.countNoQuorum(lane.getMetrics());
       }
-    } else if (lane.policy.markets().haveSameTerms(archived.group(), submit.group())
-        || mayLackLegs(archived)) {
-      requester.sendOutcome(archived.outcome());
     } else {
-      requester.sendConflict(submit.group().id());
+      answerResubmission(requester, archived, submit.group());
     }
   }
 
-  /** A rebuilt abort has only the legs that reached a ledger. */
-  private static boolean mayLackLegs(FinalGroup archived) {
-    return AbortReason.of(AbortCode.REASON_LOST).equals(archived.outcome().abortReason());
+  private void answerResubmission(Requester requester, FinalGroup archived, Group submitted) {
+    Outcome outcome = Resubmissions.findOutcome(lane.policy.markets(), archived, submitted);
+    if (outcome != null) {
+      requester.sendOutcome(outcome);
+    } else {
+      requester.sendConflict(submitted.id());
+    }
   }
 
   void readStatus(Requester requester, GroupId id) {
@@ -206,9 +208,19 @@ final class ShardReplica implements ReplicatedStateMachine {
     if (localStop != null) {
       requester.sendError(ErrorCode.SHARD_STOPPED, localStop.describeShard(index));
     } else if (hasLeadership && replica != null) {
-      new RecoveryService(new ShardContext(index, lane, replica, state, archive))
-          .onRequest(requester, request);
+      RecoveryService service =
+          new RecoveryService(new ShardContext(index, lane, replica, state, archive));
+      if (leader != null && !request.stopsShard() && request.change() == null) {
+        // This waits for a venue, without which the shard may be about to stop.
+        leader.readLinearizably(requester, () -> service.onRequest(requester, request));
+      } else {
+        service.onRequest(requester, request);
+      }
     } else {
+      if (request.stopsShard() && replica != null) {
+        // Empty replicas otherwise wait for an initial node that has been replaced.
+        replica.bootstrapOnDesiredNodes();
+      }
       requester.sendReply(new Redirect(requester.requestId(), index, getRemoteLeaderNode()));
     }
   }
@@ -223,7 +235,8 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   private @Nullable FinalGroup findArchived(GroupId id) {
-    return leader != null || caughtUp ? archive.find(id) : null;
+    FinalGroup archived = leader != null || caughtUp ? archive.find(id) : null;
+    return archived == null ? null : state.getCompletedGroups().resolveGroup(archived);
   }
 
   private @Nullable ShardLeader getLeaderOrRedirect(Requester requester) {
@@ -398,6 +411,11 @@ final class ShardReplica implements ReplicatedStateMachine {
   @Override
   public boolean hasJoined() {
     return archive.hasJoined();
+  }
+
+  @Override
+  public boolean isPastColdStart() {
+    return !isColdStart;
   }
 
   @Override

@@ -189,13 +189,13 @@ class RollbackTest {
     RecoveryChange outcomes = new RecoveryChange(ShardControls.NONE, lost, lost, List.of());
     for (int copy = 0; copy < 2; copy++) {
       script.shard.onRecoveryRequest(
-          script.createRequester(), new RecoveryRequest(1, 0, 0, outcomes));
+          script.createRequester(), new RecoveryRequest(1, 0, false, outcomes, 0, List.of()));
     }
     script.commitLog();
     RecoveryChange resumption =
         new RecoveryChange(ShardControls.NONE, lost, lost, List.of(6L, 6L, 0L));
     script.shard.onRecoveryRequest(
-        script.createRequester(), new RecoveryRequest(2, 0, 0, resumption));
+        script.createRequester(), new RecoveryRequest(2, 0, false, resumption, 0, List.of()));
     script.commitLog();
     assertThat(script.shard.getStop()).isNull();
     script.startNextTerm();

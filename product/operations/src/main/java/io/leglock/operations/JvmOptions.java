@@ -153,7 +153,7 @@ public final class JvmOptions {
       case "gateway" -> mergeOptions(GATEWAY, "LEGLOCK_GATEWAY_OPTIONS");
       case "coordinator" -> mergeOptions(COORDINATOR, "LEGLOCK_COORDINATOR_OPTIONS");
       case "venue" -> mergeOptions(venueOptions, "LEGLOCK_VENUE_OPTIONS");
-      case "run", "load", "benchmark", "check", "simulate", "rebuild", "reconcile" ->
+      case "run", "load", "benchmark", "check", "simulate", "recover", "reconcile" ->
           mergeOptions(BULK_COMMAND, "LEGLOCK_OPTIONS");
       case "demo", "cluster", "node", "token", "limit", "kill-switch" ->
           mergeOptions(OPERATOR_COMMAND, "LEGLOCK_OPTIONS");

@@ -11,7 +11,7 @@ import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The runbook's backup, restore, rebuild and reconciliation, under load. */
+/** The runbook's backup, recovery and reconciliation, under load. */
 class BackupEndToEndTest {
   private static final String[] NODES = {"C0", "C1", "C2"};
 
@@ -25,7 +25,7 @@ class BackupEndToEndTest {
         load.awaitCommits();
         JsonNode saved = submitGroup(cluster, "saved", "100.25");
         cluster.runCommand("backup " + backup);
-        cluster.assertCommandError("restore " + backup, "no shard is stopped");
+        cluster.assertCommandError("recover", "stop the venues first");
         JsonNode lost = submitGroup(cluster, "lost", "100.25");
         assertThat(submitGroup(cluster, "aborted", "1.00").toString()).contains("NO_LIQUIDITY");
         String dated =
@@ -50,16 +50,14 @@ class BackupEndToEndTest {
               String status = cluster.runCommand("cluster status --json");
               return status.split("\"STOPPED\"", -1).length == 3 ? null : status;
             });
-        assertDamageRefused(cluster, backup);
-        cluster.runCommand("restore " + backup);
+        cluster.assertCommandError("backup " + root.resolve("stopped"), "would lack outcomes");
         CliProcess.Result comparison = cluster.tryCommand("reconcile");
-        assertThat(comparison.stdout())
-            .contains("\"lost\"", "no outcome")
-            .doesNotContain("\"saved\"");
+        assertThat(comparison.stdout()).contains("\"lost\"", "\"saved\"", "no outcome");
         assertThat(comparison.exitCode()).isOne();
 
         cluster.runCommand("cluster down --only V00,V01");
-        assertThat(cluster.runCommand("rebuild"))
+        assertDamageRefused(cluster, backup);
+        assertThat(cluster.runCommand("recover --backup " + backup))
             .contains(
                 "\"lost\",\"finding\":\"rebuilt as COMMITTED",
                 "\"aborted\",\"finding\":\"rebuilt as ABORTED")
@@ -95,7 +93,8 @@ class BackupEndToEndTest {
     byte[] damaged = intact.clone();
     damaged[damaged.length - 5] ^= 1;
     Files.write(file, damaged);
-    assertThat(cluster.tryCommand("restore " + backup).stderr()).contains("cannot read " + file);
+    assertThat(cluster.tryCommand("recover --backup " + backup).stderr())
+        .contains("cannot read " + file);
     Files.write(file, intact);
   }
 

@@ -77,9 +77,8 @@ class UpgradeEndToEndTest {
           String status = cluster.runCommand("cluster status --json");
           return countEvents(status, "\"STOPPED\"") == 2 ? null : status;
         });
-    cluster.runCommand("restore", root.resolve("expected/backup").toString());
     cluster.runCommand("cluster down --only V00,V01,V02");
-    cluster.runCommand("rebuild");
+    cluster.runCommand("recover --backup", root.resolve("expected/backup").toString());
     cluster.runCommand("cluster up");
     cluster.runCommand("kill-switch off");
 

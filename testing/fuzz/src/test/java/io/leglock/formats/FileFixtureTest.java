@@ -51,6 +51,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -162,6 +163,9 @@ class FileFixtureTest {
     restored.restoreSnapshot(state.encodeSnapshot());
 
     Fixtures.assertBytes("shard-snapshot", state.encodeSnapshot());
+    Fixtures.assertBytes("shard-snapshot", restored.encodeSnapshot());
+    restored.restoreSnapshot(
+        HexFormat.of().parseHex(Fixtures.readText("shard-snapshot-3.txt").strip()));
     Fixtures.assertBytes("shard-snapshot", restored.encodeSnapshot());
   }
 

@@ -15,11 +15,16 @@ public record ShardStop(Cause cause, String detail) implements Encodable {
     /** A venue knows of groups that the shard's replicas do not. */
     BEHIND_VENUE,
     /** Data is damaged or missing at more replicas than the others can repair. */
-    DATA_LOST
+    DATA_LOST,
+    /** An operator has started a recovery, which has not finished. */
+    RECOVERY
   }
 
   public static final ShardStop LOG_BEHIND_ARCHIVE =
       new ShardStop(Cause.DATA_LOST, "the logs have lost entries whose outcomes are in an archive");
+
+  public static final ShardStop RECOVERY =
+      new ShardStop(Cause.RECOVERY, "`leglock recover` has started, and has not finished");
 
   public String describeShard(int shard) {
     return "shard " + shard + " is stopped (" + cause + "): " + detail;

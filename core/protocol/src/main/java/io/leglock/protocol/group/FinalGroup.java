@@ -7,6 +7,28 @@ import io.leglock.protocol.codec.Encoder;
 /** A group with its shard sequence number and its outcome. */
 public record FinalGroup(long sequence, Group group, Outcome outcome) implements Encodable {
 
+  /** Returns whether the ledgers may be the only source, which have no {@code maxNetCost}. */
+  public boolean isRebuilt() {
+    return outcome.provenance() != null && outcome.getSubmittedBy() == null;
+  }
+
+  /** Release 0.2.0 did not mark lost legs, but a rebuilt abort often has some. */
+  public boolean mayLackLegs() {
+    Provenance provenance = outcome.provenance();
+    return (provenance != null && provenance.submitter().equals(Submitter.UNKNOWN_WITH_LOST_LEGS))
+        || group.legs().size() < Group.MIN_LEG_COUNT
+        || AbortReason.of(AbortCode.REASON_LOST).equals(outcome.abortReason());
+  }
+
+  /** Returns whether {@code stored} is this group, as rebuilt from less complete ledgers. */
+  public boolean completes(FinalGroup stored) {
+    return stored.sequence == sequence
+        && stored.isRebuilt()
+        && (stored.outcome.isCommitted() == outcome.isCommitted()
+            ? stored.group.legs().size() < group.legs().size()
+            : outcome.isCommitted() && stored.mayLackLegs());
+  }
+
   @Override
   public void encode(Encoder out) {
     out.writeLong(sequence).write(group).write(outcome);

@@ -43,7 +43,7 @@ public record Outcome(
 
   /** Returns the name of the token that began the group, or null if release 0.1.0 began it. */
   public @Nullable String getSubmittedBy() {
-    return provenance == null || provenance.submitter().equals(Submitter.UNKNOWN)
+    return provenance == null || provenance.submitter().tokenName().isEmpty()
         ? null
         : provenance.submitter().tokenName();
   }

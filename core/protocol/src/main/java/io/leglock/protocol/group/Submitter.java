@@ -11,8 +11,11 @@ import io.leglock.protocol.codec.Encoder;
  *     tell its own outcome from that of an earlier submission
  */
 public record Submitter(String tokenName, int callId) implements Encodable {
-  /** The submitter of a group that release 0.1.0 began. */
+  /** The submitter of a group that release 0.1.0 began, or that was rebuilt from ledgers. */
   public static final Submitter UNKNOWN = new Submitter("", 0);
+
+  /** Marks a group that was rebuilt without the legs of some of its venues. */
+  public static final Submitter UNKNOWN_WITH_LOST_LEGS = new Submitter("", 1);
 
   public static final int MAX_NAME_LENGTH = 64;
 

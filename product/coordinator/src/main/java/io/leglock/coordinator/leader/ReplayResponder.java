@@ -84,7 +84,10 @@ final class ReplayResponder {
       groups.forEach(
           group ->
               collectExecution(
-                  group.finalGroup(), request.watermark(), link.getVenue(), executions));
+                  state.getCompletedGroups().resolveGroup(group.finalGroup()),
+                  request.watermark(),
+                  link.getVenue(),
+                  executions));
       position =
           groups.size() < READ_GROUPS ? endPosition : groups.get(READ_GROUPS - 1).position() + 1;
       scannedGroupCounter.addAndGet(groups.size());

@@ -8,6 +8,7 @@ import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Submitter;
@@ -49,6 +50,8 @@ public sealed interface Command extends Encodable {
       case SetHalted.CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean(), in.readLong());
       case SkipSequences.CODE -> new SkipSequences(in.readLong());
       case Recover.CODE -> new Recover(in.readLong(), RecoveryChange.decode(in), in.readLong());
+      case BeginRecovery.CODE -> new BeginRecovery(in.readLong());
+      case CompleteGroups.CODE -> new CompleteGroups(in.readList(FinalGroup::decode));
       case SetStop.CODE -> new SetStop(in.readNullable(ShardStop::decode));
       case StartTerm.CODE -> new StartTerm(in.readList(ShardProgress::decode));
       case VerifyVenue.CODE -> new VerifyVenue(in.readInt());
@@ -195,6 +198,49 @@ public sealed interface Command extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.writeInt(CODE).writeLong(count);
+    }
+  }
+
+  /** Stops the shard, and invalidates every feed cursor with the random {@code feedOffset}. */
+  record BeginRecovery(long feedOffset) implements Command {
+    private static final int CODE = 16;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.beginRecovery(feedOffset);
+      state.recoveryListener.accept(this);
+    }
+
+    @Override
+    public boolean appliesWhileStopped() {
+      return true;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeLong(feedOffset);
+    }
+  }
+
+  /** Replaces rebuilt groups of a stopped shard by those that {@link FinalGroup#completes} them. */
+  record CompleteGroups(List<FinalGroup> groups) implements Command {
+    private static final int CODE = 17;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      if (state.getStop() != null) {
+        groups.forEach(state::completeGroup);
+      }
+    }
+
+    @Override
+    public boolean appliesWhileStopped() {
+      return true;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeList(groups);
     }
   }
 

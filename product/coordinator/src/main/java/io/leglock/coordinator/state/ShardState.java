@@ -42,7 +42,7 @@ public final class ShardState {
   /** The leader begins no group beyond this. */
   public static final int MAX_OPEN_GROUPS = 32_768;
 
-  private static final FormatVersion SNAPSHOT_FORMAT = new FormatVersion("shard snapshot", 2, 3);
+  private static final FormatVersion SNAPSHOT_FORMAT = new FormatVersion("shard snapshot", 2, 4);
 
   private final ShardArchive archive;
   private final Metrics metrics;
@@ -59,6 +59,8 @@ public final class ShardState {
   private @Nullable ShardStop stop;
   private VenueBounds venueBounds = new VenueBounds();
   private TradeDateTable tradeDates = new TradeDateTable();
+  private CompletedGroups completedGroups = new CompletedGroups();
+  private long feedOffset;
   private boolean hasDivergedArchive;
   private long batchTimeMs;
   private long maxDecidedAtMs;
@@ -66,7 +68,7 @@ public final class ShardState {
   /** The most groups that had no outcome when another began. */
   private long maxPendingCount;
 
-  Consumer<Command.Recover> recoveryListener = applied -> {};
+  Consumer<Command> recoveryListener = applied -> {};
   private GroupListener listener = GroupListener.NONE;
 
   public ShardState(ShardArchive archive, Metrics metrics) {
@@ -78,7 +80,7 @@ public final class ShardState {
     this.listener = listener;
   }
 
-  public void setRecoveryListener(Consumer<Command.Recover> recoveryListener) {
+  public void setRecoveryListener(Consumer<Command> recoveryListener) {
     this.recoveryListener = recoveryListener;
   }
 
@@ -161,7 +163,11 @@ public final class ShardState {
   void restoreOutcome(FinalGroup lost) {
     long sequence = lost.sequence();
     OpenGroup open = openGroups.get(sequence);
-    openGroups.remove(sequence);
+    if (open != null && open.getId().equals(lost.group().id())) {
+      openGroups.remove(sequence);
+    } else {
+      open = null;
+    }
     if (sequence >= nextSequence) {
       gaps.addGap(nextSequence, sequence - nextSequence);
       nextSequence = sequence + 1;
@@ -187,6 +193,27 @@ public final class ShardState {
                 maxDecidedAtMs - provenance.decidedAtMs()));
     outcomeCount++;
     extendReplays(group);
+  }
+
+  /** Also closes the group, whose open copy would have the incomplete legs. */
+  void completeGroup(FinalGroup group) {
+    completedGroups.putGroup(group);
+    openGroups.remove(group.sequence());
+    extendReplays(group.group());
+  }
+
+  public CompletedGroups getCompletedGroups() {
+    return completedGroups;
+  }
+
+  void beginRecovery(long newFeedOffset) {
+    stop = Objects.requireNonNullElse(stop, ShardStop.RECOVERY);
+    feedOffset = newFeedOffset;
+  }
+
+  /** Returns what the feed adds to each position: 0, or a random number since a recovery. */
+  public long getFeedOffset() {
+    return feedOffset;
   }
 
   /** Makes the next leader send the fills. A closed group's lock would be released. */
@@ -252,6 +279,7 @@ public final class ShardState {
     for (TradeDateStatus status : tradeDates.listStatuses(List.of())) {
       if (status.state() == TradeDateStatus.State.DROPPED) {
         archive.dropPartition(status.epochDay());
+        completedGroups.dropTradeDate(status.epochDay());
       }
     }
   }
@@ -408,7 +436,8 @@ public final class ShardState {
     out.writeList(listHalts()).writeLong(lastHaltId);
     out.writeInt(replayEndByVenue.length);
     Arrays.stream(replayEndByVenue).forEach(out::writeLong);
-    return out.writeNullable(stop).write(venueBounds).write(gaps).write(haltHistory).toByteArray();
+    out.writeNullable(stop).write(venueBounds).write(gaps).write(haltHistory);
+    return out.writeLong(feedOffset).write(completedGroups).toByteArray();
   }
 
   /** Returns the size that each partition needs before {@code snapshot} is restored. */
@@ -453,5 +482,7 @@ public final class ShardState {
     venueBounds = version >= 3 ? VenueBounds.decode(in) : new VenueBounds();
     gaps = version >= 3 ? SequenceGaps.decode(in) : new SequenceGaps();
     haltHistory = version >= 3 ? HaltHistory.decode(in) : new HaltHistory();
+    feedOffset = version >= 4 ? in.readLong() : 0;
+    completedGroups = version >= 4 ? CompletedGroups.decode(in) : new CompletedGroups();
   }
 }

@@ -1,10 +1,12 @@
 package io.leglock.operations.recovery;
 
 import io.leglock.operations.ClusterException;
+import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.message.client.RecoveryChange;
+import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.storage.disk.DurableFiles;
 import java.io.DataInputStream;
@@ -14,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -23,37 +26,44 @@ public record Backup(Path directory, String clusterId) {
   private static final int FORMAT_VERSION = 1;
   private static final int BUFFER_BYTES = 64 << 10;
 
-  /** Copies {@code shard}. Its file has its name only once it is complete and durable. */
+  /**
+   * Copies {@code shard}, which must not be stopped. Its file has its name only once it is complete
+   * and durable.
+   */
   public void saveShard(ShardClient shard) throws IOException {
     DurableFiles.createPrivateDirectories(directory.toAbsolutePath());
     Path file = getFile(shard.index());
     if (Files.exists(file)) {
       throw new ClusterException(file + " exists: give each backup a new directory");
     }
+    ShardControls controls = readControls(shard);
     Path partialFile = DurableFiles.createPrivateFile(Path.of(file + ".partial"));
     try (DataOutputStream out =
         new DataOutputStream(
             new GZIPOutputStream(Files.newOutputStream(partialFile), BUFFER_BYTES))) {
       out.writeUTF(formatHeader(shard.index()));
-      writeBlock(out, new Encoder().write(shard.readState().controls()));
+      writeBlock(out, new Encoder().write(controls));
       shard.readOutcomes(groups -> writeBlock(out, new Encoder().writeList(groups)));
       writeBlock(out, new Encoder());
     }
+    readControls(shard);
     DurableFiles.syncPath(partialFile);
     Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncPath(directory);
   }
 
-  /** Verifies the whole file, and then adds to the stopped {@code shard} what it lacks. */
-  public void restoreShard(ShardClient shard) {
-    readFile(shard.index(), block -> {}, block -> {});
-    readFile(
-        shard.index(),
-        block -> shard.applyChange(RecoveryChange.ofControls(ShardControls.decode(block))),
-        block -> shard.writeOutcomes(block.readList(FinalGroup::decode)));
+  private static ShardControls readControls(ShardClient shard) {
+    RecoveryReply state = shard.readState();
+    ShardStop stop = state.stop();
+    if (stop != null) {
+      throw new ClusterException(
+          "the backup would lack outcomes, because " + stop.describeShard(shard.index()));
+    }
+    return state.controls();
   }
 
-  void readFile(int shard, Consumer<Decoder> controlsConsumer, Consumer<Decoder> pageConsumer) {
+  /** Throws if the file is not of {@code shard}, or at its end if it is damaged. */
+  ShardControls readFile(int shard, Consumer<List<FinalGroup>> pageConsumer) {
     try (DataInputStream in =
         new DataInputStream(
             new GZIPInputStream(Files.newInputStream(getFile(shard)), BUFFER_BYTES))) {
@@ -62,15 +72,16 @@ public record Backup(Path directory, String clusterId) {
         throw new IOException(
             "the header is \"%.100s\": expected \"%s\"".formatted(header, formatHeader(shard)));
       }
-      controlsConsumer.accept(new Decoder(in.readNBytes(in.readInt())));
+      ShardControls controls = ShardControls.decode(new Decoder(in.readNBytes(in.readInt())));
       for (int length = in.readInt(); length != 0; length = in.readInt()) {
-        pageConsumer.accept(new Decoder(in.readNBytes(length)));
+        pageConsumer.accept(new Decoder(in.readNBytes(length)).readList(FinalGroup::decode));
       }
       // The stream verifies its checksum at its end.
       if (in.read() >= 0) {
         throw new IOException("data follows the last block");
       }
-    } catch (IOException | IllegalArgumentException e) {
+      return controls;
+    } catch (IOException | IllegalArgumentException | MalformedDataException e) {
       throw new ClusterException("cannot read " + getFile(shard) + ": " + e, e);
     }
   }

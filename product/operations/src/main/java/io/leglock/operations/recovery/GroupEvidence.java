@@ -17,12 +17,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What a shard and the ledgers have under one sequence number. */
+/** What a shard and the ledgers have of one attempt of a group. */
 public final class GroupEvidence {
   final SortedMap<Integer, List<LedgerEvent>> eventsByVenue = new TreeMap<>();
   @Nullable FinalGroup stored;
@@ -56,12 +56,23 @@ public final class GroupEvidence {
   }
 
   boolean isUndecided() {
-    return stored == null && listLockedVenues().size() == eventsByVenue.size();
+    return listLockedVenues().size() == eventsByVenue.size();
   }
 
+  /** Returns the group's venues whose ledgers have no event of it. */
+  List<Integer> listMissingVenues() {
+    return Stream.concat(
+            listLastEvents().stream().flatMap(event -> event.venues().stream()),
+            stored == null ? Stream.empty() : stored.group().listVenues().stream())
+        .distinct()
+        .filter(venue -> !eventsByVenue.containsKey(venue))
+        .toList();
+  }
+
+  /** An execution that a shard restored to a ledger does not list the group's venues. */
   boolean hasEveryLeg() {
-    return listLastEvents().stream()
-        .anyMatch(event -> Set.copyOf(event.venues()).equals(eventsByVenue.keySet()));
+    return listMissingVenues().isEmpty()
+        && listLastEvents().stream().anyMatch(event -> !event.venues().isEmpty());
   }
 
   /**
@@ -91,7 +102,10 @@ public final class GroupEvidence {
     return new FinalGroup(
         last.sequence(),
         new Group(getId(), legs),
-        outcome.withProvenance(new Provenance(last.hostMicros() / 1_000, Submitter.UNKNOWN)));
+        outcome.withProvenance(
+            new Provenance(
+                last.hostMicros() / 1_000,
+                hasEveryLeg() ? Submitter.UNKNOWN : Submitter.UNKNOWN_WITH_LOST_LEGS)));
   }
 
   private List<Reconciler.VenueExecution> listExecutions() {

@@ -1,28 +1,21 @@
 package io.leglock.operations.recovery;
 
-import io.leglock.operations.ClusterException;
 import io.leglock.participant.ledger.LedgerEvent;
-import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.LockEvent;
-import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Units;
 import io.leglock.protocol.group.VenueOrder;
-import io.leglock.protocol.market.Markets;
-import io.leglock.storage.log.LogReader;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -35,9 +28,8 @@ public final class Reconciler {
   private static final int RANGE_SIZE = 1_024;
 
   private final List<ShardClient> shards;
-  private final List<Path> ledgerByVenue;
+  private final LedgerSet ledgers;
   private final Map<Integer, ShardScan> scanByShard = new HashMap<>();
-  private final List<LedgerReader> readerByVenue = new ArrayList<>();
 
   /** One venue's part of a committed group, with the fills in lots and ticks. */
   record VenueExecution(VenueOrder order, List<Fill> fills) {
@@ -57,21 +49,24 @@ public final class Reconciler {
     }
   }
 
+  /** Inputs from before and after a rollback can give one sequence number to two groups. */
+  private record AttemptKey(long sequence, GroupId id) {}
+
   private static final class Range {
     final BitSet storedSequences = new BitSet(RANGE_SIZE);
     long checksumDifference;
     int openLockCount;
-    boolean hasUnknownGroup;
+    boolean hasIncompleteGroup;
 
     boolean hasDifference() {
-      return checksumDifference != 0 || openLockCount != 0 || hasUnknownGroup;
+      return checksumDifference != 0 || openLockCount != 0 || hasIncompleteGroup;
     }
   }
 
   private static final class ShardScan {
     final Map<Long, Range> ranges = new HashMap<>();
     final Set<Integer> droppedEpochDays = new HashSet<>();
-    final SortedMap<Long, GroupEvidence> evidenceBySequence = new TreeMap<>();
+    final Map<AttemptKey, GroupEvidence> evidenceByAttempt = new HashMap<>();
     long maxSequence = -1;
 
     Range getRange(long sequence) {
@@ -79,16 +74,18 @@ public final class Reconciler {
       return ranges.computeIfAbsent(sequence / RANGE_SIZE, unused -> new Range());
     }
 
-    void addEvidence(long sequence, Consumer<GroupEvidence> update) {
+    void addEvidence(long sequence, GroupId id, Consumer<GroupEvidence> update) {
       if (sequence <= maxSequence && getRange(sequence).hasDifference()) {
-        update.accept(evidenceBySequence.computeIfAbsent(sequence, unused -> new GroupEvidence()));
+        update.accept(
+            evidenceByAttempt.computeIfAbsent(
+                new AttemptKey(sequence, id), unused -> new GroupEvidence()));
       }
     }
   }
 
-  public Reconciler(List<ShardClient> shards, List<Path> ledgerByVenue) {
+  public Reconciler(List<ShardClient> shards, LedgerSet ledgers) {
     this.shards = shards;
-    this.ledgerByVenue = ledgerByVenue;
+    this.ledgers = ledgers;
   }
 
   /**
@@ -97,9 +94,7 @@ public final class Reconciler {
   public long scanRanges() {
     for (ShardClient shard : shards) {
       ShardScan scan = getScan(shard);
-      shard.readState().controls().tradeDates().stream()
-          .filter(date -> date.state() == TradeDateStatus.State.DROPPED)
-          .forEach(date -> scan.droppedEpochDays.add(date.epochDay()));
+      scan.droppedEpochDays.addAll(shard.readDroppedEpochDays());
       shard.readOutcomes(
           groups -> groups.forEach(group -> addOutcome(scan.getRange(group.sequence()), group)));
     }
@@ -116,6 +111,7 @@ public final class Reconciler {
         (scan, event) ->
             scan.addEvidence(
                 event.sequence(),
+                event.order().id(),
                 evidence ->
                     evidence
                         .eventsByVenue
@@ -127,18 +123,19 @@ public final class Reconciler {
           groups ->
               groups.forEach(
                   group ->
-                      scan.addEvidence(group.sequence(), evidence -> evidence.stored = group)));
+                      scan.addEvidence(
+                          group.sequence(),
+                          group.group().id(),
+                          evidence -> evidence.stored = group)));
     }
   }
 
-  public List<GroupEvidence> listDifferences(ShardClient shard, Markets markets) {
-    return getScan(shard).evidenceBySequence.values().stream()
-        .filter(evidence -> evidence.findDifference(markets) != null)
+  /** Returns every group of the ranges that differ, in sequence order. */
+  public List<GroupEvidence> listEvidence(ShardClient shard) {
+    return getScan(shard).evidenceByAttempt.entrySet().stream()
+        .sorted(Comparator.comparingLong(entry -> entry.getKey().sequence()))
+        .map(Map.Entry::getValue)
         .toList();
-  }
-
-  List<Long> listLedgerEnds(ShardClient shard) {
-    return readerByVenue.stream().map(reader -> reader.getNextSequence(shard.index())).toList();
   }
 
   /** Returns what the ledgers must have for {@code stored}, in venue order. */
@@ -155,12 +152,13 @@ public final class Reconciler {
 
   private static void addOutcome(Range range, FinalGroup group) {
     range.storedSequences.set((int) (group.sequence() % RANGE_SIZE));
+    range.hasIncompleteGroup |= group.mayLackLegs();
     listExecutions(group)
         .forEach(execution -> range.checksumDifference += execution.computeChecksum());
   }
 
   private static void addEvent(Range range, LedgerEvent event) {
-    range.hasUnknownGroup |= !range.storedSequences.get((int) (event.sequence() % RANGE_SIZE));
+    range.hasIncompleteGroup |= !range.storedSequences.get((int) (event.sequence() % RANGE_SIZE));
     range.openLockCount +=
         switch (event.event()) {
           case RESERVED -> 1;
@@ -173,25 +171,13 @@ public final class Reconciler {
   }
 
   private void readLedgers(BiConsumer<ShardScan, LedgerEvent> eventConsumer) {
-    readerByVenue.clear();
-    for (Path ledger : ledgerByVenue) {
-      int venue = readerByVenue.size();
-      LedgerReader reader =
-          new LedgerReader(
-              event -> {
-                if (event.venue() != venue) {
-                  throw new ClusterException(
-                      ledger + " is the ledger of " + NameFormat.VENUE.format(event.venue()));
-                }
-                ShardScan scan = scanByShard.get(event.shard());
-                if (scan != null
-                    && !scan.droppedEpochDays.contains(event.order().id().epochDay())) {
-                  eventConsumer.accept(scan, event);
-                }
-              });
-      LogReader.readRecords(ledger, reader::readRecord);
-      readerByVenue.add(reader);
-    }
+    ledgers.readEvents(
+        event -> {
+          ShardScan scan = scanByShard.get(event.shard());
+          if (scan != null && !scan.droppedEpochDays.contains(event.order().id().epochDay())) {
+            eventConsumer.accept(scan, event);
+          }
+        });
   }
 
   private ShardScan getScan(ShardClient shard) {

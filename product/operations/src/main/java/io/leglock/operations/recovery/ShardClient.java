@@ -2,59 +2,107 @@ package io.leglock.operations.recovery;
 
 import io.leglock.client.LeglockClient;
 import io.leglock.operations.ClusterException;
+import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryReply;
+import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.ShardControls;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's outcomes, and writes to it while it is stopped. Each method blocks. */
 public record ShardClient(LeglockClient client, int index) {
-  /** Well under the frame limit of a request. */
-  private static final int MAX_BATCH_BYTES = 24 << 10;
+  /** With their IDs, the groups stay under the frame limit of a request. */
+  private static final int MAX_BATCH_BYTES = 12 << 10;
 
   /** Reads the shard's state. Its {@code nextPosition} is the outcome count. */
-  public RecoveryReply readState() {
-    return sendRequest(Long.MAX_VALUE, null);
+  RecoveryReply readState() {
+    return sendRequest(false, null, Long.MAX_VALUE, List.of());
+  }
+
+  Set<Integer> readDroppedEpochDays() {
+    return readState().controls().tradeDates().stream()
+        .filter(date -> date.state() == TradeDateStatus.State.DROPPED)
+        .map(TradeDateStatus::epochDay)
+        .collect(Collectors.toSet());
   }
 
   /** Passes on at least the outcomes that the shard had at the call, in feed order. */
   void readOutcomes(Consumer<List<FinalGroup>> pageConsumer) {
     long endPosition = readState().nextPosition();
     for (long position = 0; position < endPosition; ) {
-      RecoveryReply page = sendRequest(position, null);
+      RecoveryReply page = sendRequest(false, null, position, List.of());
       pageConsumer.accept(page.groups());
       position = page.nextPosition();
     }
   }
 
-  void writeOutcomes(List<FinalGroup> groups) {
+  void stopShard() {
+    sendRequest(true, null, Long.MAX_VALUE, List.of());
+  }
+
+  /**
+   * Writes {@code groups} and reads them back. Returns those whose ID the shard has for another
+   * attempt, and throws if one is missing.
+   */
+  List<FinalGroup> writeOutcomes(List<FinalGroup> groups) {
+    List<FinalGroup> repeatedGroups = new ArrayList<>();
     if (groups.size() > 1
         && new Encoder().writeList(groups).toByteArray().length > MAX_BATCH_BYTES) {
-      writeOutcomes(groups.subList(0, groups.size() / 2));
-      writeOutcomes(groups.subList(groups.size() / 2, groups.size()));
-    } else {
-      applyChange(new RecoveryChange(ShardControls.NONE, groups, List.of(), List.of()));
+      repeatedGroups.addAll(writeOutcomes(groups.subList(0, groups.size() / 2)));
+      repeatedGroups.addAll(writeOutcomes(groups.subList(groups.size() / 2, groups.size())));
+      return repeatedGroups;
     }
+    RecoveryReply reply =
+        applyChange(new RecoveryChange(ShardControls.NONE, groups, List.of(), List.of()));
+    Map<GroupId, FinalGroup> storedById = new HashMap<>();
+    reply.groups().forEach(stored -> storedById.put(stored.group().id(), stored));
+    for (FinalGroup group : groups) {
+      GroupId id = group.group().id();
+      FinalGroup stored = storedById.get(id);
+      if (stored == null ? !reply.openIds().contains(id) : group.completes(stored)) {
+        throw new ClusterException(
+            "shard %d did not store group \"%s\": repeat the command".formatted(index, id.text()));
+      }
+      if (stored == null
+          || (stored.sequence() != group.sequence() && !stored.outcome().equals(group.outcome()))) {
+        repeatedGroups.add(group);
+      }
+    }
+    return repeatedGroups;
   }
 
-  void applyChange(RecoveryChange change) {
-    if (!sendRequest(0, change).isStopped() && change.ledgerEnds().isEmpty()) {
-      throw new ClusterException("shard " + index + " is no longer stopped");
+  RecoveryReply applyChange(RecoveryChange change) {
+    List<GroupId> ids = change.groups().stream().map(group -> group.group().id()).toList();
+    RecoveryReply reply = sendRequest(false, change, Long.MAX_VALUE, ids);
+    if (reply.stop() == null && change.ledgerEnds().isEmpty()) {
+      throw new ClusterException("shard " + index + " is no longer stopped: repeat the command");
     }
+    return reply;
   }
 
-  private RecoveryReply sendRequest(long position, @Nullable RecoveryChange change) {
+  private RecoveryReply sendRequest(
+      boolean stopsShard, @Nullable RecoveryChange change, long position, List<GroupId> ids) {
     try {
-      return client.sendRecoveryRequest(index, position, change).join();
+      return client
+          .sendRecoveryRequest(
+              index,
+              requestId -> new RecoveryRequest(requestId, index, stopsShard, change, position, ids))
+          .join();
     } catch (CompletionException e) {
       throw new ClusterException(
-          "shard " + index + ": " + Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+          Objects.requireNonNullElse(e.getCause(), e).getMessage() + ": see docs/runbook.md", e);
     }
   }
 }

@@ -27,11 +27,7 @@ class BackupFixtureTest {
     Files.write(directory.resolve("shard-9.gz"), bytes);
     List<Object> values = new ArrayList<>();
 
-    new Backup(directory, "fixture")
-        .readFile(
-            9,
-            block -> values.add(ShardControls.decode(block)),
-            block -> values.addAll(block.readList(FinalGroup::decode)));
+    values.add(0, new Backup(directory, "fixture").readFile(9, values::addAll));
 
     Group group = new Group(new GroupId(7, "a"), List.of(new Leg(3, 11, Side.BUY, 10, 100)), null);
     Outcome outcome = Outcome.ofCommit(List.of(new Fill(0, 10, 99)));

@@ -6,8 +6,8 @@ import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.MessageType;
 
 /**
- * Reads a shard's outcomes in the order that they were logged. Positions start at 0 and are the
- * same on every replica.
+ * Reads a shard's outcomes in the order that they were logged. Position 0 is the start. Others come
+ * from a {@link FeedPage}, and are valid on every replica until the shard's next recovery.
  *
  * @param sinceMs omits the outcomes that were decided before this Unix time
  * @param epochDay the only trade date to read, or {@code TradeDates.NONE} for all outcomes

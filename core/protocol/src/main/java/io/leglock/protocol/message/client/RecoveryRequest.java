@@ -2,15 +2,24 @@ package io.leglock.protocol.message.client;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.MessageType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies {@code change} to a stopped shard. Without one, it reads any shard's outcomes from {@code
- * position}.
+ * Stops a shard or applies {@code change} to a stopped one, or else only reads.
+ *
+ * @param position where to start reading a page of outcomes, or {@code Long.MAX_VALUE} for none
+ * @param ids the groups to read after the change
  */
 public record RecoveryRequest(
-    long requestId, int shard, long position, @Nullable RecoveryChange change)
+    long requestId,
+    int shard,
+    boolean stopsShard,
+    @Nullable RecoveryChange change,
+    long position,
+    List<GroupId> ids)
     implements ClientRequest {
   @Override
   public MessageType getType() {
@@ -19,11 +28,17 @@ public record RecoveryRequest(
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).writeInt(shard).writeLong(position).writeNullable(change);
+    out.writeLong(requestId).writeInt(shard).writeBoolean(stopsShard).writeNullable(change);
+    out.writeLong(position).writeList(ids);
   }
 
   public static RecoveryRequest decode(Decoder in) {
     return new RecoveryRequest(
-        in.readLong(), in.readInt(), in.readLong(), in.readNullable(RecoveryChange::decode));
+        in.readLong(),
+        in.readInt(),
+        in.readBoolean(),
+        in.readNullable(RecoveryChange::decode),
+        in.readLong(),
+        in.readList(GroupId::decode));
   }
 }

@@ -1,0 +1,220 @@
+package io.leglock.operations.recovery;
+
+import io.leglock.operations.ClusterException;
+import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.message.client.RecoveryChange;
+import io.leglock.protocol.message.client.ShardControls;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives every shard the outcomes that only a backup or the ledgers have. Each step only adds what a
+ * stopped shard lacks, so the whole can be interrupted and repeated. See journal/recovery.md.
+ *
+ * @param ledgers those of stopped venues, which can no longer end a group among themselves
+ * @param reporter gets each group that is not restored whole, with what is not known of it
+ */
+public record ClusterRecovery(
+    List<ShardClient> shards,
+    Markets markets,
+    @Nullable Backup backup,
+    LedgerSet ledgers,
+    BiConsumer<GroupId, String> reporter,
+    Consumer<String> progress) {
+  /** Returns once every shard serves, with its kill switch on. */
+  public void recoverShards() {
+    shards.forEach(ShardClient::stopShard);
+    progress.accept("Every shard is stopped until this command succeeds.");
+
+    List<SequenceOwners> owners = shards.stream().map(shard -> new SequenceOwners()).toList();
+    ledgers.readEvents(
+        event -> owners.get(event.shard()).addOwner(event.sequence(), event.order().id()));
+    List<Long> backupEnds = shards.stream().map(this::checkBackup).toList();
+
+    for (ShardClient shard : shards) {
+      loadBackup(shard, owners.get(shard.index()), backupEnds.get(shard.index()));
+    }
+    Reconciler reconciler = new Reconciler(shards, ledgers);
+    reconciler.scanRanges();
+    reconciler.loadEvidence();
+    for (ShardClient shard : shards) {
+      requireLedgerEnds(shard, owners.get(shard.index()));
+      reconciler.listEvidence(shard).forEach(this::requireLedgerEvents);
+    }
+
+    SortedSet<Integer> lackingVenues = new TreeSet<>();
+    shards.forEach(shard -> loadLedgers(shard, reconciler.listEvidence(shard), lackingVenues));
+    for (int venue : lackingVenues) {
+      progress.accept(
+          "Warning: the ledger of %s lacks trades. IDs that no other input has can trade again."
+              .formatted(NameFormat.VENUE.format(venue)));
+    }
+    for (ShardClient shard : shards) {
+      shard.applyChange(
+          new RecoveryChange(
+              ShardControls.NONE, List.of(), List.of(), ledgers.listEnds(shard.index())));
+    }
+  }
+
+  /** Reads the shard's whole backup, and returns the sequence number after it. */
+  private long checkBackup(ShardClient shard) {
+    AtomicLong endSequence = new AtomicLong();
+    if (backup != null) {
+      backup.readFile(shard.index(), groups -> {});
+      backup.readFile(
+          shard.index(),
+          groups -> {
+            groups.forEach(this::requireNames);
+            groups.forEach(group -> endSequence.accumulateAndGet(group.sequence() + 1, Math::max));
+          });
+    }
+    return endSequence.get();
+  }
+
+  /** A name that is added later would get the group's index, and with it the group. */
+  private void requireNames(FinalGroup group) {
+    try {
+      markets.validateDefinitions(group.group());
+    } catch (InvalidGroupException e) {
+      throw new ClusterException(
+          "group \"%s\" needs a later config than any input has: %s"
+              .formatted(group.group().id().text(), e.getMessage()));
+    }
+  }
+
+  /**
+   * If the venues were rolled back too, later groups have reused sequence numbers of the backup. A
+   * venue would take one group's outcome for the other's, so the backup's gets an unused number.
+   */
+  private void loadBackup(ShardClient shard, SequenceOwners owners, long backupEnd) {
+    List<TradeDateStatus> droppedDates =
+        ledgers.getDroppedEpochDays().stream()
+            .map(epochDay -> new TradeDateStatus(epochDay, TradeDateStatus.State.DROPPED, 0, 0))
+            .toList();
+    shard.applyChange(RecoveryChange.ofControls(new ShardControls(List.of(), droppedDates)));
+    shard.readOutcomes(
+        groups -> groups.forEach(group -> owners.addOwner(group.sequence(), group.group().id())));
+    if (backup == null) {
+      return;
+    }
+    long usedEnd =
+        Math.max(
+            shard.readState().nextSequence(), Collections.max(ledgers.listEnds(shard.index())));
+    AtomicLong unusedSequence = new AtomicLong(Math.max(usedEnd, backupEnd));
+    Set<Integer> droppedEpochDays = shard.readDroppedEpochDays();
+    ShardControls controls =
+        backup.readFile(
+            shard.index(),
+            groups -> {
+              List<FinalGroup> page = new ArrayList<>();
+              for (FinalGroup group : groups) {
+                GroupId id = group.group().id();
+                if (!droppedEpochDays.contains(id.epochDay())) {
+                  page.add(
+                      owners.hasOtherOwner(group.sequence(), id)
+                          ? new FinalGroup(
+                              unusedSequence.getAndIncrement(), group.group(), group.outcome())
+                          : group);
+                }
+              }
+              shard.writeOutcomes(page).forEach(this::reportRepeatedId);
+            });
+    shard.applyChange(RecoveryChange.ofControls(controls));
+  }
+
+  /** A ledger that ends before a finished group that no input has may have held that group. */
+  private void requireLedgerEnds(ShardClient shard, SequenceOwners owners) {
+    long shardEnd = shard.readState().nextSequence();
+    long watermark = ledgers.getMaxWatermark(shard.index());
+    List<Long> ends = ledgers.listEnds(shard.index());
+    for (int venue = 0; venue < ends.size(); venue++) {
+      long sequence = Math.max(shardEnd, ends.get(venue));
+      while (sequence < watermark && owners.hasOwner(sequence)) {
+        sequence++;
+      }
+      if (sequence < watermark) {
+        ledgers.reportIncomplete(
+            venue,
+            "it ends before sequence %d of shard %d, which no input has"
+                .formatted(sequence, shard.index()));
+      }
+    }
+  }
+
+  /** Each venue of a committed group has synced its lock. */
+  private void requireLedgerEvents(GroupEvidence evidence) {
+    if (evidence.stored == null) {
+      FinalGroup group = evidence.rebuildGroup(markets);
+      requireNames(group);
+      if (group.outcome().isCommitted()) {
+        for (int venue : evidence.listMissingVenues()) {
+          ledgers.reportIncomplete(
+              venue, "it lacks the committed group \"" + evidence.getId().text() + "\"");
+        }
+      }
+    }
+  }
+
+  private void loadLedgers(
+      ShardClient shard, List<GroupEvidence> evidenceList, Set<Integer> lackingVenues) {
+    List<FinalGroup> rebuiltGroups = new ArrayList<>();
+    List<FinalGroup> unsettledGroups = new ArrayList<>();
+    for (GroupEvidence evidence : evidenceList) {
+      FinalGroup group = evidence.stored;
+      FinalGroup rebuilt = evidence.eventsByVenue.isEmpty() ? null : evidence.rebuildGroup(markets);
+      if (rebuilt != null && (group == null || rebuilt.completes(group))) {
+        group = rebuilt;
+        rebuiltGroups.add(rebuilt);
+        reporter.accept(evidence.getId(), describeRebuiltGroup(evidence, rebuilt));
+      }
+      if (group != null && group.outcome().isCommitted()) {
+        lackingVenues.addAll(evidence.listMissingVenues());
+        if (!evidence.listLockedVenues().isEmpty()) {
+          unsettledGroups.add(group);
+        }
+      } else if (rebuilt != null && rebuilt.outcome().isCommitted()) {
+        reporter.accept(evidence.getId(), "differs: " + evidence.findDifference(markets));
+      }
+    }
+    shard.writeOutcomes(rebuiltGroups).forEach(this::reportRepeatedId);
+    for (FinalGroup group : unsettledGroups) {
+      shard.applyChange(
+          new RecoveryChange(ShardControls.NONE, List.of(), List.of(group), List.of()));
+    }
+  }
+
+  private void reportRepeatedId(FinalGroup group) {
+    reporter.accept(
+        group.group().id(),
+        "ran twice: this attempt was " + formatStatus(group) + ", and the shard keeps the other");
+  }
+
+  private String describeRebuiltGroup(GroupEvidence evidence, FinalGroup group) {
+    List<Integer> missingVenues = evidence.listMissingVenues();
+    return "rebuilt as "
+        + formatStatus(group)
+        + "; unknown: submitter, maxNetCost"
+        + (group.outcome().isCommitted() ? "" : ", reason")
+        + (evidence.hasEveryLeg() ? "" : ", some legs")
+        + (evidence.isUndecided() && missingVenues.stream().anyMatch(ledgers::isIncomplete)
+            ? ", whether they executed"
+            : "");
+  }
+
+  private static String formatStatus(FinalGroup group) {
+    return group.outcome().isCommitted() ? "COMMITTED" : "ABORTED";
+  }
+}

@@ -1,0 +1,88 @@
+package io.leglock.operations.recovery;
+
+import io.leglock.operations.ClusterException;
+import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.LedgerReader;
+import io.leglock.participant.ledger.LedgerRetention;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.storage.log.LogReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The ledgers of all venues. Each must be whole, unless the operator has accepted that it is not.
+ */
+public final class LedgerSet {
+  private final List<Path> directoryByVenue;
+  private final String clusterId;
+  private final Set<Integer> incompleteVenues;
+  private final List<LedgerReader> readerByVenue = new ArrayList<>();
+  private final Set<Integer> droppedEpochDays = new TreeSet<>();
+
+  public LedgerSet(List<Path> directoryByVenue, String clusterId, Set<Integer> incompleteVenues) {
+    this.directoryByVenue = directoryByVenue;
+    this.clusterId = clusterId;
+    this.incompleteVenues = incompleteVenues;
+  }
+
+  /** Reads every ledger. The getters describe the last call. */
+  void readEvents(Consumer<LedgerEvent> eventConsumer) {
+    readerByVenue.clear();
+    for (int venue = 0; venue < directoryByVenue.size(); venue++) {
+      Path directory = directoryByVenue.get(venue);
+      int expectedVenue = venue;
+      LedgerReader reader =
+          new LedgerReader(
+              event -> {
+                if (event.venue() != expectedVenue) {
+                  throw new ClusterException(
+                      "%s is not the ledger of %s in cluster %s"
+                          .formatted(directory, NameFormat.VENUE.format(expectedVenue), clusterId));
+                }
+                eventConsumer.accept(event);
+              });
+      readerByVenue.add(reader);
+      if (!Files.isDirectory(directory)) {
+        reportIncomplete(venue, "it is missing");
+        continue;
+      }
+      LogReader.readRecords(directory, reader::readRecord);
+      droppedEpochDays.addAll(LedgerRetention.readDroppedEpochDays(directory));
+    }
+  }
+
+  /** Throws unless the operator has accepted that the ledger of {@code venue} is incomplete. */
+  void reportIncomplete(int venue, String reason) {
+    if (!isIncomplete(venue)) {
+      throw new ClusterException(
+          ("the ledger %s is incomplete: %s. Give a whole, current copy with --ledgers. If none exists,"
+                  + " `recover --accept-incomplete %s` goes on, and IDs that only it had can trade again")
+              .formatted(directoryByVenue.get(venue), reason, NameFormat.VENUE.format(venue)));
+    }
+  }
+
+  boolean isIncomplete(int venue) {
+    return incompleteVenues.contains(venue);
+  }
+
+  Set<Integer> getDroppedEpochDays() {
+    return droppedEpochDays;
+  }
+
+  /** Returns, for each venue, the sequence number of {@code shard} after its ledger. */
+  List<Long> listEnds(int shard) {
+    return readerByVenue.stream().map(reader -> reader.getNextSequence(shard)).toList();
+  }
+
+  long getMaxWatermark(int shard) {
+    return readerByVenue.stream()
+        .mapToLong(reader -> reader.getNextSequence(shard))
+        .max()
+        .orElse(0);
+  }
+}
