@@ -39,11 +39,11 @@ class RollbackEndToEndTest {
     cluster.runCommand("cluster up --venues 4 --shards 1 --lock-ttl-ms 10000");
     commitGroup("kept", 0);
     cluster.runCommand("cluster down");
-    replaceNodeData(root.resolve("data"), root.resolve("copy"));
+    replaceData(root.resolve("data"), root.resolve("copy"), NODES);
     cluster.runCommand("cluster up --only C0,C1,C2,V00,V01");
     commitGroup("lost", 0);
     cluster.runCommand("cluster down");
-    replaceNodeData(root.resolve("copy"), root.resolve("data"));
+    replaceData(root.resolve("copy"), root.resolve("data"), NODES);
 
     // V02 and V03 were down after the copy, so no running process knows of the lost group.
     cluster.runCommand("cluster up --only C0,C1,C2,V02,V03");
@@ -150,9 +150,9 @@ class RollbackEndToEndTest {
         .formatted(id, firstVenue, firstVenue + 1);
   }
 
-  private static void replaceNodeData(Path source, Path target) throws IOException {
+  static void replaceData(Path source, Path target, String[] names) throws IOException {
     Files.createDirectories(target);
-    for (String node : NODES) {
+    for (String node : names) {
       IoUtil.delete(target.resolve(node).toFile(), false);
       try (Stream<Path> paths = Files.walk(source.resolve(node))) {
         for (Path path : paths.toList()) {

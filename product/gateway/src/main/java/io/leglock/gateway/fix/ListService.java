@@ -10,12 +10,14 @@ import io.leglock.gateway.LeaseWaiter;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
+import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.market.Resubmissions;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.metrics.Metrics;
 import java.time.Duration;
@@ -304,11 +306,21 @@ final class ListService {
         .getStatus(id)
         .thenCompose(
             status ->
-                status.status() == GroupStatus.PENDING
-                        && expected != null
-                        && getMarkets().haveSameTerms(expected, status.group())
+                expected != null && needsResubmission(status, expected)
                     ? client.trySubmit(expected, START_TIMEOUT)
                     : completedFuture(status));
+  }
+
+  /** Only a submission waits for an open group, or gives a rebuilt one the terms that it lost. */
+  private boolean needsResubmission(GroupResult status, Group expected) {
+    Group group = status.group();
+    Outcome outcome = status.outcome();
+    boolean hasSameTerms = getMarkets().haveSameTerms(expected, group);
+    return group == null || outcome == null
+        ? hasSameTerms
+        : !hasSameTerms
+            && Resubmissions.findOutcome(getMarkets(), new FinalGroup(0, group, outcome), expected)
+                != null;
   }
 
   /** Returns NOT_FOUND only once every copy that may be in transit is too old to start. */
