@@ -63,6 +63,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   int term;
   boolean hasResigned;
   boolean hasLiveLeader = true;
+  boolean hasContinuousVoter;
   List<Integer> caughtUpNodes = List.of();
   boolean isFitToLead = true;
   final Health[] healthByNode = {Health.BEST, Health.BEST, Health.BEST};
@@ -225,6 +226,11 @@ final class ScriptedShard implements ReplicaHost, Replica {
   @Override
   public boolean hasLiveLeader() {
     return hasLiveLeader;
+  }
+
+  @Override
+  public boolean hasContinuousVoter() {
+    return hasContinuousVoter;
   }
 
   @Override

@@ -10,7 +10,9 @@ import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ShardProgress;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Stops a shard that is behind one of its venues. Replicas that were all restored or emptied agree
  * with each other, so after a cold start only the venues can tell. The leader therefore exchanges
  * nothing but logons with a venue until it has verified it. See journal/shard-rollback.md.
+ *
+ * <p>If another voter has served throughout, the replicas were not all restored. This leader still
+ * verifies each venue, but logs no bounds, and NOT_FOUND does not wait for a dead venue.
  */
 final class RollbackDetector {
   /** One step of recovery, so that a lock with a dead peer still ends within its bound. */
@@ -29,6 +34,7 @@ final class RollbackDetector {
   private final int term;
   private final Runnable verificationListener;
   private final SortedMap<Integer, ShardProgress> boundByVenue;
+  private final Set<Integer> venuesWithLoggedBound;
   private final long coldStartSequence;
   private final long logonDeadlineNs;
   private boolean isAwaitingLogons = true;
@@ -48,9 +54,12 @@ final class RollbackDetector {
     this.verificationListener = verificationListener;
     List<ShardProgress> newBounds = isColdStart ? computeBounds(context) : List.of();
     boundByVenue = context.state().getVenueBounds().mergeBounds(newBounds);
-    coldStartSequence = context.state().getVenueBounds().mergeColdStartSequence(newBounds);
+    List<ShardProgress> loggedBounds =
+        context.replica().hasContinuousVoter() ? List.of() : newBounds;
+    venuesWithLoggedBound = context.state().getVenueBounds().mergeBounds(loggedBounds).keySet();
+    coldStartSequence = context.state().getVenueBounds().mergeColdStartSequence(loggedBounds);
     logonDeadlineNs = context.lane().getNowNs() + LOGON_WAIT_NS;
-    log.append(new Command.StartTerm(newBounds));
+    log.append(new Command.StartTerm(loggedBounds));
     if (context.state().isArchiveAhead()) {
       log.append(new Command.SetStop(ShardStop.LOG_BEHIND_ARCHIVE));
     }
@@ -124,8 +133,10 @@ final class RollbackDetector {
     }
   }
 
-  boolean isEveryVenueVerified() {
-    return boundByVenue.isEmpty();
+  boolean canReportNotFound() {
+    return boundByVenue.isEmpty()
+        || (!isAwaitingLogons
+            && Collections.disjoint(boundByVenue.keySet(), venuesWithLoggedBound));
   }
 
   /** A venue that was added after the cold start has no bound, but proves nothing. */

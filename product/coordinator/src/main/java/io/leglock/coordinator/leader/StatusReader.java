@@ -65,7 +65,7 @@ final class StatusReader {
           "the group was open when the shard's replicas restarted, and its venues have not answered yet");
     } else if (attempt != null && attempt.hasBegun()) {
       requester.sendStatus(attempt.group, null);
-    } else if (!rollbackDetector.isEveryVenueVerified()) {
+    } else if (!rollbackDetector.canReportNotFound()) {
       requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
     } else {
       requester.sendError(ErrorCode.NOT_FOUND, describeAbsentId(id));
