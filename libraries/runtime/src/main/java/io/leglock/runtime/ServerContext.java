@@ -134,7 +134,9 @@ public final class ServerContext implements AutoCloseable {
   /** Opens the log of the actor on {@code host}. {@link #close} closes the host, then the log. */
   public FileLog openLog(String name, ActorHost host) throws IOException {
     try {
-      return addResource(FileLog.open(dataPath.resolve(name), host::wakeUp, diskFaults));
+      FileLog log = addResource(FileLog.open(dataPath.resolve(name), host::wakeUp, diskFaults));
+      monitor.watchLogSpace(name, log::hasSpaceForNewWork);
+      return log;
     } finally {
       addResource(host);
     }

@@ -53,6 +53,11 @@ public record Diagnosis(
         "Venues with overdue locks",
         selectNames(statusesByName, status -> status.streamValues("overdue_locks").sum() > 0));
 
+    addAlert(
+        alerts,
+        Alert.Level.ERROR,
+        "New groups are refused, because the disk is full or its writes are backlogged",
+        selectNames(statusesByName, status -> status.streamValues("log_full").sum() > 0));
     SortedSet<Integer> accounts = findHaltedAccounts(replicas);
     boolean allAccountsHalted = accounts.remove(LeglockClient.ALL_ACCOUNTS);
     if (allAccountsHalted) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +75,11 @@ public final class ProcessMonitor implements AutoCloseable {
 
   public List<LockHistory.Entry> listOverdueLocks() {
     return overdueLocks.get();
+  }
+
+  public void watchLogSpace(String logName, BooleanSupplier hasSpace) {
+    repeatEverySecond(
+        () -> metrics.getGauge("log_full", "log", logName).set(hasSpace.getAsBoolean() ? 0 : 1));
   }
 
   public void watchDiskSpace(Path directory) {
