@@ -120,7 +120,7 @@ public final class GenerateRun {
       long sentMicros = trade.sentMicros;
       long endMicros = sentMicros + 23_000 + Math.floorMod(trade.group.id().computeHash(), 40_000);
       Outcome outcome = Outcome.ofCommit(trade.fills);
-      history.recordSubmit(false, trade.group, -1, sentMicros, sentMicros, endMicros, outcome, null);
+      history.recordSubmit(false, trade.group, -1, sentMicros, sentMicros, endMicros, outcome, null, false);
     }
   }
 

@@ -64,6 +64,11 @@ public final class RunBuilder {
 
   /** Adds a request that is answered 30 ms after it is sent. */
   RunBuilder addRequest(int client, List<OrderLeg> legs, int sentMs, Request.Result result) {
+    return addRequest(client, legs, sentMs, result, /* lookedUp= */ false);
+  }
+
+  RunBuilder addRequest(
+      int client, List<OrderLeg> legs, int sentMs, Request.Result result, boolean lookedUp) {
     requests.add(
         new Request(
             KEY,
@@ -77,7 +82,8 @@ public final class RunBuilder {
             toMicros(sentMs + 30),
             result,
             "",
-            result == Request.Result.COMMITTED ? FILLS : List.of()));
+            result == Request.Result.COMMITTED ? FILLS : List.of(),
+            lookedUp));
     return this;
   }
 

@@ -175,6 +175,13 @@ class SafetyRulesTest {
   }
 
   @Test
+  void noFaultExcusesARefusalAfterALookup() {
+    RunBuilder run = createExecuted(COMMITTED).addRequest(0, LEGS, 100, REFUSED, true);
+    assertThat(run.addFault(PAUSE, "C2", 50, 3_000).findBrokenRules())
+        .containsExactly(Rule.RESUBMISSION_REFUSED);
+  }
+
+  @Test
   void treatsPendingAsEvidenceThatTheGroupBegan() {
     assertThat(
             createExecuted(COMMITTED)

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
     name = "submit",
     description = {
       "Submits groups from arguments or a file, and prints their results as JSON Lines.",
-      "Exit code: 0 all committed, 1 aborted or refused, 2 error, 3 unknown."
+      "Exit code: 0 all committed, 1 aborted or refused, 2 error, 3 a group may have traded."
     })
 public final class SubmitCommand implements Callable<Integer> {
   @Mixin private ClientOptions options = new ClientOptions();

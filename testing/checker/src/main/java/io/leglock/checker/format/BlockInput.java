@@ -24,7 +24,7 @@ public final class BlockInput {
     in = new DataInputStream(new BufferedInputStream(stream, 1 << 16));
     requireEqual("magic number", readInt(), BlockOutput.MAGIC);
     int version = readInt();
-    if (version != BlockOutput.MIN_VERSION) {
+    if (version < BlockOutput.MIN_VERSION || version > BlockOutput.VERSION) {
       requireEqual("format version", version, BlockOutput.VERSION);
     }
   }

@@ -17,9 +17,9 @@ import java.util.zip.CRC32C;
  */
 public final class BlockOutput {
   static final int MAGIC = 0x4C474C48;
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
-  /** Version 1 has the same bytes, and no leg or fill in text form. */
+  /** Version 2 has the same bytes and no lookup flag. Version 1 also has no leg or fill as text. */
   static final int MIN_VERSION = 1;
 
   static final int END_MARKER = -1;

@@ -16,6 +16,7 @@ import java.util.List;
  */
 public final class RecordCodec {
   private static final int REQUEST_TAG = 0;
+  private static final int LOOKED_UP_FLAG = 1;
   private static final int NEW_LEGS_FLAG = 1;
   private static final int NEW_FILLS_FLAG = 2;
   private static final int SAME_FILLS_FLAG = 4;
@@ -43,6 +44,9 @@ public final class RecordCodec {
     }
     out.putEnum(request.result()).putText(request.reason());
     LegCodec.writeFills(request.fills(), out);
+    if (request.lookedUp()) {
+      out.putVarint(LOOKED_UP_FLAG);
+    }
   }
 
   /** Writes {@code events}, which share their key, venue, shard and sequence number. */
@@ -123,7 +127,8 @@ public final class RecordCodec {
         answeredMicros,
         in.readEnum(RESULTS),
         in.readText(),
-        LegCodec.readFills(in));
+        LegCodec.readFills(in),
+        in.getRemaining() > 0 && in.readInt() == LOOKED_UP_FLAG);
   }
 
   private static List<OrderLeg> readSubmittedLegs(ByteReader in) {

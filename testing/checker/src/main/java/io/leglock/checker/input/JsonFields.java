@@ -27,6 +27,13 @@ final class JsonFields {
     return object.hasNonNull(field);
   }
 
+  boolean readOptionalBoolean(String field) {
+    if (hasField(field) && !object.get(field).isBoolean()) {
+      throw createError(field, "true or false");
+    }
+    return object.path(field).booleanValue();
+  }
+
   String readText(String field) {
     JsonNode value = object.path(field);
     if (!value.isTextual()

@@ -86,7 +86,8 @@ final class JsonRecords {
         answeredMicros,
         line.readEnum("status", Request.Result.values()),
         line.hasField("reason") ? line.readText("reason") : "",
-        fills);
+        fills,
+        line.readOptionalBoolean("lookedUp"));
   }
 
   static ObjectNode formatRequest(Request request) {
@@ -112,6 +113,9 @@ final class JsonRecords {
         .put("status", request.result().name());
     if (!request.reason().isEmpty()) {
       line.put("reason", request.reason());
+    }
+    if (request.lookedUp()) {
+      line.put("lookedUp", true);
     }
     ArrayNode legs = line.putArray("legs");
     for (OrderLeg leg : request.legs()) {

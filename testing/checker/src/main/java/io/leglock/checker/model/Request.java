@@ -11,6 +11,7 @@ import java.util.List;
  * @param legs empty for a status read
  * @param answeredMicros when the answer arrived, or when the client timed out
  * @param reason the abort reason or error code, or empty
+ * @param lookedUp whether a refusal claimed that the group had not begun
  */
 public record Request(
     GroupKey key,
@@ -24,7 +25,38 @@ public record Request(
     long answeredMicros,
     Result result,
     String reason,
-    List<LegFill> fills) {
+    List<LegFill> fills,
+    boolean lookedUp) {
+
+  /** Creates a request whose answer claims no lookup. */
+  public Request(
+      GroupKey key,
+      Kind kind,
+      int client,
+      int node,
+      int shard,
+      List<OrderLeg> legs,
+      long scheduledMicros,
+      long sentMicros,
+      long answeredMicros,
+      Result result,
+      String reason,
+      List<LegFill> fills) {
+    this(
+        key,
+        kind,
+        client,
+        node,
+        shard,
+        legs,
+        scheduledMicros,
+        sentMicros,
+        answeredMicros,
+        result,
+        reason,
+        fills,
+        false);
+  }
 
   /** What the client sent. */
   public enum Kind {
@@ -67,7 +99,7 @@ public record Request(
 
   @Override
   public String toString() {
-    return "%s by client %d%s, sent %d, answered %d: %s%s%s%s"
+    return "%s by client %d%s, sent %d, answered %d: %s%s%s%s%s"
         .formatted(
             kind,
             client,
@@ -76,6 +108,7 @@ public record Request(
             answeredMicros,
             result,
             reason.isEmpty() ? "" : " " + reason,
+            lookedUp ? " after a lookup" : "",
             fills.isEmpty() ? "" : " " + fills,
             legs.isEmpty() ? "" : " for " + legs);
   }

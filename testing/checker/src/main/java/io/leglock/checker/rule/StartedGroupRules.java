@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * P2 to P4 for a group that has begun: it is always found, and without a fault it is neither
- * refused nor pending for long.
+ * P2 to P4 for a group that has begun: it is always found, and never refused after a lookup.
+ * Without a fault it is neither refused nor pending for long.
  */
 final class StartedGroupRules {
   /** These refusals precede the lookup of the ID. */
@@ -78,14 +78,20 @@ final class StartedGroupRules {
     if (request.isSubmission()
         && isSentAfterStart(group, request)
         && request.legs().equals(legs)
-        && !ERRORS_WITHOUT_LOOKUP.contains(request.reason())
-        && !(request.key().tradeDate() != null && request.reason().equals("TRADE_DATE_DROPPED"))
-        && !faults.affectsShard(shard, request.sentMicros(), request.answeredMicros())) {
+        && (request.lookedUp() || !isLookupExcused(shard, request))) {
       findings.add(
           Rule.RESUBMISSION_REFUSED,
-          "the submission sent at %d, after the group had begun, was refused with no fault active"
-              .formatted(request.sentMicros()));
+          "the submission sent at %d, after the group had begun, was refused %s"
+              .formatted(
+                  request.sentMicros(),
+                  request.lookedUp() ? "after a lookup" : "with no fault active"));
     }
+  }
+
+  private boolean isLookupExcused(int shard, Request request) {
+    return ERRORS_WITHOUT_LOOKUP.contains(request.reason())
+        || (request.key().tradeDate() != null && request.reason().equals("TRADE_DATE_DROPPED"))
+        || faults.affectsShard(shard, request.sentMicros(), request.answeredMicros());
   }
 
   /** One client has one clock, so its own requests are ordered with no tolerance. */

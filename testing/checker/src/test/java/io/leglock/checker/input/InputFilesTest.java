@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +78,21 @@ class InputFilesTest {
             Request.Result.ABORTED,
             "NO_LIQUIDITY",
             List.of()));
+    requests.add(
+        new Request(
+            key,
+            Request.Kind.SUBMIT,
+            1,
+            2,
+            3,
+            requests.get(0).legs(),
+            5,
+            6,
+            7,
+            Request.Result.REFUSED,
+            "HALTED",
+            List.of(),
+            true));
     StringWriter json = new StringWriter();
 
     InputFiles.exportHistories(writeHistory(requests), json);
@@ -88,6 +104,24 @@ class InputFilesTest {
               new JsonFields(JsonDocument.MAPPER.readTree(line), ""), List.of()));
     }
     assertThat(parsed).isEqualTo(requests);
+  }
+
+  @Test
+  void readsAHistoryOfFormatVersion2() throws IOException {
+    Path file = directory.resolve("old.history");
+    Files.write(
+        file,
+        HexFormat.of()
+            .parseHex(
+                "4c474c4800000002000000614536769460808080011e4445534b2f4241534953"
+                    + "096261736b65742d311f323032372d30312d3038006414280001030a0203a94e"
+                    + "160a0300808080010004455348370203302e35062d312e313235023130000002"
+                    + "000aa29c014103302e35062d312e313235ffffffff00000001"));
+    StringWriter json = new StringWriter();
+
+    InputFiles.exportHistories(file, json);
+
+    assertThat(json.toString()).contains("basket-1", "COMMITTED").doesNotContain("lookedUp");
   }
 
   @Test

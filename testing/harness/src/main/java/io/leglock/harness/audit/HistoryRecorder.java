@@ -52,14 +52,24 @@ public final class HistoryRecorder implements Closeable {
       long sentMicros,
       long answeredMicros,
       @Nullable Outcome outcome,
-      @Nullable ErrorCode error) {
+      @Nullable ErrorCode error,
+      boolean lookedUp) {
     List<OrderLeg> legs = new ArrayList<>(group.legs().size());
     for (Leg leg : group.legs()) {
       legs.add(Conversions.toOrderLeg(legs.size(), leg.venue(), leg, group, markets.get()));
     }
     Request.Kind kind = resubmit ? Request.Kind.RESUBMIT : Request.Kind.SUBMIT;
     recordRequest(
-        kind, group.id(), legs, node, scheduledMicros, sentMicros, answeredMicros, outcome, error);
+        kind,
+        group.id(),
+        legs,
+        node,
+        scheduledMicros,
+        sentMicros,
+        answeredMicros,
+        outcome,
+        error,
+        lookedUp);
   }
 
   /** Records a status read. With neither {@code outcome} nor {@code error} it was PENDING. */
@@ -79,7 +89,8 @@ public final class HistoryRecorder implements Closeable {
         sentMicros,
         answeredMicros,
         outcome,
-        error);
+        error,
+        /* lookedUp= */ false);
   }
 
   @Override
@@ -96,7 +107,8 @@ public final class HistoryRecorder implements Closeable {
       long sentMicros,
       long answeredMicros,
       @Nullable Outcome outcome,
-      @Nullable ErrorCode error) {
+      @Nullable ErrorCode error,
+      boolean lookedUp) {
     Request.Result result = Request.Result.PENDING;
     String reason = "";
     List<LegFill> fills = List.of();
@@ -122,7 +134,8 @@ public final class HistoryRecorder implements Closeable {
             answeredMicros,
             result,
             reason,
-            fills));
+            fills,
+            lookedUp));
   }
 
   private static Request.Result toResult(ErrorCode error) {

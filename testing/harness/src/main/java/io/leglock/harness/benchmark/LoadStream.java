@@ -87,7 +87,15 @@ final class LoadStream implements AutoCloseable {
       RunClock clock) {
     long nowMicros = clock.getHostMicros();
     history.recordSubmit(
-        false, group, -1, scheduledMicros, sentMicros, nowMicros, answer.outcome(), answer.error());
+        false,
+        group,
+        -1,
+        scheduledMicros,
+        sentMicros,
+        nowMicros,
+        answer.outcome(),
+        answer.error(),
+        /* lookedUp= */ false);
     if (sentMicros >= clock.originMicros()) {
       offeredCount++;
       AbortReason reason = answer.outcome() == null ? null : answer.outcome().abortReason();

@@ -58,7 +58,8 @@ record RecordingClient(ClientActor actor, HistoryRecorder history, RunClock cloc
               clock.toHostMicros(nowNs),
               clock.getHostMicros(),
               result.outcome(),
-              result.errorCode());
+              result.errorCode(),
+              result.lookedUp());
           callback.onResult(result, resultNs);
         },
         nowNs);

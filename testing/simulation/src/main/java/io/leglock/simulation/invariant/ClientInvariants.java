@@ -33,7 +33,13 @@ public final class ClientInvariants {
               "an ID reused with other legs got an outcome");
     }
     group.unrefusedSubmitCount++;
+    boolean hadBegun = group.key != null;
     return result -> {
+      history.checkGroup(
+          !(hadBegun && result.lookedUp()),
+          Invariant.REFUSAL,
+          group,
+          "refused after a lookup, although it had begun");
       if (result.status() == GroupStatus.REFUSED || result.status() == GroupStatus.REJECTED) {
         group.unrefusedSubmitCount--;
         history.checkRefusal(group);
