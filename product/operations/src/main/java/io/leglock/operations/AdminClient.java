@@ -3,6 +3,7 @@ package io.leglock.operations;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.runtime.ClusterHttpClient;
+import io.leglock.runtime.HttpStatusException;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
@@ -14,14 +15,19 @@ import java.nio.file.Files;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the state of processes over HTTP, from any host. It is thread-safe. */
 public final class AdminClient {
   private static final int MAX_CONCURRENT_REQUESTS = 64;
+  private static final Set<Integer> TOKEN_ERROR_STATUSES = Set.of(401, 403);
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final ClusterDirectory directory;
@@ -46,9 +52,25 @@ public final class AdminClient {
     return isAnswered(name, "/ready");
   }
 
-  /** Asks all of {@code processes} at once. The unreachable ones are part of the result. */
+  /**
+   * Asks all of {@code processes} at once. The unreachable ones are part of the result.
+   *
+   * @throws ClusterException if a node rejects the caller's own token, and none accepts it
+   */
   public ClusterHealth fetchHealth(List<ProcessConfig> processes) {
-    return ClusterHealth.assessReports(config, callConcurrently(processes, this::fetchReport));
+    AtomicReference<@Nullable String> tokenError = new AtomicReference<>();
+    Map<String, ProcessReport> reports =
+        callConcurrently(processes, name -> fetchReport(name, tokenError::set));
+    if (directory.callerToken() != null
+        && tokenError.get() != null
+        && reports.entrySet().stream()
+            .noneMatch(
+                entry ->
+                    config.getProcess(entry.getKey()).isCoordinator()
+                        && entry.getValue().status() != null)) {
+      throw new ClusterException("LEGLOCK_TOKEN is rejected: " + tokenError.get());
+    }
+    return ClusterHealth.assessReports(config, reports);
   }
 
   /** Returns the node index of each shard's leader, or -1 where no reachable node leads. */
@@ -87,11 +109,16 @@ public final class AdminClient {
     }
   }
 
-  private ProcessReport fetchReport(String name) {
+  private ProcessReport fetchReport(String name, Consumer<String> onTokenError) {
     try {
       NodeStatus status = fetchNodeStatus(name);
       return new ProcessReport(status.waitReason(), status);
     } catch (IOException e) {
+      if (e instanceof HttpStatusException error
+          && TOKEN_ERROR_STATUSES.contains(error.getStatusCode())
+          && config.getProcess(name).isCoordinator()) {
+        onTokenError.accept(error.getDetail());
+      }
       return new ProcessReport(String.valueOf(e.getMessage()), null);
     }
   }

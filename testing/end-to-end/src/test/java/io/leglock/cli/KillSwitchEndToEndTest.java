@@ -143,7 +143,8 @@ class KillSwitchEndToEndTest {
     String operator = cluster.runCommand("token create alice --accounts all --admin").strip();
     String trader = cluster.runCommand("token create bob --accounts A0001").strip();
 
-    for (String command : List.of("kill-switch on", "limit set A0002 --max-quantity 0.5")) {
+    for (String command :
+        List.of("cluster status --wait", "kill-switch on", "limit set A0002 --max-quantity 0.5")) {
       CliProcess.Result forbidden = runWithToken(trader, command);
       assertThat(forbidden.exitCode()).isEqualTo(2);
       assertThat(forbidden.stderr()).contains("admin");
