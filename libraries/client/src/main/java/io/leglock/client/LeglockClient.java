@@ -231,6 +231,20 @@ public final class LeglockClient implements AutoCloseable {
     return readHalts().thenApply(ShardHalts::listLatest);
   }
 
+  /** Like {@link #listHalts}, but names the shards that do not answer instead of failing. */
+  public CompletableFuture<HaltList> listAvailableHalts() {
+    Halt noHalt = new Halt(ALL_ACCOUNTS, 0);
+    return getTopology()
+        .thenApply(
+            topology ->
+                startShardRequests(
+                    topology,
+                    (shard, deadlineNs) ->
+                        new KillSwitchRequest(
+                            shard, HaltRequest.Action.READ, noHalt, 0, "", deadlineNs)))
+        .thenCompose(HaltList::collectReplies);
+  }
+
   /**
    * Turns the switch of {@code halt} off, or fails with CONFLICT if it is on with another ID.
    * Repeating the call, from any process and at any time, never undoes a later halt.
@@ -404,14 +418,18 @@ public final class LeglockClient implements AutoCloseable {
 
   private CompletableFuture<List<ClientReply>> askAllShards(
       Topology topology, BiFunction<Integer, Long, ClusterRequest> requestFactory) {
-    long deadlineNs = ActorHost.getNowNs() + resultTimeoutNs;
-    List<CompletableFuture<ClientReply>> replies =
-        IntStream.range(0, topology.shards().size())
-            .mapToObj(shard -> requestFactory.apply(shard, deadlineNs))
-            .map(this::startClusterRequest)
-            .toList();
+    List<CompletableFuture<ClientReply>> replies = startShardRequests(topology, requestFactory);
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> replies.stream().map(CompletableFuture::join).toList());
+  }
+
+  private List<CompletableFuture<ClientReply>> startShardRequests(
+      Topology topology, BiFunction<Integer, Long, ClusterRequest> requestFactory) {
+    long deadlineNs = ActorHost.getNowNs() + resultTimeoutNs;
+    return IntStream.range(0, topology.shards().size())
+        .mapToObj(shard -> requestFactory.apply(shard, deadlineNs))
+        .map(this::startClusterRequest)
+        .toList();
   }
 
   private static FeedBatch mergeFeedPages(List<ClientReply> pages) {

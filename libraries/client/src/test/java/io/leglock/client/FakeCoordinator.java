@@ -57,6 +57,7 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
   private static final int FEED_PAGE_SIZE = 4;
 
   public final List<HaltRequest> haltRequests = new CopyOnWriteArrayList<>();
+  public final Map<Integer, ErrorCode> haltErrorsByShard = new ConcurrentHashMap<>();
   public final Map<GroupId, Group> groups = new ConcurrentHashMap<>();
   public final Semaphore submissions = new Semaphore(0);
   public final Topology topology;
@@ -136,6 +137,9 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
           requestId, end, end == archive.size(), archive.subList((int) query.position(), end));
     }
     if (request instanceof HaltRequest halt) {
+      if (haltErrorsByShard.containsKey(halt.shard())) {
+        return new Rejection(requestId, haltErrorsByShard.get(halt.shard()), "scripted");
+      }
       haltRequests.add(halt);
       int account = halt.halt().account();
       return new HaltReply(requestId, List.of(new Halt(account, HALT_ID)));

@@ -5,6 +5,7 @@ import io.leglock.client.ClientSettings;
 import io.leglock.client.FeedBatch;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
+import io.leglock.client.HaltList;
 import io.leglock.client.LeglockClient;
 import io.leglock.gateway.LeaseWaiter;
 import io.leglock.gateway.LocalOutcomes;
@@ -201,7 +202,9 @@ final class TradingRoutes {
 
   private CompletableFuture<ApiResponse> listHalts(ApiRequest request) {
     request.validateParameters();
-    return client.listHalts().thenApply(halts -> ApiResponse.ofJson(out -> writeHalts(out, halts)));
+    return client
+        .listAvailableHalts()
+        .thenApply(halts -> ApiResponse.ofJson(out -> writeHalts(out, halts)));
   }
 
   private CompletableFuture<ApiResponse> haltTrading(ApiRequest request) {
@@ -234,13 +237,20 @@ final class TradingRoutes {
     return parseOptionalAccount(request);
   }
 
-  private void writeHalts(JsonGenerator out, List<Halt> halts) throws IOException {
+  private void writeHalts(JsonGenerator out, HaltList list) throws IOException {
     out.writeStartObject();
     out.writeArrayFieldStart("halts");
-    for (Halt halt : halts) {
+    for (Halt halt : list.halts()) {
       writeHalt(out, halt, true);
     }
     out.writeEndArray();
+    if (!list.unavailableShards().isEmpty()) {
+      out.writeArrayFieldStart("unavailableShards");
+      for (int shard : list.unavailableShards()) {
+        out.writeNumber(shard);
+      }
+      out.writeEndArray();
+    }
     out.writeEndObject();
   }
 

@@ -78,7 +78,7 @@ paths:
       summary: List the kill switches that are on (admin token)
       responses:
         "200":
-          description: The switches that are on at any shard.
+          description: The switches that are on at any shard that answered.
           content:
             application/json:
               schema:
@@ -86,6 +86,10 @@ paths:
                 required: [halts]
                 properties:
                   halts: {type: array, items: {$ref: "#/components/schemas/Halt"}}
+                  unavailableShards:
+                    type: array
+                    items: {type: integer}
+                    description: The shards that did not answer, whose switches may differ. Absent if all did.
         default: {$ref: "#/components/responses/Problem"}
     put:
       operationId: haltTrading

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leglock.client.FakeCoordinator;
+import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.HaltRequest;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -132,6 +133,28 @@ class TradingRoutesTest extends GatewayFixture {
             tuple(7, HaltRequest.Action.ON),
             tuple(-1, HaltRequest.Action.READ),
             tuple(-1, HaltRequest.Action.OFF_BY_ID));
+  }
+
+  @Test
+  void listsHaltsWhileOneShardHasNoQuorum() throws IOException {
+    assertThat(sendGet("/v1/kill-switch", ADMIN).body()).doesNotContain("unavailableShards");
+
+    coordinator.haltErrorsByShard.put(1, ErrorCode.NO_QUORUM);
+    HttpResponse<String> response = sendGet("/v1/kill-switch", ADMIN);
+    assertThat(response.statusCode()).isEqualTo(200);
+    JsonNode list = parseJson(response.body());
+    assertThat(list.at("/halts/0/haltId").asLong()).isEqualTo(FakeCoordinator.HALT_ID);
+    assertThat(list.get("unavailableShards")).hasToString("[1]");
+  }
+
+  @Test
+  void listsNoHaltsIfEveryShardFails() throws IOException {
+    for (int shard = 0; shard < coordinator.topology.shards().size(); shard++) {
+      coordinator.haltErrorsByShard.put(shard, ErrorCode.FORBIDDEN);
+    }
+    assertThat(sendGet("/v1/kill-switch", ADMIN).body())
+        .contains("scripted")
+        .doesNotContain("halts");
   }
 
   private static void assertProblem(HttpResponse<String> response, int status, String expectedText)
