@@ -38,6 +38,10 @@ class PartialRestartTest {
     ScriptedShard script = electWithoutVenue2(new ScriptedShard(), true);
     script.submitGroup(ScriptedShard.createGroup(0, "overtakes the venue"));
     script.commitLog();
+    for (int heartbeat = 0; heartbeat < 10; heartbeat++) {
+      script.advanceTime(50);
+    }
+    assertThat(script.lastLogonByVenue.get(2).watermark()).isZero();
 
     script.answerLogon(2, script.term, new ShardProgress(1, 0));
     script.commitLog();

@@ -106,6 +106,10 @@ final class RollbackDetector {
     }
   }
 
+  Set<Integer> listUnverifiedVenues() {
+    return boundByVenue.keySet();
+  }
+
   boolean isVerified(int venue) {
     return boundByVenue.isEmpty() || !boundByVenue.containsKey(venue);
   }

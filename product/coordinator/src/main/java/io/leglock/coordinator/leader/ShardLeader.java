@@ -82,7 +82,7 @@ public final class ShardLeader implements GroupListener {
     this.log = new CommandLog(context, term);
     this.rollbackDetector =
         new RollbackDetector(context, log, term, isColdStart, this::abortInheritedGroups);
-    this.venueLinks = new VenueLinks(context, term);
+    this.venueLinks = new VenueLinks(context, term, rollbackDetector::listUnverifiedVenues);
     this.metrics = new LeaderMetrics(lane.getMetrics(), context.shard());
     this.rateCounter = new RateCounter(lane);
     this.ratePermits = new RatePermits(context, term);

@@ -4,9 +4,11 @@ import io.leglock.coordinator.ShardContext;
 import io.leglock.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A shard leader's links to all venues, and their heartbeat. */
@@ -20,13 +22,15 @@ public final class VenueLinks {
 
   private final ShardContext context;
   private final int term;
+  private final Supplier<Set<Integer>> unverifiedVenues;
   private final List<VenueLink> links = new ArrayList<>();
   private final long heartbeatIntervalNs;
   private long nextHeartbeatNs;
   private long nextProbeNs;
   private long heartbeatCount;
 
-  public VenueLinks(ShardContext context, int term) {
+  public VenueLinks(ShardContext context, int term, Supplier<Set<Integer>> unverifiedVenues) {
+    this.unverifiedVenues = unverifiedVenues;
     this.context = context;
     Topology topology = context.lane().getTopology();
     this.term = term;
@@ -98,6 +102,7 @@ public final class VenueLinks {
         context.lane().getNowNs() + TimeUnit.MILLISECONDS.toNanos(MIN_HEARTBEAT_INTERVAL_MS);
     Watermarks watermarks = new Watermarks(links.size(), context.state().getNextSequence());
     openGroupSource.accept(watermarks);
+    unverifiedVenues.get().forEach(watermarks::withholdWatermark);
     // Until its verification is applied, the next leader would compare a venue with its bound.
     context.state().getVenueBounds().listVenues().forEach(watermarks::withholdWatermark);
     List<Integer> replicaNodes = context.replica().getStatus().votingNodes();
