@@ -45,6 +45,10 @@ The session ticket was a wrong guess, and the defect in MINA was not located. Up
 project's test, and serving only TLS 1.2 would break clients that require 1.3. So the gateway reads the ClientHello and
 selects 1.2 where it is offered.
 
+The first version looked only for one ECDHE suite with AES-GCM. That broke clients which list such a suite but cannot
+finish TLS 1.2: those that allow only 1.3, that offer only RSA suites for an EC certificate, or that offer only X25519. The
+selector now needs 1.2 in `supported_versions`, both key types and the three NIST curves.
+
 ## Resends
 
 QuickFIX/J parses and formats every stored message in one call, which held an event loop for 400 ms with a full store.

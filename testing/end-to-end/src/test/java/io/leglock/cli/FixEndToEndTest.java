@@ -48,6 +48,7 @@ import quickfix.field.LegSide;
 import quickfix.field.LegSymbol;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
+import quickfix.field.NoLegs;
 import quickfix.field.NoOrders;
 import quickfix.field.OrdRejReason;
 import quickfix.field.OrdStatus;
@@ -155,7 +156,7 @@ class FixEndToEndTest extends TradingFixture {
   @Test
   void ignoresOnlyTagsThatLogonNames() throws Exception {
     Group group = createGroup(OWN_ACCOUNT, "ignored-tags");
-    Map<Object, Object> settings = Map.of("LogonTag", "20001=207,7001");
+    Map<Object, Object> settings = Map.of("LogonTag", "20001=229,7001");
     try (FixTrader trader = new FixTrader(getNode("C1").fixPort(), "IGNORE", ownToken, settings)) {
       assertThat(trader.sendRequest(createModifiedList(group, 202, "105")).getText())
           .contains("StrikePrice(202) is 105");
@@ -238,7 +239,7 @@ class FixEndToEndTest extends TradingFixture {
   @ParameterizedTest
   @CsvSource({
     "58, x, 4, ABORTED: NO_LIQUIDITY",
-    "54, 2, 8, Side(54) is 2",
+    "54, 8, 8, Side(54) is 8",
     "20010, x, 8, (20010) is x",
     "100, V00, 8, legs[1].LegSecurityExchange(616) is V01",
     "99, 95, 8, StopPx(99) is 95"
@@ -255,6 +256,36 @@ class FixEndToEndTest extends TradingFixture {
 
       assertThat(reply.getText()).contains(text);
       assertThat(reply.last().getChar(OrdStatus.FIELD)).isEqualTo(status);
+    }
+  }
+
+  @Test
+  void tradesNetPriceWithinCollarAndNotionalLimit() throws Exception {
+    String token = cluster.runCommand("token create net --accounts A0011");
+    cluster.runCommand("limit set A0011 --max-notional 2100 --price-collar 2");
+    try (FixTrader trader = connectTrader("C0", "NET", token)) {
+      Reply reply = trader.sendUntilAdmitted(createNetPricedOrder("net", "1", "1"));
+
+      assertThat(reply.getText()).isEqualTo("COMMITTED");
+      assertThat(reply.listReportFields(Price.FIELD)).containsOnly("");
+      assertThat(reply.last().getDecimal(LastPx.FIELD)).isBetween(BigDecimal.ZERO, BigDecimal.ONE);
+      assertThat(trader.sendUntilAdmitted(createNetPricedOrder("sale", "2", "-1")).getText())
+          .isEqualTo("COMMITTED");
+      assertThat(trader.sendUntilAdmitted(createNetPricedOrder("high", "2", "1")).getText())
+          .startsWith("ABORTED: NET_LIMIT_EXCEEDED");
+
+      // The buy and the sell cannot both fill at the reference price.
+      cluster.runCommand("limit set A0011 --max-notional 2100 --price-collar 0.001");
+      assertThat(trader.sendUntilAdmitted(createNetPricedOrder("collar", "1", "1")).getText())
+          .startsWith("ABORTED: LIMIT_EXCEEDED");
+      cluster.runCommand("limit set A0011 --max-notional 1900 --price-collar 2");
+      assertThat(trader.sendUntilAdmitted(createNetPricedOrder("notional", "1", "1")).getText())
+          .startsWith("REFUSED: LIMIT_EXCEEDED");
+      assertThat(
+              trader
+                  .sendUntilAdmitted(createNetPricedOrder("net", "1", "1"))
+                  .listReportFields(ExecID.FIELD))
+          .isEqualTo(reply.listReportFields(ExecID.FIELD));
     }
   }
 
@@ -457,6 +488,18 @@ class FixEndToEndTest extends TradingFixture {
       fields.setDecimal(LegPrice.FIELD, BigDecimal.valueOf(leg.limitTicks(), 2));
       order.addGroup(fields);
     }
+    return order;
+  }
+
+  private static Message createNetPricedOrder(String id, String side, String price) {
+    Message order =
+        createMultilegOrder(
+            new Group(
+                new GroupId(11, id),
+                List.of(new Leg(0, 800, Side.BUY, 10, 1), new Leg(1, 800, Side.SELL, 10, 1))));
+    order.getGroups(NoLegs.FIELD).forEach(leg -> leg.removeField(LegPrice.FIELD));
+    order.setString(quickfix.field.Side.FIELD, side);
+    order.setString(Price.FIELD, price);
     return order;
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.util.List;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -46,12 +47,23 @@ class FixTlsEndToEndTest {
             .isEqualTo("COMMITTED");
       }
       // The MINA release of a stock initiator, unlike this project's, fails over TLS 1.3.
-      assertThat(negotiateProtocol(trustStore, port, "TLSv1.3", "TLSv1.2")).isEqualTo("TLSv1.2");
-      assertThat(negotiateProtocol(trustStore, port, "TLSv1.3")).isEqualTo("TLSv1.3");
+      List<String> versions = List.of("TLSv1.3", "TLSv1.2");
+      assertThat(negotiateProtocol(trustStore, port, versions)).isEqualTo("TLSv1.2");
+      assertThat(negotiateProtocol(trustStore, port, List.of("TLSv1.3"))).isEqualTo("TLSv1.3");
+      // The cluster's certificates have EC keys, which this client can use only in TLS 1.3.
+      assertThat(
+              negotiateProtocol(
+                  trustStore,
+                  port,
+                  versions,
+                  "TLS_AES_128_GCM_SHA256",
+                  "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256"))
+          .isEqualTo("TLSv1.3");
     }
   }
 
-  private static String negotiateProtocol(KeyStore trustStore, int port, String... protocols)
+  private static String negotiateProtocol(
+      KeyStore trustStore, int port, List<String> protocols, String... cipherSuites)
       throws Exception {
     TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(trustStore);
@@ -60,7 +72,10 @@ class FixTlsEndToEndTest {
     try (SSLSocket socket =
         (SSLSocket)
             context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port)) {
-      socket.setEnabledProtocols(protocols);
+      socket.setEnabledProtocols(protocols.toArray(String[]::new));
+      if (cipherSuites.length > 0) {
+        socket.setEnabledCipherSuites(cipherSuites);
+      }
       socket.startHandshake();
       return socket.getSession().getProtocol();
     }

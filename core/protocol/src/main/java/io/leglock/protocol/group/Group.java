@@ -48,6 +48,11 @@ public record Group(GroupId id, List<Leg> legs, @Nullable BigDecimal maxNetCost)
     return new Group(id, legs, newMaxNetCost);
   }
 
+  /** Returns whether only {@code maxNetCost} bounds the price of {@code leg}. */
+  public boolean isNetPriced(Leg leg) {
+    return maxNetCost != null && !leg.hasLimit();
+  }
+
   /** Returns the sum of the values of {@code fills}, with sells negative. */
   public BigDecimal computeNetCost(List<Fill> fills) {
     BigDecimal cost = BigDecimal.ZERO;

@@ -37,6 +37,18 @@ public record Leg(int venue, int symbol, Side side, long quantity, long limitTic
         Prices.toTicks(limitPrice));
   }
 
+  public boolean hasLimit() {
+    return limitTicks != getWidestLimitTicks(symbol, side);
+  }
+
+  /** Returns the limit that every price of {@code symbol} meets. */
+  public static long getWidestLimitTicks(int symbol, Side side) {
+    if (Catalog.isNamed(symbol)) {
+      return side == Side.BUY ? Units.MAX_TICKS : -Units.MAX_TICKS;
+    }
+    return side == Side.BUY ? Prices.MAX_TICKS : 1;
+  }
+
   /** Returns the symbol with the high bit of the side, as messages and ledgers store it. */
   public int getSymbolCode() {
     return side == Side.BUY || side == Side.SELL ? symbol : symbol | SHORT_SALE_FLAG;

@@ -114,6 +114,21 @@ public final class Markets {
    */
   public Leg createLeg(
       String venue, String symbol, Side side, BigDecimal quantity, BigDecimal limitPrice) {
+    return resolveLeg(
+        venue, symbol, side, quantity, Objects.requireNonNull(limitPrice, "limitPrice"));
+  }
+
+  /** Creates a leg that every price meets, for a group whose {@code maxNetCost} bounds it. */
+  public Leg createNetPricedLeg(String venue, String symbol, Side side, BigDecimal quantity) {
+    return resolveLeg(venue, symbol, side, quantity, null);
+  }
+
+  private Leg resolveLeg(
+      String venue,
+      String symbol,
+      Side side,
+      BigDecimal quantity,
+      @Nullable BigDecimal limitPrice) {
     int venueIndex = parseVenue(venue);
     MarketTable instruments = getInstruments(venueIndex);
     InvalidGroupException firstError = null;
@@ -135,15 +150,19 @@ public final class Markets {
       throw new InvalidGroupException(
           "symbol \"%.80s\" is unknown at %s".formatted(symbol, formatVenue(venueIndex)));
     }
-    return new Leg(
-        venueIndex, symbolIndex, side, Units.NUMBERED.toLots(quantity), Prices.toTicks(limitPrice));
+    return convertLeg(venueIndex, symbolIndex, side, quantity, limitPrice);
   }
 
   /** Returns {@code leg} of a named instrument under the current definition of its symbol. */
   public Leg convertToCurrentDefinition(Leg leg) {
     int symbol =
         Catalog.FIRST_NAMED_INDEX + getInstruments(leg.venue()).findIndex(formatSymbol(leg));
-    return convertLeg(leg.venue(), symbol, leg.side(), getQuantity(leg), getLimitPrice(leg));
+    return convertLeg(
+        leg.venue(),
+        symbol,
+        leg.side(),
+        getQuantity(leg),
+        leg.hasLimit() ? getLimitPrice(leg) : null);
   }
 
   public int parseVenue(String name) {
@@ -327,7 +346,8 @@ public final class Markets {
             && first.side() == second.side()
             && formatSymbol(first).equals(formatSymbol(second))
             && getQuantity(first).compareTo(getQuantity(second)) == 0
-            && getLimitPrice(first).compareTo(getLimitPrice(second)) == 0);
+            && (!(first.hasLimit() || second.hasLimit())
+                || getLimitPrice(first).compareTo(getLimitPrice(second)) == 0));
   }
 
   /**
@@ -364,10 +384,18 @@ public final class Markets {
   }
 
   private Leg convertLeg(
-      int venue, int symbol, Side side, BigDecimal quantity, BigDecimal limitPrice) {
+      int venue, int symbol, Side side, BigDecimal quantity, @Nullable BigDecimal limitPrice) {
     Units units = getInstrument(venue, symbol).contract().units();
-    return new Leg(
-        venue, symbol, side, units.toLots(quantity), units.toTicks("limitPrice", limitPrice));
+    long lots = units.toLots(quantity);
+    long limitTicks;
+    if (limitPrice == null) {
+      limitTicks = Leg.getWidestLimitTicks(symbol, side);
+    } else if (Catalog.isNamed(symbol)) {
+      limitTicks = units.toTicks("limitPrice", limitPrice);
+    } else {
+      limitTicks = Prices.toTicks(limitPrice);
+    }
+    return new Leg(venue, symbol, side, lots, limitTicks);
   }
 
   /** Returns -1 for an unknown name. Without named markets, {@code format} reports the error. */

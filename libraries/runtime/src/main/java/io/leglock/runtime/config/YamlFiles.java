@@ -25,6 +25,7 @@ import com.fasterxml.jackson.databind.type.LogicalType;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
+import io.leglock.runtime.JsonErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -220,7 +221,7 @@ public final class YamlFiles {
     }
     return error.getCause() instanceof IllegalArgumentException invalid
         ? String.valueOf(invalid.getMessage())
-        : error.getOriginalMessage();
+        : JsonErrors.describeCause(error);
   }
 
   private static String describeType(Class<?> type) {

@@ -8,6 +8,7 @@ import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.JsonErrors;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,7 +51,8 @@ final class GroupFileReader {
     } catch (JsonProcessingException e) {
       JsonLocation location = e.getLocation();
       throw new InvalidGroupException(
-          (location == null ? "" : "line " + location.getLineNr() + ": ") + e.getOriginalMessage());
+          (location == null ? "" : "line " + location.getLineNr() + ": ")
+              + JsonErrors.describeCause(e));
     }
   }
 

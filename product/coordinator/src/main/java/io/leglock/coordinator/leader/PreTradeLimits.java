@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class PreTradeLimits {
   private PreTradeLimits() {}
 
-  /** Checks a new group at its limit prices. */
+  /** Checks a new group at its limit prices, and a net-priced leg at its reference price. */
   static @Nullable Refusal checkGroup(Group group, AccessPolicy policy) {
     Markets markets = policy.markets();
     int account = group.id().account();
@@ -34,7 +34,7 @@ final class PreTradeLimits {
     }
     AccountLimits limits = policy.getLimits(account);
     for (int index = 0; index < group.legs().size(); index++) {
-      Refusal refusal = checkLeg(group.legs().get(index), markets, limits);
+      Refusal refusal = checkLeg(group, group.legs().get(index), markets, limits);
       if (refusal != null) {
         return new Refusal(refusal.code(), "legs[" + index + "]." + refusal.detail());
       }
@@ -44,27 +44,40 @@ final class PreTradeLimits {
     }
     List<Fill> limitFills = new ArrayList<>(group.legs().size());
     for (Leg leg : group.legs()) {
-      limitFills.add(
-          new Fill(limitFills.size(), leg.quantity(), leg.limitTicks(), markets.getUnits(leg)));
+      long ticks =
+          group.isNetPriced(leg) ? markets.getInstrument(leg).referenceTicks() : leg.limitTicks();
+      limitFills.add(new Fill(limitFills.size(), leg.quantity(), ticks, markets.getUnits(leg)));
     }
     return checkNotional(group, limitFills, markets, limits);
   }
 
-  /** Checks what would really execute. The limit price of a sell does not bound that. */
+  /**
+   * Checks what would really execute. The limit of a sell or of a net-priced leg does not bound
+   * that.
+   */
   static @Nullable AbortCode checkFills(Group group, List<Fill> fills, AccessPolicy policy) {
     AccountLimits limits = policy.getLimits(group.id().account());
     if (!limits.maxNotionalByCurrency().isEmpty()
         && checkNotional(group, fills, policy.markets(), limits) != null) {
       return AbortCode.LIMIT_EXCEEDED;
     }
-    if (group.maxNetCost() != null
-        && group.computeNetCost(fills).compareTo(group.maxNetCost()) > 0) {
-      return AbortCode.NET_LIMIT_EXCEEDED;
+    if (group.maxNetCost() == null) {
+      return null;
     }
-    return null;
+    for (Fill fill : fills) {
+      Leg leg = group.legs().get(fill.legIndex());
+      if (group.isNetPriced(leg)
+          && isOutsideCollar(fill.priceTicks(), policy.markets().getInstrument(leg), limits)) {
+        return AbortCode.LIMIT_EXCEEDED;
+      }
+    }
+    return group.computeNetCost(fills).compareTo(group.maxNetCost()) > 0
+        ? AbortCode.NET_LIMIT_EXCEEDED
+        : null;
   }
 
-  private static @Nullable Refusal checkLeg(Leg leg, Markets markets, AccountLimits limits) {
+  private static @Nullable Refusal checkLeg(
+      Group group, Leg leg, Markets markets, AccountLimits limits) {
     TradingStatus venueStatus = markets.getVenueStatus(leg.venue());
     if (venueStatus != TradingStatus.ACTIVE) {
       return createStatusRefusal("venue", markets.formatVenue(leg.venue()), venueStatus);
@@ -82,8 +95,8 @@ final class PreTradeLimits {
                   markets.getQuantity(leg).toPlainString(),
                   limits.maxLegQuantity().toPlainString()));
     }
-    long collarTicks = computeCollarTicks(instrument, limits);
-    if (Math.abs(leg.limitTicks() - instrument.referenceTicks()) > collarTicks) {
+    if (!group.isNetPriced(leg) && isOutsideCollar(leg.limitTicks(), instrument, limits)) {
+      long collarTicks = computeCollarTicks(instrument, limits);
       Units units = instrument.contract().units();
       return new Refusal(
           ErrorCode.LIMIT_EXCEEDED,
@@ -94,6 +107,10 @@ final class PreTradeLimits {
                   units.toPrice(instrument.referenceTicks() + collarTicks).toPlainString()));
     }
     return null;
+  }
+
+  private static boolean isOutsideCollar(long ticks, Instrument instrument, AccountLimits limits) {
+    return Math.abs(ticks - instrument.referenceTicks()) > computeCollarTicks(instrument, limits);
   }
 
   /**

@@ -169,7 +169,9 @@ final class ExecutionReports {
           case SELL_SHORT_EXEMPT -> "6";
         });
     report.addDecimal(OrderQty.FIELD, markets.getQuantity(leg));
-    report.addDecimal(Price.FIELD, markets.getLimitPrice(leg));
+    if (!group.isNetPriced(leg)) {
+      report.addDecimal(Price.FIELD, markets.getLimitPrice(leg));
+    }
     return report;
   }
 }

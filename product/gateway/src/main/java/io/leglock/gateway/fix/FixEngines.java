@@ -33,6 +33,8 @@ final class FixEngines {
     settings.setBool(Session.SETTING_NON_STOP_SESSION, true);
     // OrderTags rejects a user-defined tag, unless the session ignores it.
     settings.setBool(Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
+    // Without this check a repeated tag replaces the first one, which OrderText detects.
+    settings.setBool(Session.SETTING_VALIDATE_UNORDERED_GROUP_FIELDS, false);
     SessionID id =
         new SessionID(FixVersions.BEGINSTRING_FIX44, FixGateway.COMP_ID, initiatorCompId);
     try {

@@ -108,7 +108,7 @@ final class FixSession extends ApplicationAdapter {
     requireAuthorized();
     Message message;
     try {
-      message = MessageUtils.parse(engine, text);
+      message = MessageUtils.parse(engine, OrderText.moveLegSymbolsFirst(text));
     } catch (InvalidMessage e) {
       if (!engine.isLoggedOn()) {
         throw e;

@@ -52,9 +52,6 @@ final class ListService {
   /** An invalid message retains fields of unchecked length, so it counts as more requests. */
   private static final int INVALID_MESSAGE_PERMITS = 64;
 
-  /** ListTradeDate, a user-defined field, because a ListStatusRequest has no TradeDate(75). */
-  private static final int LIST_TRADE_DATE_FIELD = 20_075;
-
   private static final Duration START_TIMEOUT = ClientSettings.DEFAULT_START_TIMEOUT;
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(1);
   private static final String OPEN_REQUEST_DETAIL =
@@ -169,12 +166,7 @@ final class ListService {
     String listId = request.getString(ListID.FIELD);
     GroupId id;
     try {
-      LocalDate tradeDate =
-          request
-              .getOptionalString(TradeDate.FIELD)
-              .or(() -> request.getOptionalString(LIST_TRADE_DATE_FIELD))
-              .map(TradeDates::parseDate)
-              .orElse(null);
+      LocalDate tradeDate = readTradeDate(new FixFields(request));
       id = getMarkets().createId(getDefaultAccount(request), listId).withTradeDate(tradeDate);
       getMarkets().getCatalog().validateId(id);
     } catch (InvalidGroupException e) {
@@ -201,6 +193,16 @@ final class ListService {
                       getMarkets()));
             },
             eventLoop);
+  }
+
+  private static @Nullable LocalDate readTradeDate(FixFields request) {
+    LocalDate date = request.findValue(TradeDate.FIELD).map(TradeDates::parseDate).orElse(null);
+    int tag = OrderTags.LIST_TRADE_DATE_FIELD;
+    LocalDate listDate = request.findValue(tag).map(TradeDates::parseDate).orElse(date);
+    if (date != null && !date.equals(listDate)) {
+      throw request.createError(tag, "the date of TradeDate(75)");
+    }
+    return listDate;
   }
 
   private CompletableFuture<GroupResult> runRequest(
@@ -316,7 +318,7 @@ final class ListService {
     Group group = status.group();
     Outcome outcome = status.outcome();
     boolean hasSameTerms = getMarkets().haveSameTerms(expected, group);
-    return group == null || outcome == null
+    return (group == null || outcome == null)
         ? hasSameTerms
         : !hasSameTerms
             && Resubmissions.findOutcome(getMarkets(), new FinalGroup(0, group, outcome), expected)

@@ -68,6 +68,7 @@ final class LogonValidator extends ApplicationAdapter implements Responder {
         OrderTags.IGNORED_TAGS_FIELD,
         "(\\d{1,9}([, ]+\\d{1,9}){0,255})?",
         "at most 256 tag numbers, separated by commas");
+    var unused = new OrderTags(logon);
   }
 
   @Override

@@ -1,8 +1,10 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.protocol.group.Decimals;
+import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Side;
 import io.leglock.protocol.market.Contract;
 import io.leglock.protocol.market.InstrumentField;
 import io.leglock.protocol.market.Markets;
@@ -24,10 +26,13 @@ import quickfix.field.LegSymbol;
 import quickfix.field.NoLegs;
 import quickfix.field.OrderQty;
 import quickfix.field.Price;
+import quickfix.field.SecurityType;
 import quickfix.field.Symbol;
 
 /** A NewOrderMultileg, whose ClOrdID is the group's ID. */
 final class MultilegOrder extends OrderMessage {
+  private static final String MULTILEG_SECURITY_TYPE = "MLEG";
+
   MultilegOrder(
       Message message, FixFields header, Supplier<String> defaultAccount, Markets markets) {
     super(message, header, NoLegs.FIELD, defaultAccount, markets);
@@ -50,14 +55,12 @@ final class MultilegOrder extends OrderMessage {
 
   @Override
   void validateBody() {
-    // Selling a multileg instrument reverses its legs at some venues, but not at others.
-    if (!List.of("B", "1").contains(body.readText(SIDE_TAG))) {
-      throw body.createError(SIDE_TAG, "B or 1, with each leg's own side in LegSide(624)");
+    if (!List.of("B", "1", "2").contains(body.readText(SIDE_TAG))) {
+      throw body.createError(SIDE_TAG, "B or 1 for the legs as listed, or 2 to reverse them");
     }
-
     body.readText(Symbol.FIELD);
     if (body.hasTag(OrderQty.FIELD)) {
-      readQuantity(body, OrderQty.FIELD);
+      validateOrderQuantity(readQuantity(body, OrderQty.FIELD));
     }
   }
 
@@ -67,8 +70,16 @@ final class MultilegOrder extends OrderMessage {
     if (leg.hasTag(LegRefID.FIELD)) {
       leg.readText(LegRefID.FIELD);
     }
-    return createLeg(
-        leg, readVenue(leg), readLegQuantity(leg), LegSymbol.FIELD, LegSide.FIELD, LegPrice.FIELD);
+    String venue = readVenue(leg);
+    String symbol = leg.readText(LegSymbol.FIELD);
+    Side side = readLegSide(leg);
+    BigDecimal quantity = readLegQuantity(leg);
+    Leg result =
+        leg.hasTag(LegPrice.FIELD)
+            ? markets.createLeg(venue, symbol, side, quantity, leg.readDecimal(LegPrice.FIELD))
+            : markets.createNetPricedLeg(venue, symbol, side, quantity);
+    readInstrumentTags(leg, InstrumentField::getFixLegTag, List.of(result));
+    return result;
   }
 
   @Override
@@ -77,27 +88,40 @@ final class MultilegOrder extends OrderMessage {
   }
 
   @Override
-  int getInstrumentTag(InstrumentField field) {
-    return field.getFixLegTag();
+  Group applyOrderTerms(Group group) {
+    markets.getCatalog().validateGroup(group);
+    if (body.findValue(SecurityType.FIELD).orElse("").equals(MULTILEG_SECURITY_TYPE)) {
+      body.readText(SecurityType.FIELD);
+    }
+    readInstrumentTags(body, InstrumentField::getFixTag, group.legs());
+    if (body.hasTag(Price.FIELD)) {
+      return group.withMaxNetCost(convertNetPrice(group));
+    }
+    for (int index = 0; index < legs.size(); index++) {
+      if (group.maxNetCost() == null && !legs.get(index).hasTag(LegPrice.FIELD)) {
+        throw legs.get(index)
+            .createError(LegPrice.FIELD, "a limit, or a net Price(44) or MaxNetCost(20010)")
+            .withLegIndex(index);
+      }
+    }
+    return group;
   }
 
-  /** Price(44) is the net price of one unit of the order. */
-  @Override
-  @Nullable BigDecimal readMaxNetCost(List<Leg> parsedLegs) {
-    BigDecimal maxNetCost = super.readMaxNetCost(parsedLegs);
-    if (!body.hasTag(Price.FIELD)) {
-      return maxNetCost;
-    }
-    BigDecimal multiplier = findCommonMultiplier(parsedLegs, markets);
-    if (multiplier == null || maxNetCost != null) {
+  /** Price(44) is the net price of one unit of the legs as listed: a seller's is a minimum. */
+  private BigDecimal convertNetPrice(Group group) {
+    BigDecimal multiplier = findCommonMultiplier(group.legs(), markets);
+    if (multiplier == null || group.maxNetCost() != null) {
       throw body.createError(
           Price.FIELD, "legs with one multiplier and currency, or MaxNetCost(20010) instead");
     }
-    BigDecimal unitCount =
-        body.hasTag(OrderQty.FIELD) ? readQuantity(body, OrderQty.FIELD) : BigDecimal.ONE;
-    return Decimals.normalize("Price(44)", body.readDecimal(Price.FIELD))
-        .multiply(unitCount)
-        .multiply(multiplier);
+    if (!body.hasTag(OrderQty.FIELD)) {
+      throw body.createError(OrderQty.FIELD, "the number of units that each cost Price(44)");
+    }
+    BigDecimal amount =
+        Decimals.normalize("Price(44)", body.readDecimal(Price.FIELD))
+            .multiply(readQuantity(body, OrderQty.FIELD))
+            .multiply(multiplier);
+    return isSale() ? amount.negate() : amount;
   }
 
   /** Returns null if the legs differ in multiplier or currency, and so have no net price. */
@@ -113,12 +137,47 @@ final class MultilegOrder extends OrderMessage {
     return first.units().multiplier();
   }
 
+  private boolean isSale() {
+    return body.readText(SIDE_TAG).equals("2");
+  }
+
+  /** Some engines put a leg's ratio in LegQty(687), which would trade a fraction of the order. */
+  private void validateOrderQuantity(BigDecimal orderQuantity) {
+    if (orderQuantity.compareTo(BigDecimal.ONE) > 0
+        && !legs.isEmpty()
+        && legs.stream()
+            .allMatch(
+                leg ->
+                    !leg.hasTag(LegRatioQty.FIELD)
+                        && leg.hasTag(LegQty.FIELD)
+                        && leg.readDecimal(LegQty.FIELD).compareTo(orderQuantity) < 0)) {
+      throw body.createError(
+          OrderQty.FIELD,
+          "at most the largest LegQty(687), which is a total: a ratio goes in LegRatioQty(623)");
+    }
+  }
+
+  private Side readLegSide(FixFields leg) {
+    Side side = readSide(leg, LegSide.FIELD);
+    if (!isSale()) {
+      return side;
+    }
+    return switch (side) {
+      case BUY -> Side.SELL;
+      case SELL -> Side.BUY;
+      case SELL_SHORT, SELL_SHORT_EXEMPT ->
+          throw leg.createError(
+              LegSide.FIELD, "1 or 2, since Side(54)=2 reverses it: a short sale needs Side B");
+    };
+  }
+
   private String readVenue(FixFields leg) {
     if (!body.hasTag(ExDestination.FIELD)) {
       return leg.readText(LegSecurityExchange.FIELD);
     }
     String venue = body.readText(ExDestination.FIELD);
-    if (!leg.findValue(LegSecurityExchange.FIELD).orElse(venue).equalsIgnoreCase(venue)) {
+    if (leg.hasTag(LegSecurityExchange.FIELD)
+        && !leg.readText(LegSecurityExchange.FIELD).equalsIgnoreCase(venue)) {
       throw leg.createError(LegSecurityExchange.FIELD, venue + ", as in ExDestination(100)");
     }
     return venue;

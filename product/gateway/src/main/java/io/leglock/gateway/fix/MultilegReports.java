@@ -97,7 +97,7 @@ record MultilegReports(OrderEcho order, List<String> legRefIds) implements Group
     }
   }
 
-  /** Returns the order's quantity, at the cost of its buys less the proceeds of its sells. */
+  /** Returns the order's quantity, at the net cost of its legs as the order lists them. */
   private FillTotal computeNetTotal(Group group, Outcome outcome, Markets markets) {
     BigDecimal amount = BigDecimal.ZERO;
     if (MultilegOrder.findCommonMultiplier(group.legs(), markets) != null) {
@@ -110,7 +110,10 @@ record MultilegReports(OrderEcho order, List<String> legRefIds) implements Group
                     : fillAmount.negate());
       }
     }
-    return new FillTotal(1, order.parseQuantity(), amount);
+    return new FillTotal(
+        1,
+        order.parseQuantity(),
+        order.side() == quickfix.field.Side.SELL ? amount.negate() : amount);
   }
 
   private static OutgoingMessage markWholeOrder(OutgoingMessage report) {

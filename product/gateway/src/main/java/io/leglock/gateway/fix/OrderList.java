@@ -65,12 +65,15 @@ final class OrderList extends OrderMessage {
     }
     String venue = order.readText(ExDestination.FIELD);
     BigDecimal quantity = readQuantity(order, OrderQty.FIELD);
-    return createLeg(order, venue, quantity, Symbol.FIELD, SIDE_TAG, Price.FIELD);
-  }
-
-  @Override
-  int getInstrumentTag(InstrumentField field) {
-    return field.getFixTag();
+    Leg leg =
+        markets.createLeg(
+            venue,
+            order.readText(Symbol.FIELD),
+            readSide(order, SIDE_TAG),
+            quantity,
+            order.readDecimal(Price.FIELD));
+    readInstrumentTags(order, InstrumentField::getFixTag, List.of(leg));
+    return leg;
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.Account;
@@ -27,17 +28,18 @@ import quickfix.field.TransactTime;
 
 /**
  * A received message with one group, which has passed dictionary validation. Each method that reads
- * throws {@link InvalidGroupException}.
+ * throws {@link InvalidGroupException}. A tag that no method consumes goes to {@link OrderTags}.
  */
 abstract sealed class OrderMessage permits OrderList, MultilegOrder {
   static final int SIDE_TAG = quickfix.field.Side.FIELD;
 
+  private static final InstrumentField[] INSTRUMENT_FIELDS = InstrumentField.values();
+
   final Markets markets;
   final FixFields body;
-  final List<FixFields> legs = new ArrayList<>();
+  final List<FixFields> legs;
   private final FixFields header;
   private final Message message;
-  private final int legCountTag;
   private final Supplier<String> defaultAccount;
 
   OrderMessage(
@@ -49,10 +51,9 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
     this.markets = markets;
     this.message = message;
     this.header = header;
-    this.legCountTag = legCountTag;
     this.defaultAccount = defaultAccount;
     body = new FixFields(message);
-    message.getGroups(legCountTag).forEach(leg -> legs.add(new FixFields(leg)));
+    legs = body.removeEntries(legCountTag);
   }
 
   abstract OrderSummary createSummary();
@@ -85,46 +86,73 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
   /** Returns the parts of the message that each may have a TransactTime(60). */
   abstract List<FixFields> listOrders();
 
-  abstract int getInstrumentTag(InstrumentField field);
-
   final Group readGroup(GroupId id, OrderTags tags) {
+    OrderText.rejectRepeatedTags(message, tags);
     validateBody();
     for (FixFields order : listOrders()) {
       if (order.hasTag(TradeDate.FIELD)
           && !TradeDates.parseDate(order.readText(TradeDate.FIELD)).equals(id.tradeDate())) {
         throw order.createError(TradeDate.FIELD, "the same date on every order");
       }
+      if (order.hasTag(TransactTime.FIELD)) {
+        order.readTimestamp(TransactTime.FIELD);
+      }
     }
-    tags.validateTags(message.getHeader());
-    tags.validateTags(message);
+    BigDecimal maxNetCost = readMaxNetCost();
     List<Leg> result = new ArrayList<>(legs.size());
-    for (quickfix.Group fields : message.getGroups(legCountTag)) {
+    for (FixFields fields : legs) {
       try {
         Leg leg = readLeg(id, result.size());
-        tags.validateLegTags(fields, this::getInstrumentTag, leg, markets);
+        tags.rejectUnconsumedTags(fields);
         result.add(leg);
       } catch (InvalidGroupException e) {
         throw e.withLegIndex(result.size());
       }
     }
-    return new Group(id, List.copyOf(result), readMaxNetCost(result));
+    Group group = applyOrderTerms(new Group(id, List.copyOf(result), maxNetCost));
+    tags.rejectUnconsumedTags(header);
+    tags.rejectUnconsumedTags(body);
+    return group;
   }
 
-  /**
-   * An engine can send a user-defined tag after the repeating group, where it joins the last leg.
-   */
-  @Nullable BigDecimal readMaxNetCost(List<Leg> parsedLegs) {
+  /** Returns {@code group} with the terms of the body that depend on its legs. */
+  Group applyOrderTerms(Group group) {
+    return group;
+  }
+
+  /** The parser adds a user-defined tag to the entry of whichever repeating group precedes it. */
+  private @Nullable BigDecimal readMaxNetCost() {
     int tag = OrderTags.MAX_NET_COST_FIELD;
-    BigDecimal maxNetCost = body.hasTag(tag) ? body.readDecimal(tag) : null;
-    for (FixFields leg : legs) {
-      if (leg.hasTag(tag)) {
-        if (maxNetCost != null && maxNetCost.compareTo(leg.readDecimal(tag)) != 0) {
-          throw leg.createError(tag, maxNetCost + ", since a group has one net limit");
+    List<FixFields> entries = new ArrayList<>();
+    body.visitTree(entries::add);
+    legs.forEach(leg -> leg.visitTree(entries::add));
+    BigDecimal maxNetCost = null;
+    for (FixFields entry : entries) {
+      if (entry.hasTag(tag)) {
+        if (maxNetCost != null && maxNetCost.compareTo(entry.readDecimal(tag)) != 0) {
+          throw entry.createError(tag, maxNetCost + ", since a group has one net limit");
         }
-        maxNetCost = leg.readDecimal(tag);
+        maxNetCost = entry.readDecimal(tag);
       }
     }
     return maxNetCost;
+  }
+
+  /** Consumes the instrument tags in {@code fields}, which must agree with each of the legs. */
+  final void readInstrumentTags(
+      FixFields fields, ToIntFunction<InstrumentField> tagGetter, List<Leg> parsedLegs) {
+    for (InstrumentField field : INSTRUMENT_FIELDS) {
+      int tag = tagGetter.applyAsInt(field);
+      if (fields.hasUnconsumedTag(tag)) {
+        String value = fields.readText(tag);
+        for (Leg leg : parsedLegs) {
+          String cause = markets.findMismatch(leg, field, value);
+          if (cause != null) {
+            throw new InvalidGroupException(FixFields.describeField(tag, value, cause));
+          }
+        }
+      }
+    }
   }
 
   /** Returns whether the message provably originated after {@code threshold}. */
@@ -143,21 +171,18 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
   }
 
   final int readAccount(FixFields order) {
-    return markets.parseAccount(order.findValue(Account.FIELD).orElseGet(defaultAccount));
+    return markets.parseAccount(
+        order.hasTag(Account.FIELD) ? order.readText(Account.FIELD) : defaultAccount.get());
   }
 
-  final Leg createLeg(
-      FixFields leg, String venue, BigDecimal quantity, int symbolTag, int sideTag, int priceTag) {
-    Side side =
-        switch (leg.readText(sideTag)) {
-          case "1" -> Side.BUY;
-          case "2" -> Side.SELL;
-          case "5" -> Side.SELL_SHORT;
-          case "6" -> Side.SELL_SHORT_EXEMPT;
-          default -> throw leg.createError(sideTag, "1 or 2, or 5 or 6 for a short sale");
-        };
-    return markets.createLeg(
-        venue, leg.readText(symbolTag), side, quantity, leg.readDecimal(priceTag));
+  static Side readSide(FixFields leg, int tag) {
+    return switch (leg.readText(tag)) {
+      case "1" -> Side.BUY;
+      case "2" -> Side.SELL;
+      case "5" -> Side.SELL_SHORT;
+      case "6" -> Side.SELL_SHORT_EXEMPT;
+      default -> throw leg.createError(tag, "1 or 2, or 5 or 6 for a short sale");
+    };
   }
 
   static BigDecimal readQuantity(FixFields fields, int tag) {

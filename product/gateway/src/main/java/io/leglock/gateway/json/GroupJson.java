@@ -9,8 +9,10 @@ import static io.leglock.gateway.json.JsonFields.requireToken;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -26,6 +28,7 @@ import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.JsonErrors;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -71,7 +74,8 @@ public final class GroupJson {
     } catch (JsonProcessingException e) {
       JsonLocation location = e.getLocation();
       String position = location == null ? "" : " (" + location.offsetDescription() + ")";
-      throw new InvalidGroupException("malformed JSON" + position + ": " + e.getOriginalMessage());
+      throw new InvalidGroupException(
+          "malformed JSON" + position + ": " + JsonErrors.describeCause(e));
     } catch (IOException e) {
       throw new InvalidGroupException("malformed JSON: " + e.getMessage());
     }
@@ -86,6 +90,34 @@ public final class GroupJson {
       parser.nextToken();
     }
     requireToken(parser, JsonToken.START_OBJECT, "the group", "an object");
+    JsonStreamContext parent = parser.getParsingContext().getParent();
+    try {
+      return readGroupFields(parser, markets);
+    } catch (JsonProcessingException e) {
+      String path = formatPath(parser.getParsingContext(), parent);
+      throw new JsonParseException(
+          parser,
+          JsonErrors.describeCause(e) + (path.isEmpty() ? "" : " near " + path),
+          parser.currentLocation(),
+          e);
+    }
+  }
+
+  /** Returns the path from {@code root} to the latest field, such as {@code legs[1].quantity}. */
+  private static String formatPath(JsonStreamContext context, JsonStreamContext root) {
+    if (context.getNestingDepth() <= root.getNestingDepth()) {
+      return "";
+    }
+    String path = formatPath(context.getParent(), root);
+    if (context.inArray()) {
+      return path + "[" + context.getCurrentIndex() + "]";
+    }
+    String separator = path.isEmpty() ? "" : ".";
+    return context.hasCurrentName() ? path + separator + context.getCurrentName() : path;
+  }
+
+  private static GroupRequest readGroupFields(JsonParser parser, Markets markets)
+      throws IOException {
     String id = null;
     String account = null;
     LocalDate tradeDate = null;

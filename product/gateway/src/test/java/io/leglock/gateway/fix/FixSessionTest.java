@@ -2,75 +2,19 @@ package io.leglock.gateway.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leglock.client.FakeCoordinator;
-import io.leglock.client.LeglockClient;
-import io.leglock.protocol.access.AccessPolicy;
-import io.leglock.protocol.access.AccountRange;
-import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
-import io.leglock.protocol.cluster.Endpoint;
-import io.leglock.protocol.metrics.Metrics;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The session layer, over a real socket. */
-@Timeout(120)
-class FixSessionTest {
-  private static final String LOGON = "35=A|34=1|98=0|108=300|141=Y|554=secret";
+class FixSessionTest extends FixGatewayFixture {
   private static final String LIST =
       "66=a|394=3|68=2|73=2|11=a1|67=1|1=A0007|100=V00|55=S0001|54=1|38=1|40=2|44=100"
           + "|11=a2|67=2|1=A0007|100=V01|55=S0001|54=2|38=1|40=2|44=100";
-  private static final AccessPolicy POLICY =
-      new AccessPolicy(
-          Map.of(
-              AccessPolicy.hashToken("secret"),
-              new Grant("trader", List.of(new AccountRange(7, 7)), false)),
-          List.of());
-
-  private FakeCoordinator coordinator;
-  private LeglockClient client;
-  private FixGateway gateway;
-  private volatile boolean hasLease = true;
-
-  @BeforeEach
-  void startServers() {
-    coordinator = new FakeCoordinator();
-    client = LeglockClient.connect(coordinator.topology.coordinators(), FakeCoordinator.TOKEN);
-    client.getTopology().join();
-    FixSettings settings =
-        new FixSettings(
-            new Endpoint("127.0.0.1", 0),
-            null,
-            new PolicySource() {
-              @Override
-              public AccessPolicy getPolicy() {
-                return POLICY;
-              }
-
-              @Override
-              public boolean hasLease() {
-                return hasLease;
-              }
-            },
-            Duration.ofMinutes(1));
-    gateway = new FixGateway(settings, client, new Metrics());
-  }
-
-  @AfterEach
-  void stopServers() {
-    gateway.close();
-    client.close();
-    coordinator.close();
-  }
 
   @ParameterizedTest(name = "{0}")
   @CsvFileSource(resources = "/fix-session-cases.csv")
@@ -210,12 +154,6 @@ class FixSessionTest {
       assertThat(latePeer.expectMessage("35=5")).contains(PolicySource.NO_LEASE_REASON);
       assertThat(coordinator.groups).isEmpty();
     }
-  }
-
-  private FixPeer openSession(String compId) throws Exception {
-    FixPeer peer = new FixPeer(gateway.getPort(), compId);
-    peer.runScript("> " + LOGON + "; < 35=A|34=1");
-    return peer;
   }
 
   /** The gateway releases a session just after it closes the connection. */

@@ -66,6 +66,10 @@ class GroupJsonTest {
           "99.75"         | "99,75"                 | legs[1].limitPrice is "99,75"
           "99.75"         | "1e-999999999"          | legs[1].limitPrice 1E-999999999 is outside
           "99.75"         | []                      | legs[1].limitPrice is an array
+          "99.75"         | NaN                     | Non-standard token 'NaN' near legs[1].limitPrice
+          "99.75"         | -Infinity               | token '-Infinity' near legs[1].limitPrice
+          "99.75"         | +99.75                  | plus signs near legs[1].limitPrice
+          "99.75"         | 099.75                  | not allowed near legs[1].limitPrice
           SELL            | short                   | legs[1].side is "short"
           V03             | NYSE                    | legs[1].venue "NYSE" is unknown
           "side": "BUY"   | "price": 1              | legs[0].price is an unknown field
@@ -79,6 +83,35 @@ class GroupJsonTest {
     assertThatThrownBy(() -> readRequest(JSON.replace(valid, invalid)))
         .isInstanceOf(InvalidGroupException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void namesNoParserOptionInAnySyntaxError() {
+    List<String> defects =
+        List.of(
+            "",
+            "NaN,",
+            "+1,",
+            "/* */",
+            "#",
+            "'",
+            "]",
+            "}",
+            "\036",
+            "9".repeat(2_000),
+            ".5,",
+            "\\x");
+    for (int index = 0; index < JSON.lastIndexOf('}'); index++) {
+      for (String defect : defects) {
+        String json = JSON.substring(0, index) + defect;
+        for (String suffix : List.of("", "\": \001")) {
+          assertThatThrownBy(() -> readRequest(json + suffix))
+              .isInstanceOf(InvalidGroupException.class)
+              .message()
+              .doesNotContain("`", "Feature", "Constraints", "Source:", "jackson");
+        }
+      }
+    }
   }
 
   @Test
