@@ -39,8 +39,8 @@ ends before it is complete. A process that reaches no shard's majority could not
 
 A node that has just started may have lost a revision that it acknowledged. So, as in `RestartProbe`, it
 counts only in the full set of a shard's nodes. `ConfigReplicationTest` runs the real actors through
-partitions, restarts and restored disks, and checks the invariant at each step. It does not move shards. The
-argument there is that a move needs the old majority, which thereby learns the new placement.
+partitions, restarts and restored disks, and checks the invariant at each step. The argument for moved shards was
+wrong: see [config-rollback.md](config-rollback.md).
 
 The submit path gains one comparison on a lane, and two clock reads in the HTTP gateway. The config's
 thread does the parsing and the syncs. Failover does not involve the lease, because the surviving majority

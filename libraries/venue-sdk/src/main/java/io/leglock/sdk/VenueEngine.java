@@ -30,6 +30,7 @@ public final class VenueEngine implements Actor {
   private volatile int firstWaitingShard;
   private long hostNs;
   private long timerNs;
+  private long configExpiryNs = Long.MAX_VALUE;
 
   public VenueEngine(
       VenueSetup setup,
@@ -53,7 +54,7 @@ public final class VenueEngine implements Actor {
             setup.venue(),
             topology,
             participantSettings,
-            books,
+            new LeasedLiquidity(setup.venue(), books, this::hasConfigLease),
             network,
             log,
             setup.random(),
@@ -117,6 +118,11 @@ public final class VenueEngine implements Actor {
     clock.applyStep(deltaNs);
   }
 
+  /** Has the venue refuse new locks from {@code expiryNs} on. Without a call it never does. */
+  void setConfigExpiry(long expiryNs) {
+    configExpiryNs = expiryNs;
+  }
+
   public void updateInstruments(MarketTable instruments) {
     books.updateInstruments(instruments, timerNs);
   }
@@ -139,8 +145,12 @@ public final class VenueEngine implements Actor {
     timerNs = clock.getTimerNs(nowNs);
   }
 
+  private boolean hasConfigLease() {
+    return hostNs < configExpiryNs;
+  }
+
   private boolean refreshAccepting(int shard) {
-    boolean accepting = participant.isAccepting(shard);
+    boolean accepting = participant.isAccepting(shard) && hasConfigLease();
     waitingShards.set(shard, !accepting);
     firstWaitingShard = waitingShards.nextSetBit(0);
     return accepting;

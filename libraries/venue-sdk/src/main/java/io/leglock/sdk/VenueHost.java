@@ -116,8 +116,11 @@ public final class VenueHost implements Server {
   }
 
   private VenueEngine createEngine(VenueSetup setup, Network output, DurableLog ledger) {
-    return new VenueEngine(
-        setup, factory, ParticipantSettings.DEFAULT, output, ledger, VenueHost::getHostMicros);
+    VenueEngine created =
+        new VenueEngine(
+            setup, factory, ParticipantSettings.DEFAULT, output, ledger, VenueHost::getHostMicros);
+    created.setConfigExpiry(0);
+    return created;
   }
 
   /**
@@ -171,7 +174,12 @@ public final class VenueHost implements Server {
 
   @Override
   public Optional<String> findWaitReason() {
-    return engine.actor().findWaitReason().or(context.configStore::findMissingTableReason);
+    return context.configStore.findWaitReason().or(engine.actor()::findWaitReason);
+  }
+
+  @Override
+  public void extendLease(long expiryNs) {
+    engine.runOnActor(actor -> actor.setConfigExpiry(expiryNs));
   }
 
   @Override

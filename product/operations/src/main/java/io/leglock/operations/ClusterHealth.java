@@ -4,6 +4,7 @@ import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ShardConfig;
+import io.leglock.runtime.control.ConfigStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,9 +43,10 @@ public record ClusterHealth(
 
   /** Describes the first shard or process that is not healthy, or returns null. */
   public @Nullable String findProblem() {
-    String shardProblem = findShardBelow(ShardHealth.State.HEALTHY);
-    if (shardProblem != null) {
-      return shardProblem;
+    String problem = findConfigRollback();
+    problem = problem != null ? problem : findShardBelow(ShardHealth.State.HEALTHY);
+    if (problem != null) {
+      return problem;
     }
     for (ProcessConfig process : config.listProcesses()) {
       ProcessReport report = reports.get(process.name());
@@ -57,6 +59,22 @@ public record ClusterHealth(
         .findFirst()
         .map(ShardHealth::describeProblems)
         .orElse(null);
+  }
+
+  /** Returns the reason of the first node if every node lacks a revision that is known to exist. */
+  @Nullable String findConfigRollback() {
+    List<String> reasons =
+        config.coordinators().stream()
+            .filter(node -> !node.drained())
+            .map(
+                node ->
+                    Optional.ofNullable(reports.get(node.name()))
+                        .map(ProcessReport::waitReason)
+                        .orElse(""))
+            .toList();
+    return reasons.stream().allMatch(reason -> reason.startsWith(ConfigStore.ROLLBACK_REASON))
+        ? reasons.stream().findFirst().orElse(null)
+        : null;
   }
 
   /** Describes the worst shard whose state is worse than {@code minimum}, or returns null. */

@@ -10,9 +10,12 @@ import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.control.ConfigChange;
 import io.leglock.runtime.control.ConfigLease;
+import io.leglock.runtime.control.ConfigRecord;
 import io.leglock.runtime.control.ConfigRoutes;
+import io.leglock.runtime.control.ConfigStore;
+import io.leglock.runtime.control.ConfigVersion;
+import io.leglock.runtime.control.RecordFile;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -20,9 +23,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -47,9 +52,13 @@ public final class ConfigClient {
 
   /** Returns a config that includes every completed change. */
   public ClusterConfig fetchConfig() {
-    String text = queryNodes(ConfigRoutes.PULL_PATH, String.class);
-    return YamlFiles.parseBytes(
-        "the cluster's config", text.getBytes(StandardCharsets.UTF_8), ClusterConfig.class);
+    return fetchRecord().config();
+  }
+
+  /** Like {@link #fetchConfig}, with the history. */
+  public ConfigRecord fetchRecord() {
+    return ConfigRecord.parseText(
+        "the cluster's config", queryNodes(ConfigRoutes.PULL_PATH, String.class));
   }
 
   /** Like {@link #fetchConfig}, but warns and returns the local file if no node answers. */
@@ -75,12 +84,17 @@ public final class ConfigClient {
    */
   public ClusterConfig changeConfig(UnaryOperator<ClusterConfig> change) {
     ClusterConfig current;
-    ClusterConfig next;
+    ConfigRecord committed;
     do {
-      current = fetchConfig();
-      next = Tokens.revokeDrainedTokens(change.apply(current)).withRevision(current.revision() + 1);
-      validateChange(current, next);
-    } while (!tryCommit(current, next));
+      ConfigRecord parent = fetchCurrentRecord();
+      current = parent.config();
+      ClusterConfig proposed =
+          Tokens.revokeDrainedTokens(change.apply(current)).withRevision(current.revision() + 1);
+      validateChange(current, proposed);
+      committed = tryCommit(parent, proposed);
+    } while (committed == null);
+    ClusterConfig next = committed.config();
+    RecordFile.writeHostCopy(directory, committed);
     directory.writeConfigIfNewer(next);
 
     // An empty change is how an operator waits for an earlier one that did not complete.
@@ -107,6 +121,30 @@ public final class ConfigClient {
         });
   }
 
+  /** This host's copy is the only evidence of a rollback of the nodes and the venues together. */
+  private ConfigRecord fetchCurrentRecord() {
+    RecordFile hostFile = RecordFile.ofHost(directory);
+    Optional<ConfigVersion> known =
+        hostFile
+            .findValidRecord(directory.readConfigOrFallback().clusterId())
+            .map(ConfigRecord::toVersion);
+    AtomicReference<ConfigRecord> fetched = new AtomicReference<>();
+    waitWithProgress(
+        () -> {
+          ConfigRecord current = fetchRecord();
+          fetched.set(current);
+          return known.map(current::containsVersion).orElse(true)
+              ? null
+              : ConfigStore.ROLLBACK_REASON
+                  + "%s has %s, which is not in the history of the cluster's %s. Run `leglock recover`"
+                      .formatted(
+                          hostFile.path(),
+                          known.orElseThrow().formatText(),
+                          current.toVersion().formatText());
+        });
+    return Objects.requireNonNull(fetched.get());
+  }
+
   private void validateChange(ClusterConfig current, ClusterConfig next) {
     FixedSettings.validateChange(current, next);
     AdminClient admin = new AdminClient(directory, current);
@@ -118,17 +156,18 @@ public final class ConfigClient {
     }
   }
 
-  /** Returns false if another change took the revision of {@code next}. */
-  private boolean tryCommit(ClusterConfig current, ClusterConfig next) {
+  /** Returns null if another change took the revision of {@code next}. */
+  private @Nullable ConfigRecord tryCommit(ConfigRecord parent, ClusterConfig next) {
     try {
-      sendToAnyNode(current, ConfigRoutes.CHANGE_PATH, YamlFiles.formatValue(next));
-      return true;
+      byte[] answer =
+          sendToAnyNode(parent.config(), ConfigRoutes.CHANGE_PATH, YamlFiles.formatValue(next));
+      return parent.withChange(JSON.readValue(answer, ConfigChange.class), next);
     } catch (HttpStatusException e) {
       if (e.getStatusCode() == CONFLICT_STATUS) {
-        return false;
+        return null;
       }
       throw new ClusterException(e.getDetail(), e);
-    } catch (ClusterException e) {
+    } catch (IOException | ClusterException e) {
       throw new ClusterException(
           "revision %d may or may not be committed, see `leglock cluster history`: %s"
               .formatted(next.revision(), e.getMessage()),
@@ -136,11 +175,12 @@ public final class ConfigClient {
     }
   }
 
-  /** See {@link ConfigLease} for why a change is complete after these two waits. */
+  /** See {@link ConfigLease} for why a change is complete after these waits. */
   private void awaitDistribution(ClusterConfig config, boolean needsCompletion) {
     AdminClient admin = new AdminClient(directory, config);
     if (needsCompletion) {
       waitWithProgress(() -> findShardWithoutRevision(config, admin));
+      waitWithProgress(() -> findFormerPlacement(config));
     }
     long startNs = System.nanoTime();
     Map<String, Long> revisions = new HashMap<>();
@@ -152,8 +192,7 @@ public final class ConfigClient {
           } else if (!needsCompletion) {
             return null;
           }
-          // The extra 5% covers the drift between the hosts' clocks.
-          return System.nanoTime() - startNs > ConfigLease.DURATION.toNanos() * 105 / 100
+          return System.nanoTime() - startNs > ConfigLease.EXPIRY_WAIT.toNanos()
               ? null
               : "leases on the previous revision have not ended";
         });
@@ -192,6 +231,14 @@ public final class ConfigClient {
       }
     }
     return null;
+  }
+
+  private @Nullable String findFormerPlacement(ClusterConfig config) {
+    String[][] placements = queryNodes(ConfigRoutes.FORMER_PLACEMENTS_PATH, String[][].class);
+    return placements.length == 0
+        ? null
+        : "revision %d is committed, but the former nodes of a moved shard may use earlier tokens, limits and markets until it reaches a majority of %s"
+            .formatted(config.revision(), String.join(", ", placements[0]));
   }
 
   private <T> T queryNodes(String path, Class<T> type) {

@@ -104,7 +104,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * Waits until the processes can serve groups. Throws at once if one exits unexpectedly, or
-   * reports a stopped shard.
+   * reports a stopped shard or a config rollback.
    */
   public void awaitReady(Collection<String> names) {
     awaitCondition(
@@ -122,7 +122,9 @@ public final class LocalCluster implements AutoCloseable {
   private void requireNoStoppedShard(Collection<String> names) {
     List<ProcessConfig> nodes =
         names.stream().map(config::getProcess).filter(ProcessConfig::isCoordinator).toList();
-    String problem = getAdminClient().fetchHealth(nodes).findShardBelow(ShardHealth.State.WAITING);
+    ClusterHealth health = getAdminClient().fetchHealth(nodes);
+    String problem = health.findConfigRollback();
+    problem = problem != null ? problem : health.findShardBelow(ShardHealth.State.WAITING);
     if (problem != null) {
       throw new ClusterException(problem);
     }

@@ -129,6 +129,10 @@ final class CoordinatorServer implements Server {
     if (stopping) {
       return Optional.of("the node is shutting down");
     }
+    Optional<String> configReason = context.configStore.findStopReason();
+    if (configReason.isPresent()) {
+      return configReason;
+    }
     Map<Integer, ShardStatus> statuses = new HashMap<>();
     for (ShardStatus status : listShardStatuses()) {
       if (status.stop() != null) {

@@ -63,6 +63,7 @@ final class RecoveryChecks {
     cluster.shard.close();
     answerBallot(cluster, cluster.peer, cluster.peer::sendMessage, sequence, Acceptor.INITIAL);
     cluster.connectNodes();
+    cluster.awaitAccepting();
   }
 
   private static void checkAcceptedValue(ScriptedCluster cluster) {

@@ -64,12 +64,14 @@ final class ScriptedCluster implements AutoCloseable {
     shard =
         new ScriptedNode(
             createSettings(directory, Address.ofCoordinator(0, 0), "C0"),
+            directory.readConfig(),
             venue,
             timeout,
             nowNs -> createLogon(term.get(), watermark, nowNs));
     peer =
         new ScriptedNode(
             createSettings(directory, Address.ofVenue(1), "V01"),
+            directory.readConfig(),
             venue,
             timeout,
             nowNs -> new PeerHeartbeat(nowNs, false));
@@ -151,6 +153,10 @@ final class ScriptedCluster implements AutoCloseable {
 
   void completeReplay(ReplayRequest request, Execution... executions) {
     sendReplayPage(request.incarnation(), executions);
+    awaitAccepting();
+  }
+
+  void awaitAccepting() {
     shard.awaitMessage(
         LogonReply.class, LogonReply::accepting, "a logon reply with accepting=true");
   }

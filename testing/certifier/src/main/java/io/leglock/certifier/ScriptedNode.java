@@ -7,6 +7,8 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.ServerRunner;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.control.FixedConfigSource;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
 import java.time.Duration;
@@ -28,6 +30,7 @@ final class ScriptedNode implements AutoCloseable {
   private static final long HEARTBEAT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final HostSettings settings;
+  private final ClusterConfig config;
   private final VenueProcess venue;
   private final Duration timeout;
   private final LongFunction<Message> heartbeatFactory;
@@ -36,10 +39,12 @@ final class ScriptedNode implements AutoCloseable {
 
   ScriptedNode(
       HostSettings settings,
+      ClusterConfig config,
       VenueProcess venue,
       Duration timeout,
       LongFunction<Message> heartbeatFactory) {
     this.settings = settings;
+    this.config = config;
     this.venue = venue;
     this.timeout = timeout;
     this.heartbeatFactory = heartbeatFactory;
@@ -49,6 +54,7 @@ final class ScriptedNode implements AutoCloseable {
   void startNode() {
     if (host == null) {
       host = new ActorHost(settings, new Metrics(), ServerRunner::haltProcess);
+      FixedConfigSource.answerPolls(host, config);
       Receiver receiver = new Receiver(host);
       host.start(nowNs -> receiver);
     }

@@ -140,7 +140,9 @@ class ConfigEndToEndTest {
     for (Path directory : List.of(venueHost.root(), getBundlePath(VENUE_HOST))) {
       try (Stream<Path> paths = Files.walk(directory)) {
         for (Path file :
-            paths.filter(path -> path.toString().matches(".*(/config|\\.yaml.*)")).toList()) {
+            paths
+                .filter(path -> path.toString().matches(".*(/config[^/]*(?<!-log)|\\.yaml.*)"))
+                .toList()) {
           assertThat(Files.readString(file)).as("%s", file).doesNotContain("sha256", "A0002");
         }
       }
@@ -151,7 +153,7 @@ class ConfigEndToEndTest {
 
   @Test
   @Order(Integer.MAX_VALUE - 1)
-  void drainRevokesTheServiceTokenAndMigrationKeepsThat() {
+  void drainRevokesTheServiceTokenAndMigrationKeepsThat() throws IOException {
     String token = createToken("migrated");
     operator.runCommand("node drain C0");
     hosts.get(0).close();
@@ -159,14 +161,15 @@ class ConfigEndToEndTest {
     assertThat(submitUntilAnswered("C1", serviceToken)).isEqualTo(401);
 
     // Release 0.1.0 kept the config only in cluster.yaml, of which a host could have an old copy.
-    for (int host = 1; host < VENUE_HOST; host++) {
-      hosts.get(host).close();
-      Path data = hosts.get(host).directory.root().resolve("data/C" + host);
-      List.of("config", "config-log")
-          .forEach(name -> IoUtil.delete(data.resolve(name).toFile(), false));
+    hosts.forEach(CliCluster::close);
+    try (Stream<Path> paths = Files.walk(root)) {
+      paths
+          .filter(path -> path.toString().matches(".*/config(-log|-stamp|\\.committed)?"))
+          .toList()
+          .forEach(path -> IoUtil.delete(path.toFile(), false));
     }
     hosts.get(1).directory.writeConfig(new ClusterDirectory(getBundlePath(1)).readConfig());
-    IntStream.range(1, VENUE_HOST).forEach(ConfigEndToEndTest::startHost);
+    IntStream.rangeClosed(1, VENUE_HOST).forEach(ConfigEndToEndTest::startHost);
     assertThat(submitUntilAnswered("C1", serviceToken)).isEqualTo(401);
     assertThat(submitUntilAnswered("C1", token)).isEqualTo(200);
   }

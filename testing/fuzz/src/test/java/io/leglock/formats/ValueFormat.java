@@ -20,7 +20,7 @@ enum ValueFormat {
   FINAL_GROUP("protocol.group.FinalGroup", "decode", null),
   CONFIG_POLL("runtime.control.ConfigPoll", "decode", null),
   CONFIG_POLL_REPLY("runtime.control.ConfigPoll$Reply", "decode", null),
-  CONFIG_ENTRY("runtime.control.ConfigLog$Changes", "decodeBytes", "encodeBytes"),
+  CONFIG_ENTRY("runtime.control.ConfigEntry", "decodeBytes", "encodeBytes"),
   MARKET_TABLE("protocol.market.MarketTable", "decodeBytes", null);
 
   private final String className;

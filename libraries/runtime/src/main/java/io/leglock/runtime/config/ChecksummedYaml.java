@@ -3,12 +3,21 @@ package io.leglock.runtime.config;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
-/** YAML whose first line is a comment with the checksum of the other lines. */
+/**
+ * YAML whose first line is a comment with the checksum of the other lines. Plain text can follow
+ * the document's end marker.
+ */
 public final class ChecksummedYaml {
+  private static final String END_MARKER = "...\n";
+
   private ChecksummedYaml() {}
 
   public static String formatValue(Object value) {
-    String body = YamlFiles.formatValue(value);
+    return formatValue(value, "");
+  }
+
+  public static String formatValue(Object value, String appendix) {
+    String body = YamlFiles.formatValue(value) + (appendix.isEmpty() ? "" : END_MARKER + appendix);
     return formatChecksumLine(body) + body;
   }
 
@@ -18,7 +27,17 @@ public final class ChecksummedYaml {
     if (!text.startsWith(formatChecksumLine(body))) {
       throw new IllegalArgumentException(source + " does not match its checksum");
     }
-    return YamlFiles.parseBytes(source, body.getBytes(StandardCharsets.UTF_8), type);
+    return YamlFiles.parseBytes(
+        source, splitAtEndMarker(body)[0].getBytes(StandardCharsets.UTF_8), type);
+  }
+
+  public static String getAppendix(String text) {
+    String[] parts = splitAtEndMarker(text);
+    return parts.length == 1 ? "" : parts[1];
+  }
+
+  private static String[] splitAtEndMarker(String text) {
+    return text.split("(?<=\n)\\Q" + END_MARKER + "\\E", 2);
   }
 
   private static String formatChecksumLine(String body) {

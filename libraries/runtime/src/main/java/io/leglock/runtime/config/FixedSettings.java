@@ -44,6 +44,10 @@ public final class FixedSettings {
         ClusterConfig.MAX_PROCESS_COUNT);
   }
 
+  public static void validateImmutableSettings(ClusterConfig current, ClusterConfig next) {
+    requireEqual("the cluster", formatImmutableSettings(current), formatImmutableSettings(next));
+  }
+
   /** Throws if {@code next} moves the sockets or the files of the running process {@code name}. */
   public static void validateRunningProcess(
       ClusterConfig current, ClusterConfig next, String name) {

@@ -9,21 +9,32 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A step from one version of the markets to the next. */
 public record MarketChange(Markets current, Markets next) {
   /** Throws unless every integer of {@code current} has the same meaning in {@code next}. */
   public void requireStableIntegers() {
-    requireExtension("accounts", current.getAccounts(), next.getAccounts());
-    for (int venue = 0; venue < current.getCatalog().venueCount(); venue++) {
-      String name = current.formatVenue(venue);
-      if (venue >= next.getCatalog().venueCount()
-          || !name.equalsIgnoreCase(next.formatVenue(venue))) {
-        throw createRedefinitionError("venues", name);
-      }
-      requireExtension(name, current.getInstruments(venue), next.getInstruments(venue));
+    String lostName = findLostName();
+    if (lostName != null) {
+      throw new IllegalArgumentException(
+          "markets would lose %s, to which stored groups may refer: change markets only with `leglock markets apply`"
+              .formatted(lostName));
     }
+  }
+
+  /** Returns a name of {@code current} whose integer {@code next} lacks or redefines. */
+  public @Nullable String findLostName() {
+    String lostName = findLostEntry("accounts", current.getAccounts(), next.getAccounts());
+    for (int venue = 0; lostName == null && venue < current.getCatalog().venueCount(); venue++) {
+      String name = current.formatVenue(venue);
+      lostName =
+          venue < next.getCatalog().venueCount() && name.equalsIgnoreCase(next.formatVenue(venue))
+              ? findLostEntry(name, current.getInstruments(venue), next.getInstruments(venue))
+              : formatName("venues", name);
+    }
+    return lostName;
   }
 
   /**
@@ -39,6 +50,19 @@ public record MarketChange(Markets current, Markets next) {
               current.getInstruments(venue).stageEntries(next.getInstruments(venue))));
     }
     return current.withTables(current.getAccounts().stageEntries(next.getAccounts()), listings);
+  }
+
+  /** Returns whether {@code next} defines an account, a venue or an instrument index. */
+  public boolean addsIntegers() {
+    return next.getCatalog().venueCount() > current.getCatalog().venueCount()
+        || countEntries(next) > countEntries(current);
+  }
+
+  private static long countEntries(Markets markets) {
+    return markets.getAccounts().listEntries().size()
+        + IntStream.range(0, markets.getCatalog().venueCount())
+            .mapToLong(venue -> markets.getInstruments(venue).listEntries().size())
+            .sum();
   }
 
   /** Returns one line for each kind of change to the accounts and to each venue. */
@@ -106,7 +130,8 @@ public record MarketChange(Markets current, Markets next) {
     return status == TradingStatus.ACTIVE ? "activated" : status.name().toLowerCase(Locale.ROOT);
   }
 
-  private static void requireExtension(String subject, MarketTable before, MarketTable after) {
+  private static @Nullable String findLostEntry(
+      String subject, MarketTable before, MarketTable after) {
     List<MarketEntry> entries =
         before.getHash().equals(after.getHash()) ? List.of() : before.listEntries();
     for (int index = 0; index < entries.size(); index++) {
@@ -115,14 +140,13 @@ public record MarketChange(Markets current, Markets next) {
       if (successor == null
           || !entry.hasName(successor.name())
           || !entry.hasSameDefinition(successor)) {
-        throw createRedefinitionError(subject, entry.name());
+        return formatName(subject, entry.name());
       }
     }
+    return null;
   }
 
-  private static IllegalArgumentException createRedefinitionError(String subject, String name) {
-    return new IllegalArgumentException(
-        "markets would lose \"%s\" of %s, to which stored groups may refer: change markets only with `leglock markets apply`"
-            .formatted(name, subject));
+  private static String formatName(String subject, String name) {
+    return "\"%s\" of %s".formatted(name, subject);
   }
 }

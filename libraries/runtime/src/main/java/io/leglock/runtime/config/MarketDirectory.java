@@ -9,12 +9,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of market tables, each in a file whose name is its hash and so also its checksum. */
 public record MarketDirectory(Path path) {
   public static final String NAME = "markets";
+
+  /** A regular expression that is also a glob. */
+  private static final String HASH_PATTERN = "[0-9a-f]".repeat(64);
 
   /** A table is stored before the revision that names it is committed. */
   private static final Duration MIN_UNUSED_AGE = Duration.ofDays(1);
@@ -24,8 +29,19 @@ public record MarketDirectory(Path path) {
     return new MarketDirectory(parent.resolve(NAME));
   }
 
-  /** Returns null if the file is missing, unreadable or damaged. */
+  public static @Nullable MarketTable findTable(List<MarketDirectory> directories, String hash) {
+    return directories.stream()
+        .map(directory -> directory.findTable(hash))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns null if the file is missing, unreadable or damaged, or holds another table. */
   public @Nullable MarketTable findTable(String hash) {
+    if (!hash.matches(HASH_PATTERN)) {
+      return null;
+    }
     try {
       byte[] bytes = Files.readAllBytes(path.resolve(hash));
       return Sha256.computeHex(bytes).equals(hash) ? MarketTable.decodeBytes(bytes) : null;
@@ -44,7 +60,7 @@ public record MarketDirectory(Path path) {
     }
     Set<String> usedHashes = Set.copyOf(manifest.listHashes());
     Instant threshold = Instant.now().minus(MIN_UNUSED_AGE);
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "[0-9a-f]".repeat(64))) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(path, HASH_PATTERN)) {
       for (Path file : files) {
         if (!usedHashes.contains(file.getFileName().toString())
             && Files.getLastModifiedTime(file).toInstant().isBefore(threshold)) {

@@ -31,6 +31,7 @@ final class ConfigActor implements Actor {
     this.follower = follower;
     this.log = log;
     this.metrics = metrics;
+    store.saveRecord();
   }
 
   static ConfigActor createForNode(
@@ -43,19 +44,18 @@ final class ConfigActor implements Actor {
       InstantSource clock,
       long nowNs) {
     Network consensusNetwork =
-        (receiver, message) ->
-            network.send(
-                receiver,
-                new ConfigMessage(
-                    ConfigMessage.Kind.CONSENSUS, ((ConsensusMessage) message).payload()));
+        (receiver, message) -> {
+          // The replica of an earlier generation stays open until the process ends.
+          if (((ConsensusMessage) message).shard() == store.getRecord().logGeneration()) {
+            network.send(receiver, new ConfigMessage(ConfigMessage.Kind.CONSENSUS, message));
+          }
+        };
     // The process's Raft metrics count only the shards' events.
     ReplicaHost host =
         new RaftReplicaHost(self, durableLog, consensusNetwork, random, new Metrics(), nowNs);
+    ConfigFollower follower = new ConfigFollower(self, "", store, network, random, nowNs);
     return new ConfigActor(
-        store,
-        new ConfigFollower(self, "", store, network, random),
-        new ConfigLog(self.index(), store, host, clock),
-        metrics);
+        store, follower, new ConfigLog(self.index(), store, follower, host, clock), metrics);
   }
 
   ConfigLog getLog() {
@@ -77,7 +77,7 @@ final class ConfigActor implements Actor {
       } else if (received.kind() == ConfigMessage.Kind.TABLE && isFromNode) {
         follower.onTable(sender.index(), MarketTable.decodeBytes(received.payload()), nowNs);
       } else if (received.kind() == ConfigMessage.Kind.CONSENSUS && isFromNode && log != null) {
-        log.onConsensusMessage(sender, received.payload(), nowNs);
+        log.onConsensusMessage(sender, ConsensusMessage.decode(in), nowNs);
       } else {
         metrics.countEvent("config_message_rejected");
       }
@@ -93,7 +93,7 @@ final class ConfigActor implements Actor {
   public long poll(long nowNs) {
     long deadlineNs = follower.poll(nowNs);
     if (log != null) {
-      deadlineNs = Math.min(deadlineNs, log.poll(follower.isCaughtUp(), nowNs));
+      deadlineNs = Math.min(deadlineNs, log.poll(nowNs));
     }
     ConfigVersion version = store.getVersion();
     metrics.getGauge("config_revision").set(version.isCommitted() ? version.revision() : 0);

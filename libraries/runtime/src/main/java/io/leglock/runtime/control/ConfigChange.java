@@ -1,26 +1,40 @@
 package io.leglock.runtime.control;
 
-import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encodable;
-import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.codec.Sha256;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Who created a revision, when, and what it changed.
  *
+ * @param hash see {@link ConfigVersion}
  * @param author the name of an admin token, or {@link #FILE_AUTHOR}
  * @param time ISO 8601, by the clock of the config log's leader
  */
-public record ConfigChange(long revision, String author, String time, String description)
-    implements Encodable {
+public record ConfigChange(
+    long revision, String hash, String author, String time, String description) {
   /** The author of the first committed revision. No token name has parentheses. */
   static final String FILE_AUTHOR = "(cluster.yaml)";
 
-  @Override
-  public void encode(Encoder out) {
-    out.writeLong(revision).writeString(author).writeString(time).writeString(description);
+  static String computeHash(String previousHash, String content) {
+    return Sha256.computeHex((previousHash + "\n" + content).getBytes(StandardCharsets.UTF_8));
   }
 
-  static ConfigChange decode(Decoder in) {
-    return new ConfigChange(in.readLong(), in.readString(), in.readString(), in.readString());
+  /** A description can quote a limit. */
+  ConfigChange withoutDetails() {
+    return new ConfigChange(revision, hash, "", time, "");
+  }
+
+  /** No field has a control character. */
+  String formatLine() {
+    return String.join("\t", Long.toString(revision), hash, author, time, description) + "\n";
+  }
+
+  static ConfigChange parseLine(String line) {
+    String[] fields = line.split("\t", -1);
+    if (fields.length != 5) {
+      throw new IllegalArgumentException(
+          "a line of the config history has " + fields.length + " fields: expected 5");
+    }
+    return new ConfigChange(Long.parseLong(fields[0]), fields[1], fields[2], fields[3], fields[4]);
   }
 }

@@ -13,7 +13,7 @@ import java.util.TreeSet;
 
 /** Describes what a revision changes, for the history. It never includes a token's hash. */
 final class ConfigDiff {
-  /** Every snapshot of the config log holds all descriptions. */
+  /** Every entry of the config log holds all descriptions. */
   private static final int MAX_LENGTH = 4_000;
 
   private static final ObjectMapper JSON =
@@ -31,7 +31,7 @@ final class ConfigDiff {
       changes.add("shards: moved");
     }
     changes.addAll(marketChanges);
-    String text = String.join("; ", changes).replaceAll("\\p{Cntrl}", "?");
+    String text = String.join("; ", changes);
     return text.length() <= MAX_LENGTH
         ? text
         : text.substring(0, MAX_LENGTH) + "... (" + changes.size() + " changes)";

@@ -1,50 +1,75 @@
 package io.leglock.runtime.control;
 
-import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.FixedSettings;
 import io.leglock.runtime.config.MarketDirectory;
 import io.leglock.runtime.config.ProcessConfig;
-import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The two copies of the config on a process's host: {@code cluster.yaml}, and the stored record.
- */
+/** The config files of one process: {@code cluster.yaml}, and each {@link RecordFile}. */
 final class ConfigFiles {
   private static final Logger LOG = LoggerFactory.getLogger(ConfigFiles.class);
 
   private final ClusterDirectory directory;
   private final ClusterConfig fileConfig;
   private final ProcessConfig self;
-  private final Path recordFile;
+  private final Path dataPath;
 
   ConfigFiles(ClusterDirectory directory, String name) {
     this.directory = directory;
     fileConfig = directory.readConfig();
     self = fileConfig.getProcess(name);
-    recordFile = directory.getDataDirectory(self).resolve("config");
+    dataPath = directory.getDataDirectory(self);
+  }
+
+  /** Returns the valid records, by a name for messages. The process's own is the first. */
+  Map<String, ConfigRecord> readCopies() {
+    List<RecordFile> files = new ArrayList<>(List.of(RecordFile.ofDirectory(dataPath)));
+    if (self.isCoordinator()) {
+      files.add(RecordFile.ofHost(directory));
+    }
+    files.addAll(RecordFile.listStamps(dataPath));
+    Map<String, ConfigRecord> copies = new LinkedHashMap<>();
+    for (RecordFile file : files) {
+      try {
+        file.readRecord(fileConfig.clusterId())
+            .ifPresent(copy -> copies.put(formatSource(file), copy));
+      } catch (IllegalArgumentException | UncheckedIOException e) {
+        LOG.warn("the config will be fetched from other nodes: {}", e.getMessage());
+      }
+    }
+    return copies;
   }
 
   /** Returns the config with which the process starts. */
-  ConfigRecord readRecord() {
-    ConfigRecord stored = findStoredRecord();
-    // The data directory's identity check refuses the data of another cluster.
-    if (stored == null || !stored.config().clusterId().equals(fileConfig.clusterId())) {
-      return ConfigRecord.of(List.of(), fileConfig);
+  ConfigRecord selectRecord(Map<String, ConfigRecord> copies) {
+    ConfigRecord stored = copies.get(formatSource(RecordFile.ofDirectory(dataPath)));
+    ConfigRecord hostCopy = copies.get(formatSource(RecordFile.ofHost(directory)));
+    if (hostCopy != null && (stored == null || hostCopy.isDescendantOf(stored))) {
+      stored = hostCopy;
+    }
+    // A new node waits for a revision that lists it.
+    if (stored == null
+        || stored.config().listProcesses().stream()
+            .noneMatch(process -> process.name().equals(self.name()))) {
+      return ConfigRecord.ofFile(fileConfig);
     }
     return fileConfig.revision() < stored.config().revision()
         ? stored
         : stored.withConfig(mergeFileSettings(stored.config()));
+  }
+
+  private String formatSource(RecordFile file) {
+    return self.name() + "'s " + directory.root().relativize(file.path());
   }
 
   MarketStore openMarketStore() {
@@ -59,11 +84,17 @@ final class ConfigFiles {
   }
 
   void writeRecord(ConfigRecord committed) {
-    AtomicFiles.writeSecret(recordFile, committed.formatText());
+    RecordFile.ofDirectory(dataPath).writeIfNewer(committed);
+    for (RecordFile stamp : RecordFile.listStamps(dataPath)) {
+      stamp.writeIfNewer(committed.withoutPolicy());
+    }
     // A venue's config has no tokens, so it must not replace the file of a node or an operator.
     if (self.isCoordinator() || !hasAdminCredentials(committed.config())) {
       try {
         directory.writeConfigIfNewer(committed.config());
+        if (self.isCoordinator()) {
+          RecordFile.writeHostCopy(directory, committed);
+        }
       } catch (IllegalArgumentException | UncheckedIOException e) {
         LOG.warn("cannot update {}: {}", directory.configFile(), e.getMessage());
       }
@@ -96,17 +127,5 @@ final class ConfigFiles {
     return Files.exists(directory.getAdminTokenFile())
         || config.coordinators().stream()
             .anyMatch(node -> Files.exists(directory.getServiceTokenFile(node.name())));
-  }
-
-  private @Nullable ConfigRecord findStoredRecord() {
-    try {
-      String text = new String(Files.readAllBytes(recordFile), StandardCharsets.UTF_8);
-      return ConfigRecord.parseText(recordFile.toString(), text);
-    } catch (NoSuchFileException e) {
-      return null;
-    } catch (IOException | IllegalArgumentException e) {
-      LOG.warn("the config will be fetched from other nodes: {}", e.getMessage());
-      return null;
-    }
   }
 }

@@ -9,8 +9,10 @@ import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.runtime.config.FixedSettings;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,13 +25,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a process's config current. It polls coordinator nodes for their versions, fetches a newer
  * config and its market tables from one of them, and renews the {@link ConfigLease} from the other
- * replies.
+ * replies. Polls and replies also spread each {@link ConfigEvidence} among the nodes.
  */
 final class ConfigFollower {
   private static final Logger LOG = LoggerFactory.getLogger(ConfigFollower.class);
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long VENUE_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long VENUE_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long FETCH_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Address self;
@@ -39,23 +42,28 @@ final class ConfigFollower {
   private final Random random;
   private final long nonce;
   private final ConfigLease lease = new ConfigLease();
+  private final VenueReports venueReports;
+  private final Map<Integer, ConfigVersion> versionsByNode = new HashMap<>();
 
   /** Formatting is costly, and any venue can ask for it. */
   private final Map<Address.Role, String> textsByRole = new EnumMap<>(Address.Role.class);
 
   private @Nullable ConfigVersion textVersion;
   private long lastRoundNs;
-  private long lastReplyNs;
+  private boolean isAwaitingVenues;
   private long nextFetchNs;
   private long nextTableFetchNs;
 
-  ConfigFollower(Address self, String token, ConfigStore store, Network network, Random random) {
+  ConfigFollower(
+      Address self, String token, ConfigStore store, Network network, Random random, long nowNs) {
     this.self = self;
     this.token = token;
     this.store = store;
     this.network = network;
     this.random = random;
     nonce = random.nextLong();
+    venueReports = new VenueReports(nowNs);
+    isAwaitingVenues = isNode();
   }
 
   /** Returns whether a quorum has reported no newer config since this process started. */
@@ -63,8 +71,27 @@ final class ConfigFollower {
     return lease.isCaughtUp();
   }
 
+  /** Returns whether this node is caught up, and has waited for the venues' reports. */
+  boolean isConfirmed() {
+    return isCaughtUp() && !isAwaitingVenues;
+  }
+
+  OptionalInt findUnverifiedVenue() {
+    return venueReports.findUnverifiedVenue(store.getTopology().catalog());
+  }
+
+  /** Returns whether a majority of {@code nodes} have reported this process's config. */
+  boolean hasCurrentMajority(List<Integer> nodes) {
+    ConfigVersion version = store.getVersion();
+    versionsByNode.put(self.index(), version);
+    return 2 * nodes.stream().map(versionsByNode::get).filter(version::equals).count()
+        > nodes.size();
+  }
+
   /** Starts a round of polls if one is due, and returns the time of the next. */
   long poll(long nowNs) {
+    isAwaitingVenues =
+        isAwaitingVenues && venueReports.isWaiting(store.getTopology().catalog(), nowNs);
     if (nowNs >= getNextRoundNs()) {
       for (int node : selectTargets()) {
         if (Address.ofCoordinator(node, 0).equals(self)) {
@@ -82,10 +109,36 @@ final class ConfigFollower {
     if (sender.role() == Address.Role.CLIENT && !store.getPolicy().isAdmin(poll.token())) {
       return;
     }
+    ConfigVersion version = poll.evidence().version();
+    switch (sender.role()) {
+      case COORDINATOR -> {
+        store.addEvidence(poll.evidence());
+        if (poll.evidence().source().equals(NameFormat.COORDINATOR.format(sender.index()))) {
+          versionsByNode.put(sender.index(), version);
+        }
+      }
+      case VENUE -> onVenueReport(sender.index(), version);
+      case CLIENT -> store.addEvidence(new ConfigEvidence("a gateway", version));
+    }
     String text = poll.requestsText() ? getText(sender.role()) : "";
     ConfigPoll.Reply reply =
-        new ConfigPoll.Reply(poll.nonce(), poll.sentNs(), store.getVersion(), isCaughtUp(), text);
+        new ConfigPoll.Reply(
+            poll.nonce(),
+            poll.sentNs(),
+            store.getVersion(),
+            createEvidence(),
+            isCaughtUp(),
+            venueReports.getVerifiedVenues(),
+            text);
     network.send(sender, new ConfigMessage(ConfigMessage.Kind.POLL_REPLY, reply));
+  }
+
+  private void onVenueReport(int venue, ConfigVersion version) {
+    if (store.getRecord().containsVersion(version)) {
+      venueReports.addVenue(venue);
+    } else {
+      store.addEvidence(new ConfigEvidence(NameFormat.VENUE.format(venue), version));
+    }
   }
 
   void answerTableRequest(Address sender, String hash, String senderToken) {
@@ -118,12 +171,19 @@ final class ConfigFollower {
     if (reply.nonce() != nonce) {
       return;
     }
-    lastReplyNs = nowNs;
-    if (!reply.text().isEmpty() && reply.version().isNewerThan(store.getVersion())) {
+    if (!reply.text().isEmpty() && !store.getRecord().containsVersion(reply.version())) {
       adoptText(node, reply.text());
     }
-    if (!reply.version().isNewerThan(store.getVersion())) {
-      recordReply(node, reply.sentNs(), reply.isCaughtUp());
+    if (isNode()) {
+      store.addEvidence(new ConfigEvidence(NameFormat.COORDINATOR.format(node), reply.version()));
+      store.addEvidence(reply.evidence());
+      versionsByNode.put(node, reply.version());
+    }
+    if (store.getRecord().containsVersion(reply.version())) {
+      venueReports.addVenues(reply.verifiedVenues());
+      if (permitsRenewal(reply)) {
+        recordReply(node, reply.sentNs(), reply.isCaughtUp());
+      }
     } else if (nowNs >= nextFetchNs) {
       nextFetchNs = nowNs + FETCH_TIMEOUT_NS;
       sendPoll(node, true, nowNs);
@@ -136,6 +196,15 @@ final class ConfigFollower {
               : node,
           nowNs);
     }
+  }
+
+  /** A node keeps the evidence of a reply, which then withholds its lease. The others do not. */
+  private boolean permitsRenewal(ConfigPoll.Reply reply) {
+    return switch (self.role()) {
+      case COORDINATOR -> true;
+      case CLIENT -> store.getRecord().containsVersion(reply.evidence().version());
+      case VENUE -> reply.version().equals(store.getVersion());
+    };
   }
 
   private void requestMissingTable(int node, long nowNs) {
@@ -156,36 +225,28 @@ final class ConfigFollower {
       textsByRole.clear();
     }
     return textsByRole.computeIfAbsent(
-        role,
-        unused ->
-            (role == Address.Role.VENUE ? full.withConfig(full.config().withoutPolicy()) : full)
-                .formatText());
+        role, unused -> (role == Address.Role.VENUE ? full.withoutPolicy() : full).formatText());
   }
 
   private long getNextRoundNs() {
-    if (self.role() == Address.Role.VENUE) {
-      return lastRoundNs + VENUE_POLL_INTERVAL_NS;
-    }
-    return Math.max(lastRoundNs + RETRY_INTERVAL_NS, lease.getRenewedNs() + POLL_INTERVAL_NS);
+    boolean isVenue = self.role() == Address.Role.VENUE;
+    long retryNs = lastRoundNs + (isVenue ? VENUE_RETRY_INTERVAL_NS : RETRY_INTERVAL_NS);
+    long renewalNs = lease.getRenewedNs() + (isVenue ? VENUE_POLL_INTERVAL_NS : POLL_INTERVAL_NS);
+    return store.isLeaseWithheld() ? retryNs : Math.max(retryNs, renewalNs);
   }
 
   /** The number of targets does not grow with the size of the cluster. */
   private Set<Integer> selectTargets() {
     Topology topology = store.getTopology();
-    Set<Integer> targets = new TreeSet<>();
+    Set<Integer> targets = new TreeSet<>(lease.getGrantingNodes());
     targets.add(selectRandom(topology.shards().get(ConfigLog.HOST_SHARD).nodes()));
-    boolean needsLease = self.role() != Address.Role.VENUE;
-    boolean isRetry = (needsLease ? lease.getRenewedNs() : lastReplyNs) < lastRoundNs;
-    if (isRetry) {
+    if (lease.getRenewedNs() < lastRoundNs || store.isLeaseWithheld()) {
       // The known placement may name only nodes that are gone.
       targets.add(random.nextInt(topology.coordinators().size()));
-    }
-    if (needsLease) {
-      targets.addAll(lease.getGrantingNodes());
-    }
-    if (needsLease && isRetry) {
-      targets.addAll(selectRandom(topology.shards()).nodes());
-      if (self.role() == Address.Role.COORDINATOR) {
+      if (self.role() != Address.Role.VENUE) {
+        targets.addAll(selectRandom(topology.shards()).nodes());
+      }
+      if (isNode()) {
         listShardsOf(self.index()).forEach(targets::addAll);
       }
     }
@@ -200,13 +261,35 @@ final class ConfigFollower {
     network.send(
         Address.ofCoordinator(node, 0),
         new ConfigMessage(
-            ConfigMessage.Kind.POLL, new ConfigPoll(nonce, nowNs, requestsText, token)));
+            ConfigMessage.Kind.POLL,
+            new ConfigPoll(nonce, nowNs, requestsText, token, createEvidence())));
+  }
+
+  private ConfigEvidence createEvidence() {
+    return store
+        .findMissingEvidence()
+        .orElseGet(
+            () ->
+                new ConfigEvidence(
+                    isNode() ? NameFormat.COORDINATOR.format(self.index()) : "",
+                    store.getVersion()));
+  }
+
+  private boolean isNode() {
+    return self.role() == Address.Role.COORDINATOR;
   }
 
   private void recordReply(int node, long polledNs, boolean isNodeCaughtUp) {
-    lease.recordReply(node, polledNs, isNodeCaughtUp);
-    listShardsOf(node).forEach(lease::renewFromShard);
-    store.extendLease(lease.getExpiryNs());
+    if (self.role() == Address.Role.VENUE) {
+      lease.renewForVenue(polledNs);
+    } else {
+      lease.recordReply(node, polledNs, isNodeCaughtUp);
+      listShardsOf(node).forEach(lease::renewFromShard);
+    }
+    store.setQuorumExpiry(lease.getExpiryNs());
+    if (!isAwaitingVenues) {
+      store.extendLease(lease.getExpiryNs());
+    }
   }
 
   /** Returns the node list of each shard that {@code node} hosts. */
@@ -224,11 +307,11 @@ final class ConfigFollower {
     List<String> actual = FixedSettings.formatImmutableSettings(store.getConfig());
     if (!actual.equals(expected)) {
       LOG.error("this process has the settings {}, but C{} has {}", actual, node, expected);
-    } else if (self.role() != Address.Role.COORDINATOR
-        || self.index() < received.config().coordinators().size()) {
+    } else if (!isNode() || self.index() < received.config().coordinators().size()) {
       // A new node waits for a revision that lists it.
-      store.adoptIfNewer(received);
-      nextFetchNs = 0;
+      if (store.adoptIfNewer(received)) {
+        nextFetchNs = 0;
+      }
     }
   }
 }

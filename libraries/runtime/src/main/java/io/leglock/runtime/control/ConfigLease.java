@@ -14,9 +14,15 @@ import java.util.stream.Stream;
  * stored it. A lease runs for {@link #DURATION} from a poll to which a majority of <em>any</em>
  * shard's nodes reported nothing newer. The two sets intersect, so no lease on an older config
  * outlives the completion of a change. A process that reaches no such majority could not trade.
+ *
+ * <p>A process with an older config uses that config's placement. So "every shard's nodes" includes
+ * each former placement, until a majority of it has stored the move.
  */
 public final class ConfigLease {
   public static final Duration DURATION = Duration.ofSeconds(2);
+
+  /** Outlasts another host's lease, if the rates of the two clocks differ by at most 5%. */
+  public static final Duration EXPIRY_WAIT = DURATION.multipliedBy(105).dividedBy(100);
 
   private record Reply(long polledNs, boolean isCaughtUp) {}
 
@@ -51,6 +57,11 @@ public final class ConfigLease {
       renewedNs = polledNs;
       grantingNodes = shardNodes;
     }
+  }
+
+  /** A venue authenticates nobody, so any node that has the same config renews its lease. */
+  void renewForVenue(long polledNs) {
+    renewedNs = Math.max(renewedNs, polledNs);
   }
 
   boolean isCaughtUp() {

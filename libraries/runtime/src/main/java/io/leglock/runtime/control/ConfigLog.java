@@ -1,91 +1,87 @@
 package io.leglock.runtime.control;
 
 import io.leglock.client.RequestFailedException;
-import io.leglock.consensus.Replica;
 import io.leglock.consensus.ReplicaHost;
-import io.leglock.consensus.ReplicatedStateMachine;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardPlacement;
-import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.replica.ConsensusMessage;
-import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.FixedSettings;
 import io.leglock.runtime.config.MarketChange;
 import java.time.InstantSource;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's replica of the Raft group that orders config changes. Each entry is a whole config
- * with its author. The leader validates a change before it logs it, and adopts it once it is
- * committed. All other processes then get it through their {@link ConfigFollower}.
+ * This node's part of the Raft group that orders config changes. The leader validates a change
+ * before it logs it, and adopts it once it is committed. All other processes then get it through
+ * their {@link ConfigFollower}.
  */
-final class ConfigLog implements ReplicatedStateMachine {
+final class ConfigLog {
   /** The group runs on the nodes of this shard, and moves with it. */
   static final int HOST_SHARD = 0;
 
-  private static final int FORMAT_VERSION = 1;
-
-  /** An entry holds one change, and a snapshot all of them. {@code text} is the last config. */
-  private record Changes(List<ConfigChange> changes, String text) {
-    byte[] encodeBytes() {
-      return new Encoder()
-          .writeInt(FORMAT_VERSION)
-          .writeList(changes)
-          .writeString(text)
-          .toByteArray();
-    }
-
-    static Changes decodeBytes(byte[] data) {
-      Decoder in = new Decoder(data);
-      FieldChecks.requireRange(
-          "config log format version", in.readInt(), FORMAT_VERSION, FORMAT_VERSION);
-      return new Changes(in.readList(ConfigChange::decode), in.readString());
-    }
-  }
-
   private final int node;
   private final ConfigStore store;
+  private final ConfigFollower follower;
   private final ReplicaHost host;
   private final InstantSource clock;
-  private final List<ConfigChange> history = new ArrayList<>();
-  private String lastText = "";
-  private @Nullable Replica replica;
-  private boolean isLeader;
-  private @Nullable CompletableFuture<ConfigChange> pendingChange;
+  private @Nullable ConfigStateMachine machine;
 
-  ConfigLog(int node, ConfigStore store, ReplicaHost host, InstantSource clock) {
+  ConfigLog(
+      int node, ConfigStore store, ConfigFollower follower, ReplicaHost host, InstantSource clock) {
     this.node = node;
     this.store = store;
+    this.follower = follower;
     this.host = host;
     this.clock = clock;
   }
 
-  void onConsensusMessage(Address sender, byte[] payload, long nowNs) {
-    host.onMessage(sender, new ConsensusMessage(HOST_SHARD, payload), nowNs);
+  void onConsensusMessage(Address sender, ConsensusMessage message, long nowNs) {
+    if (message.shard() == store.getRecord().logGeneration()) {
+      host.onMessage(sender, message, nowNs);
+    }
   }
 
-  /** {@code isCaughtUp} tells whether a config that is not committed is a quorum's newest. */
-  long poll(boolean isCaughtUp, long nowNs) {
-    if (isCaughtUp || store.getVersion().isCommitted()) {
+  long poll(long nowNs) {
+    if (follower.isCaughtUp() || store.getVersion().isCommitted()) {
       applyPlacement();
     }
-    if (isLeader && history.isEmpty() && pendingChange == null && isCaughtUp) {
-      var unused =
-          appendChange(
-              ConfigChange.FILE_AUTHOR,
-              "initial config",
-              ConfigRecord.of(findInitialNodes(), store.getConfig()));
+    if (machine != null && machine.isIdleLeader() && follower.isConfirmed()) {
+      updateLog(machine);
     }
     return host.poll(nowNs);
+  }
+
+  /** Refills a log that is behind the store, and drops the placements that know of their move. */
+  private void updateLog(ConfigStateMachine leader) {
+    ConfigRecord logged = leader.findLastRecord();
+    ConfigRecord next = store.getRecord();
+    if (logged == null && next.history().isEmpty()) {
+      next =
+          next.createSuccessor(
+              next.config(), ConfigChange.FILE_AUTHOR, "initial config", clock.instant());
+    }
+    List<List<Integer>> nodeSets =
+        leader.listFormerNodeSets().stream()
+            .filter(nodes -> !follower.hasCurrentMajority(nodes))
+            .toList();
+    boolean isOutdated =
+        logged == null
+            || next.isDescendantOf(logged)
+            || !nodeSets.equals(leader.listFormerNodeSets());
+    if (isOutdated && store.findMissingEvidence(next).isEmpty()) {
+      var unused = leader.appendRecord(next, nodeSets);
+    }
   }
 
   /**
@@ -95,9 +91,11 @@ final class ConfigLog implements ReplicatedStateMachine {
    * @throws RequestFailedException if this node does not lead, or the token or revision is wrong
    */
   CompletableFuture<ConfigChange> proposeChange(String token, ClusterConfig next) {
-    Grant author = authorizeAtLeader(token);
+    ConfigStateMachine leader = requireLeader();
+    Grant author = authorizeToken(token);
     ClusterConfig current = store.getConfig();
     if (next.equals(current)) {
+      List<ConfigChange> history = store.getRecord().history();
       return CompletableFuture.completedFuture(history.get(history.size() - 1));
     }
     if (next.revision() != current.revision() + 1) {
@@ -113,10 +111,23 @@ final class ConfigLog implements ReplicatedStateMachine {
               .formatted(author.name()));
     }
     List<String> marketChanges = new MarketChange(store.getMarkets(), markets).describeChanges();
-    return appendChange(
-        author.name(),
-        ConfigDiff.describeChanges(current, next, marketChanges),
-        store.getRecord().withConfig(next));
+    String description = ConfigDiff.describeChanges(current, next, marketChanges);
+    return leader.appendRecord(
+        store.getRecord().createSuccessor(next, author.name(), description, clock.instant()),
+        listFormerNodeSets(leader, next));
+  }
+
+  private List<List<Integer>> listFormerNodeSets(ConfigStateMachine leader, ClusterConfig next) {
+    Set<List<Integer>> nodeSets = new LinkedHashSet<>(leader.listFormerNodeSets());
+    List<ShardPlacement> currentShards = store.getTopology().shards();
+    List<ShardPlacement> nextShards = next.toTopology().shards();
+    for (int shard = 0; shard < currentShards.size(); shard++) {
+      List<Integer> nodes = currentShards.get(shard).nodes();
+      if (!Set.copyOf(nodes).equals(Set.copyOf(nextShards.get(shard).nodes()))) {
+        nodeSets.add(nodes.stream().sorted().toList());
+      }
+    }
+    return List.copyOf(nodeSets);
   }
 
   private Markets loadValidMarkets(ClusterConfig next) {
@@ -131,21 +142,52 @@ final class ConfigLog implements ReplicatedStateMachine {
               .formatted(node, missingHashes.get(0)));
     }
     Markets markets = store.getMarketStore().createMarkets(next.toCatalog());
-    new MarketChange(store.getMarkets(), markets).requireStableIntegers();
+    MarketChange change = new MarketChange(store.getMarkets(), markets);
+    change.requireStableIntegers();
     next.validateAccounts(markets);
+    OptionalInt venue = follower.findUnverifiedVenue();
+    if (venue.isPresent() && change.addsIntegers()) {
+      throw new RequestFailedException(
+          ErrorCode.NO_QUORUM,
+          "venue %s has not reported its config since the nodes restarted, and may know names that they lost: start or retire it before adding a name"
+              .formatted(store.getMarkets().formatVenue(venue.getAsInt())));
+    }
     return markets;
   }
 
   List<ConfigChange> listChanges(String token) {
-    authorizeAtLeader(token);
-    return List.copyOf(history);
+    requireLeader();
+    authorizeToken(token);
+    return store.getRecord().history();
   }
 
-  private Grant authorizeAtLeader(String token) {
-    // With one change at a time, each is validated against the state to which it is applied.
-    if (!isLeader || history.isEmpty() || pendingChange != null) {
-      throw createUnavailableError();
+  /** Returns the node names of each former placement that can still grant a lease. */
+  List<List<String>> listFormerPlacements() {
+    return requireLeader().listFormerNodeSets().stream()
+        .map(nodes -> nodes.stream().map(NameFormat.COORDINATOR::format).toList())
+        .toList();
+  }
+
+  private ConfigStateMachine requireLeader() {
+    Optional<String> rollbackReason = store.findRollbackReason();
+    ConfigStateMachine leader = machine;
+    if (rollbackReason.isEmpty() && leader != null && leader.isIdleLeader()) {
+      ConfigRecord logged = leader.findLastRecord();
+      if (follower.isConfirmed()
+          && logged != null
+          && logged.toVersion().equals(store.getVersion())) {
+        return leader;
+      }
     }
+    throw new RequestFailedException(
+        ErrorCode.NO_QUORUM,
+        rollbackReason.orElse(
+            "C%d cannot write to the config log, which needs a majority of %s"
+                .formatted(
+                    node, String.join(", ", store.getConfig().shards().get(HOST_SHARD).nodes()))));
+  }
+
+  private Grant authorizeToken(String token) {
     Grant grant = store.getPolicy().findGrant(token);
     if (grant == null || !grant.admin()) {
       throw new RequestFailedException(ErrorCode.FORBIDDEN, "the token is not an admin token");
@@ -153,107 +195,21 @@ final class ConfigLog implements ReplicatedStateMachine {
     return grant;
   }
 
-  private CompletableFuture<ConfigChange> appendChange(
-      String author, String description, ConfigRecord next) {
-    String time = clock.instant().truncatedTo(ChronoUnit.MILLIS).toString();
-    ConfigChange change = new ConfigChange(next.config().revision(), author, time, description);
-    if (replica == null
-        || !replica.propose(new Changes(List.of(change), next.formatText()).encodeBytes())) {
-      return CompletableFuture.failedFuture(createUnavailableError());
-    }
-    pendingChange = new CompletableFuture<>();
-    return pendingChange;
-  }
-
-  private RequestFailedException createUnavailableError() {
-    return new RequestFailedException(
-        ErrorCode.NO_QUORUM,
-        "C%d cannot write to the config log, which needs a majority of %s"
-            .formatted(
-                node, String.join(", ", store.getConfig().shards().get(HOST_SHARD).nodes())));
-  }
-
   private void applyPlacement() {
     List<Integer> nodes = store.getTopology().shards().get(HOST_SHARD).nodes();
-    if (replica != null && !replica.isRemoved()) {
-      replica.setDesiredNodes(nodes);
+    int generation = store.getRecord().logGeneration();
+    if (machine != null && machine.generation != generation) {
+      machine = null;
+    }
+    if (machine != null && !machine.replica.isRemoved()) {
+      machine.replica.setDesiredNodes(nodes);
       return;
     }
-    ShardPlacement placement = new ShardPlacement(findInitialNodes(), nodes);
+    ShardPlacement placement = new ShardPlacement(store.getRecord().findInitialLogNodes(), nodes);
     if (nodes.contains(node)
-        || (replica == null && !host.listStoredShards().isEmpty())
-        || (placement.initialNodes().contains(node) && !host.isRemovedFrom(HOST_SHARD))) {
-      history.clear();
-      replica = host.openReplica(HOST_SHARD, placement, this);
-    }
-  }
-
-  /** A cluster from before the config log may have drained its shards' initial nodes. */
-  private List<Integer> findInitialNodes() {
-    return store.getVersion().isCommitted()
-        ? store.getRecord().initialLogNodes()
-        : store.getTopology().shards().get(HOST_SHARD).nodes();
-  }
-
-  @Override
-  public void apply(byte[] entry) {
-    Changes applied = Changes.decodeBytes(entry);
-    history.addAll(applied.changes());
-    lastText = applied.text();
-    publishIfLeader();
-    if (pendingChange != null) {
-      pendingChange.complete(history.get(history.size() - 1));
-      pendingChange = null;
-    }
-  }
-
-  @Override
-  public Snapshot takeSnapshot() {
-    return new Snapshot(new Changes(history, lastText).encodeBytes(), () -> true);
-  }
-
-  @Override
-  public boolean prepareSnapshot(byte[] data, int sourceNode) {
-    return true;
-  }
-
-  @Override
-  public void installSnapshot(byte[] data) {
-    history.clear();
-    apply(data);
-  }
-
-  /** An empty log is never lost: its leader refills it from a quorum's stored config. */
-  @Override
-  public boolean hasJoined() {
-    return false;
-  }
-
-  @Override
-  public boolean canLead() {
-    return true;
-  }
-
-  @Override
-  public void onLeadershipAcquired(int term) {
-    isLeader = true;
-    publishIfLeader();
-  }
-
-  @Override
-  public void onLeadershipLost() {
-    isLeader = false;
-    if (pendingChange != null) {
-      pendingChange.completeExceptionally(
-          new RequestFailedException(ErrorCode.UNKNOWN, "the config log's leader changed"));
-      pendingChange = null;
-    }
-  }
-
-  /** A follower may be replaying revisions from before its own node was added. */
-  private void publishIfLeader() {
-    if (isLeader && !history.isEmpty()) {
-      store.adoptIfNewer(ConfigRecord.parseText("the config log's last entry", lastText));
+        || (machine == null && host.listStoredShards().contains(generation))
+        || (placement.initialNodes().contains(node) && !host.isRemovedFrom(generation))) {
+      machine = new ConfigStateMachine(store, host, placement);
     }
   }
 }

@@ -3,38 +3,166 @@ package io.leglock.runtime.control;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ChecksummedYaml;
 import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.YamlFiles;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
- * A config as processes log, send and store it.
+ * A config with its history, as processes log, send and store it.
  *
- * @param initialLogNodes the first members of the {@link ConfigLog}, or none if {@code config} is
- *     not committed
+ * @param logGeneration identifies the Raft group of the {@link ConfigLog}. A recovery starts the
+ *     next one.
+ * @param initialLogNodes that group's first members, or none if {@code config} is not committed
+ * @param history ends with the change that created {@code config}. It is empty if the config is not
+ *     committed, or was stored in format 1.
  */
-record ConfigRecord(int formatVersion, List<Integer> initialLogNodes, ClusterConfig config) {
-  private static final int FORMAT_VERSION = 1;
+public record ConfigRecord(
+    int logGeneration,
+    List<Integer> initialLogNodes,
+    ClusterConfig config,
+    List<ConfigChange> history) {
+  private static final int FORMAT_VERSION = 2;
 
-  ConfigRecord {
-    FieldChecks.requireRange("formatVersion", formatVersion, FORMAT_VERSION, FORMAT_VERSION);
+  private record Document(
+      int formatVersion, int logGeneration, List<Integer> initialLogNodes, ClusterConfig config) {
+    Document {
+      FieldChecks.requireRange("formatVersion", formatVersion, 1, FORMAT_VERSION);
+      FieldChecks.requirePresent("initialLogNodes", initialLogNodes);
+      FieldChecks.requirePresent("config", config);
+    }
   }
 
-  static ConfigRecord of(List<Integer> initialLogNodes, ClusterConfig config) {
-    return new ConfigRecord(FORMAT_VERSION, initialLogNodes, config);
+  /** Returns a config that is not committed. */
+  public static ConfigRecord ofFile(ClusterConfig config) {
+    return new ConfigRecord(0, List.of(), config, List.of());
+  }
+
+  /** Returns the successor of all of {@code parents}, whose log starts empty on current nodes. */
+  public static ConfigRecord mergeRecords(
+      List<ConfigRecord> parents, ClusterConfig config, String description, Instant time) {
+    Map<String, ConfigChange> changesByHash = new LinkedHashMap<>();
+    int generation = 0;
+    for (ConfigRecord parent : parents) {
+      generation = Math.max(generation, parent.logGeneration + 1);
+      for (ConfigChange change : parent.history) {
+        changesByHash.merge(
+            change.hash(), change, (first, second) -> first.author().isEmpty() ? second : first);
+      }
+    }
+    List<ConfigChange> changes = new ArrayList<>(changesByHash.values());
+    changes.sort(Comparator.comparingLong(ConfigChange::revision));
+    String hash =
+        ConfigChange.computeHash(
+            changes.stream().map(ConfigChange::hash).collect(Collectors.joining()) + generation,
+            YamlFiles.formatValue(config));
+    ConfigRecord merged = new ConfigRecord(generation, listHostNodes(config), config, changes);
+    return merged.withChange(createChange(config, hash, "(recover)", description, time), config);
+  }
+
+  /** Returns the next committed revision. */
+  ConfigRecord createSuccessor(
+      ClusterConfig next, String author, String description, Instant time) {
+    String hash = ConfigChange.computeHash(toVersion().hash(), YamlFiles.formatValue(next));
+    return withChange(createChange(next, hash, author, description, time), next);
+  }
+
+  /** Returns the revision {@code next}, which {@code change} created from this one. */
+  public ConfigRecord withChange(ConfigChange change, ClusterConfig next) {
+    List<ConfigChange> changes = new ArrayList<>(history);
+    changes.add(change);
+    return new ConfigRecord(logGeneration, findInitialLogNodes(), next, changes);
   }
 
   ConfigRecord withConfig(ClusterConfig newConfig) {
-    return of(initialLogNodes, newConfig);
+    return new ConfigRecord(logGeneration, initialLogNodes, newConfig, history);
   }
 
-  ConfigVersion toVersion() {
-    return new ConfigVersion(!initialLogNodes.isEmpty(), config.revision());
+  /** Returns what a venue may know: no token hash, limit, author or description. */
+  ConfigRecord withoutPolicy() {
+    return new ConfigRecord(
+        logGeneration,
+        initialLogNodes,
+        config.withoutPolicy(),
+        history.stream().map(ConfigChange::withoutDetails).toList());
   }
 
-  String formatText() {
-    return ChecksummedYaml.formatValue(this);
+  /** A cluster from before the config log may have drained its shards' initial nodes. */
+  List<Integer> findInitialLogNodes() {
+    return isCommitted() ? initialLogNodes : listHostNodes(config);
   }
 
-  static ConfigRecord parseText(String source, String text) {
-    return ChecksummedYaml.parseText(source, text, ConfigRecord.class);
+  public boolean isCommitted() {
+    return !initialLogNodes.isEmpty();
+  }
+
+  /** Returns whether this config was committed from a file, and has not changed since. */
+  public boolean hasOneRevision() {
+    return history.size() == 1;
+  }
+
+  public ConfigVersion toVersion() {
+    return new ConfigVersion(
+        isCommitted(),
+        config.revision(),
+        history.isEmpty() ? "" : history.get(history.size() - 1).hash());
+  }
+
+  /**
+   * Returns whether {@code version} is this one or an ancestor. A file's config precedes every
+   * committed one, whatever revision the file claims.
+   */
+  public boolean containsVersion(ConfigVersion version) {
+    if (version.isCommitted() != isCommitted()) {
+      return isCommitted();
+    }
+    if (version.hash().isEmpty()) {
+      return version.revision() <= config.revision();
+    }
+    for (int index = history.size() - 1; index >= 0; index--) {
+      if (history.get(index).hash().equals(version.hash())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public boolean isDescendantOf(ConfigRecord other) {
+    return containsVersion(other.toVersion()) && !other.containsVersion(toVersion());
+  }
+
+  /** The history is an appendix, because it can outgrow the YAML parser's size limit. */
+  public String formatText() {
+    return ChecksummedYaml.formatValue(
+        new Document(FORMAT_VERSION, logGeneration, initialLogNodes, config),
+        history.stream().map(ConfigChange::formatLine).collect(Collectors.joining()));
+  }
+
+  public static ConfigRecord parseText(String source, String text) {
+    Document document = ChecksummedYaml.parseText(source, text, Document.class);
+    return new ConfigRecord(
+        document.logGeneration(),
+        document.initialLogNodes(),
+        document.config(),
+        ChecksummedYaml.getAppendix(text).lines().map(ConfigChange::parseLine).toList());
+  }
+
+  private static ConfigChange createChange(
+      ClusterConfig config, String hash, String author, String description, Instant time) {
+    return new ConfigChange(
+        config.revision(),
+        hash,
+        author,
+        time.truncatedTo(ChronoUnit.MILLIS).toString(),
+        description.replaceAll("\\p{Cntrl}", "?"));
+  }
+
+  private static List<Integer> listHostNodes(ClusterConfig config) {
+    return config.toTopology().shards().get(ConfigLog.HOST_SHARD).nodes();
   }
 }

@@ -7,6 +7,7 @@ import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.FixedSettings;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.http.NodeInfo;
 import java.nio.charset.StandardCharsets;
@@ -24,7 +25,7 @@ public final class ConfigRoutes {
   /** Commits the {@code cluster.yaml} in the body. Only the config log's leader accepts it. */
   public static final String CHANGE_PATH = "/v1/config";
 
-  /** Returns the {@code cluster.yaml} of a node that has a lease, as a JSON string. */
+  /** Returns the {@link ConfigRecord} of a node that has a lease, as a JSON string. */
   public static final String PULL_PATH = "/v1/config/pull";
 
   /** Returns every {@link ConfigChange}. Only the config log's leader answers. */
@@ -32,6 +33,18 @@ public final class ConfigRoutes {
 
   /** Stores the market table whose Base64 form is the body, for a revision that will name it. */
   public static final String MARKET_TABLE_PATH = "/v1/config/market-tables";
+
+  /** Returns the Base64 form of the market table whose hash is the body, or an empty string. */
+  public static final String MARKET_TABLE_PULL_PATH = "/v1/config/market-tables/pull";
+
+  /** Returns the former placements that can grant a lease. Only the log's leader answers. */
+  public static final String FORMER_PLACEMENTS_PATH = "/v1/config/former-placements";
+
+  /** Returns the node's {@link ConfigReport}. It needs no lease. */
+  public static final String REPORT_PATH = "/v1/config/report";
+
+  /** Adopts the {@link ConfigRecord} in the body, or returns false. It needs no lease. */
+  public static final String REINSTATE_PATH = "/v1/config/reinstate";
 
   private static final long COMMIT_TIMEOUT_SECONDS = 10;
 
@@ -51,6 +64,15 @@ public final class ConfigRoutes {
         this::changeConfig,
         MARKET_TABLE_PATH,
         (token, body) -> storeMarketTable(body),
+        MARKET_TABLE_PULL_PATH,
+        (token, body) -> pullMarketTable(new String(body, StandardCharsets.UTF_8)),
+        FORMER_PLACEMENTS_PATH,
+        (token, body) ->
+            callLog(() -> CompletableFuture.completedFuture(log.listFormerPlacements())),
+        REPORT_PATH,
+        (token, body) -> reportConfig(),
+        REINSTATE_PATH,
+        (token, body) -> reinstateConfig(body),
         PULL_PATH,
         (token, body) -> pullConfig(),
         HISTORY_PATH,
@@ -63,7 +85,7 @@ public final class ConfigRoutes {
   }
 
   private byte[] storeMarketTable(byte[] body) {
-    requireLease();
+    requireNoLostQuorum();
     try {
       MarketTable table = MarketTable.decodeBytes(Base64.getDecoder().decode(body));
       store.getMarketStore().addTable(table);
@@ -73,15 +95,43 @@ public final class ConfigRoutes {
     }
   }
 
-  private void requireLease() {
-    if (!store.hasLease()) {
+  private byte[] pullMarketTable(String hash) {
+    requireNoLostQuorum();
+    MarketTable table = store.getMarketStore().findStoredTable(hash);
+    return encodeJson(table == null ? "" : Base64.getEncoder().encodeToString(table.getBytes()));
+  }
+
+  private byte[] reportConfig() {
+    requireNoLostQuorum();
+    return encodeJson(store.createReport());
+  }
+
+  private byte[] reinstateConfig(byte[] body) {
+    requireNoLostQuorum();
+    ConfigRecord next =
+        ConfigRecord.parseText("the body", new String(body, StandardCharsets.UTF_8));
+    FixedSettings.validateImmutableSettings(store.getConfig(), next.config());
+    return callLog(
+        () -> {
+          store.adoptIfNewer(next);
+          return CompletableFuture.completedFuture(
+              store.getRecord().containsVersion(next.toVersion()));
+        });
+  }
+
+  /** A recovery must work without a lease, but not with a token that a cut-off node still has. */
+  private void requireNoLostQuorum() {
+    if (store.hasLostQuorum() && store.findMissingEvidence().isEmpty()) {
       throw new RequestFailedException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
     }
   }
 
   private byte[] pullConfig() {
-    requireLease();
-    return encodeJson(YamlFiles.formatValue(store.getConfig()));
+    if (!store.hasLease()) {
+      throw new RequestFailedException(
+          ErrorCode.NO_QUORUM, store.findWaitReason().orElse(PolicySource.NO_LEASE_REASON));
+    }
+    return encodeJson(store.getRecord().formatText());
   }
 
   private <T> byte[] callLog(Supplier<CompletableFuture<T>> call) {

@@ -49,7 +49,8 @@ public final class ConfigService {
 
   /** Starts following the config as a venue, or as a gateway with a service {@code token}. */
   public void startFollower(Address self, String token) {
-    ConfigFollower follower = new ConfigFollower(self, token, store, this::sendMessage, random);
+    ConfigFollower follower =
+        new ConfigFollower(self, token, store, this::sendMessage, random, ActorHost.getNowNs());
     startActor(nowNs -> new ConfigActor(store, follower, null, metrics));
   }
 

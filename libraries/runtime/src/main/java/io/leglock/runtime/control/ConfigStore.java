@@ -9,7 +9,11 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.transport.ActorHost;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * and markets. Any thread may read it. Only the {@link ConfigActor} changes it.
  */
 public final class ConfigStore implements PolicySource {
+  /** Starts the reason of a process that knows of a revision outside its history. */
+  public static final String ROLLBACK_REASON = "the config was rolled back: ";
+
   private static final Logger LOG = LoggerFactory.getLogger(ConfigStore.class);
 
   /** Receives each config before any lease that depends on it. */
@@ -30,11 +37,14 @@ public final class ConfigStore implements PolicySource {
 
   private final Consumer<ConfigRecord> recordWriter;
   private final MarketStore marketStore;
+  private final Map<String, ConfigVersion> evidenceBySource = new ConcurrentSkipListMap<>();
+  private final Map<String, ConfigRecord> evidenceRecordsBySource = new ConcurrentSkipListMap<>();
   private volatile List<String> missingHashes;
   private volatile ConfigRecord current;
   private volatile AccessPolicy policy;
   private volatile Topology topology;
   private volatile long leaseExpiryNs;
+  private volatile long quorumExpiryNs;
   private Listener listener = config -> {};
 
   ConfigStore(ConfigRecord initial, Consumer<ConfigRecord> recordWriter, MarketStore marketStore) {
@@ -50,15 +60,17 @@ public final class ConfigStore implements PolicySource {
   /** Opens the store of node or venue {@code name}, which keeps each committed config on disk. */
   public static ConfigStore open(ClusterDirectory directory, String name) {
     ConfigFiles files = new ConfigFiles(directory, name);
-    return new ConfigStore(files.readRecord(), files::writeRecord, files.openMarketStore());
+    Map<String, ConfigRecord> copies = files.readCopies();
+    ConfigStore store =
+        new ConfigStore(files.selectRecord(copies), files::writeRecord, files.openMarketStore());
+    copies.forEach(store::addEvidence);
+    return store;
   }
 
   /** Opens the store of a gateway process, which writes no file. */
   public static ConfigStore openInMemory(ClusterDirectory directory) {
     return new ConfigStore(
-        ConfigRecord.of(List.of(), directory.readConfig()),
-        unused -> {},
-        MarketStore.createInMemory());
+        ConfigRecord.ofFile(directory.readConfig()), unused -> {}, MarketStore.createInMemory());
   }
 
   public ClusterConfig getConfig() {
@@ -77,11 +89,26 @@ public final class ConfigStore implements PolicySource {
 
   /** Returns why the process cannot authenticate requests, or nothing if it can. */
   public Optional<String> findWaitReason() {
-    return findMissingTableReason()
+    return findStopReason()
+        .or(this::findMissingTableReason)
         .or(() -> hasLease() ? Optional.empty() : Optional.of(NO_LEASE_REASON));
   }
 
-  public Optional<String> findMissingTableReason() {
+  /** A process that is only behind fetches the missing revision before its lease ends. */
+  public Optional<String> findStopReason() {
+    return hasLease() ? Optional.empty() : findRollbackReason();
+  }
+
+  Optional<String> findRollbackReason() {
+    return findMissingEvidence()
+        .map(
+            evidence ->
+                ROLLBACK_REASON
+                    + "%s, which is not in the history of this process's %s. Unless a node that has it returns, run `leglock recover`"
+                        .formatted(evidence.formatText(), getVersion().formatText()));
+  }
+
+  Optional<String> findMissingTableReason() {
     return missingHashes.stream()
         .findFirst()
         .map(hash -> "no node has sent the market table " + hash);
@@ -106,20 +133,91 @@ public final class ConfigStore implements PolicySource {
     return current.toVersion();
   }
 
-  /** A committed config is durable before any other process can learn that this one has it. */
-  synchronized void adoptIfNewer(ConfigRecord next) {
-    if (!next.toVersion().isNewerThan(getVersion())) {
-      return;
+  /** Brings this host's copies up to the config with which the process started. */
+  void saveRecord() {
+    if (current.isCommitted()) {
+      recordWriter.accept(current);
     }
-    if (next.toVersion().isCommitted()) {
-      recordWriter.accept(next);
-      LOG.info("applying config revision {}", next.config().revision());
+  }
+
+  /**
+   * Returns whether {@code next} was adopted. A committed config is durable before any other
+   * process can learn that this one has it.
+   */
+  synchronized boolean adoptIfNewer(ConfigRecord next) {
+    // A record of format 1 gets its hash at the same revision, and keeps the file's addresses.
+    boolean isMigration =
+        current.isCommitted() && next.config().revision() == getConfig().revision();
+    if (!next.isDescendantOf(current)
+        || !next.config().clusterId().equals(getConfig().clusterId())
+        || (isMigration && !Objects.equals(next.config().markets(), getConfig().markets()))) {
+      return false;
+    }
+    ConfigRecord adopted = isMigration ? next.withConfig(getConfig()) : next;
+    if (adopted.isCommitted()) {
+      recordWriter.accept(adopted);
+      LOG.info("applying config {}", adopted.toVersion().formatText());
     }
 
-    topology = next.config().toTopology();
-    current = next;
+    topology = adopted.config().toTopology();
+    current = adopted;
+    evidenceBySource.values().removeIf(adopted::containsVersion);
+    evidenceRecordsBySource.values().removeIf(other -> adopted.containsVersion(other.toVersion()));
     marketStore.removeUnusedTables(topology.catalog().manifest());
     publishPolicy();
+    return true;
+  }
+
+  /** Withholds the lease until this process's history contains the version of {@code evidence}. */
+  void addEvidence(ConfigEvidence evidence) {
+    if (evidence.version().isCommitted() && !current.containsVersion(evidence.version())) {
+      evidenceBySource.putIfAbsent(evidence.source(), evidence.version());
+    }
+  }
+
+  /** Also keeps {@code other}, which a recovery needs. */
+  void addEvidence(String source, ConfigRecord other) {
+    if (!current.containsVersion(other.toVersion())) {
+      evidenceBySource.put(source, other.toVersion());
+      evidenceRecordsBySource.put(source, other);
+    }
+  }
+
+  Optional<ConfigEvidence> findMissingEvidence() {
+    return findMissingEvidence(current);
+  }
+
+  /** Returns a known version that the history of {@code candidate} lacks. */
+  Optional<ConfigEvidence> findMissingEvidence(ConfigRecord candidate) {
+    return listEvidence().stream()
+        .filter(evidence -> !candidate.containsVersion(evidence.version()))
+        .findFirst();
+  }
+
+  private List<ConfigEvidence> listEvidence() {
+    return evidenceBySource.entrySet().stream()
+        .map(entry -> new ConfigEvidence(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  ConfigReport createReport() {
+    Map<String, String> otherTexts = new TreeMap<>();
+    evidenceRecordsBySource.forEach((source, other) -> otherTexts.put(source, other.formatText()));
+    return new ConfigReport(current.formatText(), otherTexts, listEvidence());
+  }
+
+  /** {@code expiryNs} is when the lease would end if nothing withheld it. */
+  void setQuorumExpiry(long expiryNs) {
+    quorumExpiryNs = expiryNs;
+  }
+
+  boolean isLeaseWithheld() {
+    return leaseExpiryNs < quorumExpiryNs;
+  }
+
+  /** Returns whether the process has had a quorum, and may have missed a revocation since. */
+  boolean hasLostQuorum() {
+    return quorumExpiryNs != 0 && ActorHost.getNowNs() >= quorumExpiryNs;
   }
 
   MarketStore getMarketStore() {
@@ -149,7 +247,10 @@ public final class ConfigStore implements PolicySource {
   }
 
   synchronized void extendLease(long expiryNs) {
-    if (expiryNs > leaseExpiryNs && getVersion().isCommitted() && missingHashes.isEmpty()) {
+    if (expiryNs > leaseExpiryNs
+        && current.isCommitted()
+        && missingHashes.isEmpty()
+        && evidenceBySource.isEmpty()) {
       listener.extendLease(expiryNs);
       leaseExpiryNs = expiryNs;
     }

@@ -5,20 +5,24 @@ import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 
 /**
- * Orders configs. One that was only read from {@code cluster.yaml} is not committed, and is older
- * than every committed one, whatever revision the file claims.
+ * Identifies a config. Only {@link ConfigRecord#containsVersion} orders two versions, because after
+ * a rollback two different configs can have one revision.
+ *
+ * @param isCommitted false for a config that was only read from {@code cluster.yaml}
+ * @param hash covers this config and all earlier ones. It is empty if the config is not committed,
+ *     or was stored in format 1.
  */
-record ConfigVersion(boolean isCommitted, long revision) implements Encodable {
-  boolean isNewerThan(ConfigVersion other) {
-    return isCommitted == other.isCommitted ? revision > other.revision : isCommitted;
+public record ConfigVersion(boolean isCommitted, long revision, String hash) implements Encodable {
+  public String formatText() {
+    return "revision %d%s".formatted(revision, hash.isEmpty() ? "" : " (%.8s)".formatted(hash));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.writeBoolean(isCommitted).writeLong(revision);
+    out.writeBoolean(isCommitted).writeLong(revision).writeString(hash);
   }
 
   static ConfigVersion decode(Decoder in) {
-    return new ConfigVersion(in.readBoolean(), in.readLong());
+    return new ConfigVersion(in.readBoolean(), in.readLong(), in.readString());
   }
 }

@@ -62,6 +62,12 @@ final class MarketStore {
     return tablesByHash.get(hash);
   }
 
+  /** Also finds a table that the current config does not name. */
+  @Nullable MarketTable findStoredTable(String hash) {
+    MarketTable table = findTable(hash);
+    return table != null ? table : MarketDirectory.findTable(directories, hash);
+  }
+
   Markets createMarkets(Catalog catalog) {
     return Markets.of(catalog, tablesByHash);
   }

@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -61,7 +60,7 @@ class ConfigReplicationTest {
       }
       Arrays.fill(cluster.sides, 0);
       cluster.advanceTime(5_000);
-      long revision = commitChange(this::incrementRevision).revision();
+      long revision = cluster.commitChange(this::incrementRevision).revision();
       assertThat(revision).isGreaterThan(SEED_CONFIG.revision() + 3);
       assertThat(cluster.nodes).allMatch(node -> node.hasLease() && node.getRevision() == revision);
     }
@@ -72,7 +71,7 @@ class ConfigReplicationTest {
     cluster.advanceTime(2_000);
     Disk backup = cluster.nodes[3].copyDisk();
     cluster.sides[4] = 1;
-    commitChange(this::incrementRevision);
+    cluster.commitChange(this::incrementRevision);
     cluster.sides[3] = 1;
     cluster.startNode(3, backup);
     cluster.advanceTime(1_000);
@@ -91,7 +90,8 @@ class ConfigReplicationTest {
         .extracting(Node::hasLease)
         .containsExactly(false, false, true, true, true);
     IntStream.of(2, 3, 4).forEach(node -> cluster.startNode(node, cluster.nodes[node].copyDisk()));
-    cluster.advanceTime(200);
+    // The restarted nodes wait for the venue's report, or for the end of its lease.
+    cluster.advanceTime((int) ConfigLease.EXPIRY_WAIT.toMillis() + 200);
     assertThat(cluster.nodes)
         .extracting(Node::hasLease)
         .containsExactly(false, false, true, true, true);
@@ -118,17 +118,28 @@ class ConfigReplicationTest {
             .replace("faultControl: false", "faultControl: true");
     assertRejected(ADMIN_TOKEN, config -> parseConfig(weakened), "faultControl=true");
 
-    ConfigChange change = commitChange(this::incrementRevision);
-    assertThat(change).isEqualTo(new ConfigChange(6, "operator", "1970-01-01T01:00:02Z", ""));
-    assertThat(commitChange(UnaryOperator.identity())).isEqualTo(change);
+    ConfigChange change = cluster.commitChange(this::incrementRevision);
+    assertThat(change)
+        .isEqualTo(new ConfigChange(6, change.hash(), "operator", "1970-01-01T01:00:02Z", ""));
+    assertThat(cluster.commitChange(UnaryOperator.identity())).isEqualTo(change);
   }
 
   @Test
   void sendsTokenHashesOnlyToNodesAndAdmins() {
     String hash = AccessPolicy.hashToken(ADMIN_TOKEN);
-    assertThat(fetchText(Address.ofClient(1), ADMIN_TOKEN)).contains(hash);
+    cluster.advanceTime(2_000);
+    cluster.commitChange(
+        config ->
+            parseConfig(
+                YamlFiles.formatValue(incrementRevision(config))
+                    .replace("limits: []", "limits: [{accounts: A0003, maxLegQuantity: 5}]")));
+    cluster.isVenueReachable = false;
+    cluster.advanceTime(500);
+    assertThat(fetchText(Address.ofClient(1), ADMIN_TOKEN)).contains(hash, "limits.A0003");
     assertThat(fetchText(Address.ofClient(1), "wrong")).isEmpty();
-    assertThat(fetchText(Address.ofVenue(0), "")).contains("V00").doesNotContain(hash);
+    assertThat(fetchText(Address.ofVenue(0), ""))
+        .contains("V00")
+        .doesNotContain(hash, "A0003", "operator");
   }
 
   private ClusterConfig incrementRevision(ClusterConfig config) {
@@ -139,7 +150,10 @@ class ConfigReplicationTest {
     cluster.externalMessages.clear();
     cluster.nodes[0].actor.onMessage(
         sender,
-        new ConfigMessage(ConfigMessage.Kind.POLL, new ConfigPoll(1, 1, true, token)),
+        new ConfigMessage(
+            ConfigMessage.Kind.POLL,
+            new ConfigPoll(
+                1, 1, true, token, new ConfigEvidence("", new ConfigVersion(false, 1, "")))),
         cluster.nowNs);
     cluster.runStep();
     return cluster.externalMessages.stream()
@@ -152,13 +166,6 @@ class ConfigReplicationTest {
   private void assertRejected(String token, UnaryOperator<ClusterConfig> change, String expected) {
     assertThatThrownBy(() -> cluster.proposeChange(token, change).isDone())
         .hasMessageContaining(expected);
-  }
-
-  private ConfigChange commitChange(UnaryOperator<ClusterConfig> change) {
-    CompletableFuture<ConfigChange> result = cluster.proposeChange(ADMIN_TOKEN, change);
-    cluster.advanceTime(3_000);
-    assertThat(result).isCompleted();
-    return result.join();
   }
 
   private void injectRandomEvent(int restoredNode, Disk backup) {

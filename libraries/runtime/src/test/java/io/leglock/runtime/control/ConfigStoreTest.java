@@ -8,10 +8,13 @@ import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which config a process starts with. */
 class ConfigStoreTest {
@@ -23,7 +26,10 @@ class ConfigStoreTest {
   @BeforeEach
   void commitNextRevision(@TempDir Path root) throws IOException {
     directory = new ClusterDirectory(root);
-    openStore(TEXT).adoptIfNewer(ConfigRecord.of(List.of(0), parseConfig(NEXT_TEXT)));
+    openStore(TEXT)
+        .adoptIfNewer(
+            ConfigRecord.ofFile(parseConfig(TEXT))
+                .createSuccessor(parseConfig(NEXT_TEXT), "admin", "", Instant.EPOCH));
   }
 
   @Test
@@ -53,10 +59,59 @@ class ConfigStoreTest {
   void treatsADamagedRecordAsMissingAndGivesTheFileNoLease() throws IOException {
     Path recordFile = directory.root().resolve("data/C0/config");
     Files.writeString(recordFile, Files.readString(recordFile).replace("A0008", "A0009"));
+    Files.delete(RecordFile.ofHost(directory).path());
     ConfigStore store = openStore(TEXT);
     store.extendLease(Long.MAX_VALUE);
-    assertThat(store.getVersion()).isEqualTo(new ConfigVersion(false, 5));
+    assertThat(store.getVersion()).isEqualTo(new ConfigVersion(false, 5, ""));
     assertThat(store.hasLease()).isFalse();
+  }
+
+  @Test
+  void startsFromTheHostCopyIfTheDataDirectoryIsOlder() throws IOException {
+    Path recordFile = directory.root().resolve("data/C0/config");
+    byte[] oldRecord = Files.readAllBytes(recordFile);
+    ConfigRecord next = adoptNextRevision();
+    Files.write(recordFile, oldRecord);
+    assertThat(openStore(TEXT).getRecord()).isEqualTo(next);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"archive", "log-1"})
+  void givesNoLeaseToAConfigThatIsOlderThanTheShardData(String dataName) throws IOException {
+    Path recordFile = directory.root().resolve("data/C0/config");
+    byte[] oldRecord = Files.readAllBytes(recordFile);
+    Files.createDirectory(recordFile.resolveSibling(dataName));
+    ConfigRecord next = adoptNextRevision();
+    Files.write(recordFile, oldRecord);
+    Files.write(RecordFile.ofHost(directory).path(), oldRecord);
+
+    ConfigStore store = openStore(TEXT);
+    store.saveRecord();
+    store.extendLease(Long.MAX_VALUE);
+    assertThat(store.findWaitReason().orElseThrow())
+        .contains("rolled back", dataName + "/config-stamp has revision 7");
+    store.adoptIfNewer(next);
+    store.extendLease(Long.MAX_VALUE);
+    assertThat(store.findWaitReason()).isEmpty();
+  }
+
+  @Test
+  void ignoresAndReplacesTheRecordsOfAnotherCluster() throws IOException {
+    String otherText = TEXT.replace("clusterId: test", "clusterId: other");
+    ConfigStore store = openStore(otherText);
+    assertThat(store.getRecord()).isEqualTo(ConfigRecord.ofFile(parseConfig(otherText)));
+    store.adoptIfNewer(
+        store.getRecord().createSuccessor(store.getConfig(), "admin", "", Instant.EPOCH));
+    assertThat(openStore(otherText).getRecord()).isEqualTo(store.getRecord());
+  }
+
+  private ConfigRecord adoptNextRevision() throws IOException {
+    ConfigStore store = openStore(NEXT_TEXT);
+    store.adoptIfNewer(
+        store
+            .getRecord()
+            .createSuccessor(store.getConfig().withRevision(7), "admin", "", Instant.EPOCH));
+    return store.getRecord();
   }
 
   private ConfigStore openStore(String fileText) throws IOException {

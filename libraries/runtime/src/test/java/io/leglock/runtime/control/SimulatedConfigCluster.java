@@ -1,6 +1,7 @@
 package io.leglock.runtime.control;
 
 import static io.leglock.runtime.TestConfigs.parseConfig;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.access.AccessPolicy;
@@ -13,6 +14,7 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.storage.log.MemoryLog;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +23,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The config actors of five nodes with three shards, on a seeded network and clock. */
+/**
+ * The config actors of five nodes with three shards and of one venue, on a seeded network and
+ * clock.
+ */
 final class SimulatedConfigCluster {
   static final int COORDINATOR_COUNT = 5;
   static final String ADMIN_TOKEN = "secret";
@@ -47,12 +52,13 @@ final class SimulatedConfigCluster {
 
   record Disk(ConfigRecord storedRecord, MemoryLog log) {
     static Disk ofFile(ClusterConfig config) {
-      return new Disk(ConfigRecord.of(List.of(), config), new MemoryLog());
+      return new Disk(ConfigRecord.ofFile(config), new MemoryLog());
     }
   }
 
   private record Delivery(Address sender, Address receiver, Message message) {}
 
+  /** A coordinator node, or the venue. */
   final class Node implements ConfigStore.Listener {
     final ConfigStore store;
     final ConfigActor actor;
@@ -60,20 +66,26 @@ final class SimulatedConfigCluster {
     private long leaseExpiryNs;
 
     private Node(Address self, Disk disk) {
-      log = disk.log();
+      log = disk.log().copy();
       store = new ConfigStore(disk.storedRecord(), unused -> {}, MarketStore.createInMemory());
       store.setListener(this);
       Network network = (receiver, message) -> inFlight.add(new Delivery(self, receiver, message));
       actor =
-          ConfigActor.createForNode(
-              self,
-              store,
-              log,
-              network,
-              random,
-              new Metrics(),
-              () -> Instant.EPOCH.plusNanos(nowNs),
-              nowNs);
+          self.role() == Address.Role.VENUE
+              ? new ConfigActor(
+                  store,
+                  new ConfigFollower(self, "", store, network, random, nowNs),
+                  null,
+                  new Metrics())
+              : ConfigActor.createForNode(
+                  self,
+                  store,
+                  log,
+                  network,
+                  random,
+                  new Metrics(),
+                  () -> Instant.EPOCH.plusNanos(nowNs),
+                  nowNs);
     }
 
     Disk copyDisk() {
@@ -102,6 +114,9 @@ final class SimulatedConfigCluster {
   /** Only nodes with equal values reach each other. */
   final int[] sides = new int[COORDINATOR_COUNT];
 
+  Node venue;
+  boolean isVenueReachable = true;
+
   /** What the nodes have sent to venues and clients. */
   final List<Message> externalMessages = new ArrayList<>();
 
@@ -113,6 +128,21 @@ final class SimulatedConfigCluster {
     random = new Random(seed);
     IntStream.range(0, COORDINATOR_COUNT)
         .forEach(node -> startNode(node, Disk.ofFile(SEED_CONFIG)));
+    startVenue(Disk.ofFile(SEED_CONFIG.withoutPolicy()));
+  }
+
+  void startVenue(Disk disk) {
+    venue = new Node(Address.ofVenue(0), disk);
+  }
+
+  List<Disk> copyDisks() {
+    return Arrays.stream(nodes).map(Node::copyDisk).toList();
+  }
+
+  /** Stops all nodes, and starts them on {@code disks}. */
+  void startNodes(List<Disk> disks) {
+    inFlight.clear();
+    IntStream.range(0, COORDINATOR_COUNT).forEach(node -> startNode(node, disks.get(node)));
   }
 
   void startNode(int node, Disk disk) {
@@ -131,9 +161,14 @@ final class SimulatedConfigCluster {
       int receiver = delivery.receiver().index();
       if (delivery.receiver().role() != Address.Role.COORDINATOR) {
         externalMessages.add(delivery.message());
+        if (isVenueReachable && delivery.receiver().role() == Address.Role.VENUE) {
+          venue.actor.onMessage(delivery.sender(), delivery.message(), nowNs);
+        }
       } else if (random.nextInt(4) == 0) {
         inFlight.add(delivery);
-      } else if (sides[receiver] == sides[delivery.sender().index()]) {
+      } else if (delivery.sender().role() == Address.Role.VENUE
+          ? isVenueReachable
+          : sides[receiver] == sides[delivery.sender().index()]) {
         nodes[receiver].actor.onMessage(delivery.sender(), delivery.message(), nowNs);
       }
     }
@@ -141,6 +176,14 @@ final class SimulatedConfigCluster {
       node.log.completeSync();
       node.actor.poll(nowNs);
     }
+    venue.actor.poll(nowNs);
+  }
+
+  ConfigChange commitChange(UnaryOperator<ClusterConfig> change) {
+    CompletableFuture<ConfigChange> result = proposeChange(ADMIN_TOKEN, change);
+    advanceTime(3_000);
+    assertThat(result).isCompleted();
+    return result.join();
   }
 
   /** Returns the result of the first node that accepts the proposal, or null if none leads. */

@@ -1,0 +1,183 @@
+package io.leglock.runtime.control;
+
+import static io.leglock.runtime.control.SimulatedConfigCluster.ADMIN_TOKEN;
+import static io.leglock.runtime.control.SimulatedConfigCluster.SEED_CONFIG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.client.RequestFailedException;
+import io.leglock.protocol.market.Manifest;
+import io.leglock.protocol.market.MarketTable;
+import io.leglock.protocol.market.NamedAccount;
+import io.leglock.protocol.market.TradingStatus;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ShardConfig;
+import io.leglock.runtime.control.SimulatedConfigCluster.Disk;
+import io.leglock.runtime.control.SimulatedConfigCluster.Node;
+import io.leglock.storage.log.MemoryLog;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** All nodes return to earlier disks, or some keep an earlier placement. */
+class ConfigRollbackTest {
+  private final SimulatedConfigCluster cluster = new SimulatedConfigCluster(1);
+  private List<Disk> oldDisks;
+
+  @BeforeEach
+  void copyDisks() {
+    cluster.advanceTime(2_000);
+    oldDisks = cluster.copyDisks();
+  }
+
+  @Test
+  void venueWithANewerConfigStopsEveryNodeAndEveryChange() {
+    cluster.commitChange(this::incrementRevision);
+    cluster.startNodes(oldDisks);
+    for (int step = 0; step < 1_000; step++) {
+      cluster.runStep();
+      assertThat(cluster.nodes).noneMatch(Node::hasLease);
+    }
+    assertStopped("V00 has revision 6");
+    cluster.isVenueReachable = false;
+    cluster.startNode(0, oldDisks.get(0));
+    cluster.advanceTime(5_000);
+    assertStopped("V00 has revision 6");
+  }
+
+  @Test
+  void venueAndNodesWithDifferentConfigsOfOneRevisionNeverBothHaveLeases() {
+    cluster.commitChange(config -> addAccount(config, "zoe"));
+    cluster.isVenueReachable = false;
+    cluster.startNodes(oldDisks);
+    for (int step = 0; step < 400; step++) {
+      cluster.runStep();
+      assertThat(cluster.venue.hasLease() && cluster.nodes[0].hasLease()).isFalse();
+    }
+    assertThat(cluster.nodes).allMatch(Node::hasLease);
+    assertThat(cluster.commitChange(this::incrementRevision).revision())
+        .isEqualTo(cluster.venue.getRevision());
+
+    cluster.isVenueReachable = true;
+    for (int step = 0; step < 400; step++) {
+      cluster.runStep();
+      assertThat(cluster.venue.hasLease()).isFalse();
+    }
+    assertStopped("V00 has revision 6");
+  }
+
+  @Test
+  void addsNoNameAfterAColdStartUntilEveryVenueHasReported() {
+    cluster.isVenueReachable = false;
+    cluster.startNodes(oldDisks);
+    cluster.advanceTime(4_000);
+    assertThat(cluster.nodes).allMatch(Node::hasLease);
+    assertThat(cluster.proposeChange(ADMIN_TOKEN, config -> addAccount(config, "amy"))).isNull();
+    cluster.isVenueReachable = true;
+    cluster.advanceTime(1_000);
+
+    // The other nodes keep the report while one restarts.
+    cluster.isVenueReachable = false;
+    cluster.startNode(0, cluster.nodes[0].copyDisk());
+    cluster.advanceTime(3_000);
+    cluster.commitChange(config -> addAccount(config, "amy"));
+  }
+
+  @Test
+  void refillsAnOlderOrEmptyLogWithTheWholeHistory() {
+    ConfigChange change = cluster.commitChange(this::incrementRevision);
+    ConfigRecord current = cluster.nodes[0].store.getRecord();
+    cluster.startNodes(oldDisks.stream().map(disk -> new Disk(current, disk.log())).toList());
+    cluster.advanceTime(3_000);
+    assertThat(cluster.commitChange(config -> config)).isEqualTo(change);
+    cluster.startNodes(oldDisks.stream().map(disk -> new Disk(current, new MemoryLog())).toList());
+    cluster.advanceTime(3_000);
+    cluster.commitChange(this::incrementRevision);
+    assertThat(cluster.nodes[4].store.getRecord().history())
+        .extracting(ConfigChange::revision)
+        .containsExactly(5L, 6L, 7L);
+  }
+
+  @Test
+  void mergedRecordRestartsTheLogWithoutItsDrainedInitialNode() {
+    cluster.commitChange(config -> moveShard(config, 0, "C3", "C1", "C2"));
+    ConfigRecord current = cluster.nodes[0].store.getRecord();
+    cluster.sides[0] = 1;
+    cluster.startNodes(oldDisks.stream().map(disk -> new Disk(current, new MemoryLog())).toList());
+    cluster.advanceTime(3_000);
+    assertThat(cluster.proposeChange(ADMIN_TOKEN, this::incrementRevision)).isNull();
+
+    cluster.nodes[1].store.adoptIfNewer(
+        ConfigRecord.mergeRecords(
+            List.of(current), incrementRevision(current.config()), "", Instant.EPOCH));
+    cluster.advanceTime(3_000);
+    assertThat(cluster.commitChange(this::incrementRevision).revision()).isEqualTo(8);
+    assertThat(cluster.venue.getRevision()).isEqualTo(8);
+  }
+
+  @Test
+  void listsAFormerPlacementForAsLongAsItRenewsItsOwnLease() {
+    cluster.sides[3] = 1;
+    cluster.sides[4] = 1;
+    // The venue would tell both sides of the newer revision.
+    cluster.isVenueReachable = false;
+    cluster.commitChange(config -> moveShard(config, 2, "C2", "C0", "C4"));
+    cluster.commitChange(this::incrementRevision);
+    cluster.startNode(0, cluster.nodes[0].copyDisk());
+    cluster.advanceTime(10_000);
+    assertThat(cluster.nodes[4].hasLease()).isTrue();
+    assertThat(cluster.nodes[4].getRevision()).isEqualTo(SEED_CONFIG.revision());
+    assertThat(listFormerPlacements()).containsExactly(List.of("C2", "C3", "C4"));
+
+    cluster.sides[3] = 0;
+    cluster.advanceTime(4_000);
+    assertThat(listFormerPlacements()).isEmpty();
+    assertThat(cluster.nodes[4].hasLease()).isFalse();
+  }
+
+  private List<List<String>> listFormerPlacements() {
+    return Arrays.stream(cluster.nodes)
+        .map(
+            node -> {
+              try {
+                return node.actor.getLog().listFormerPlacements();
+              } catch (RequestFailedException e) {
+                return null;
+              }
+            })
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void assertStopped(String expectedEvidence) {
+    for (Node node : cluster.nodes) {
+      assertThat(node.hasLease()).isFalse();
+      assertThat(node.store.findRollbackReason().orElseThrow()).contains(expectedEvidence);
+    }
+    assertThat(cluster.venue.hasLease()).isFalse();
+    assertThat(cluster.proposeChange(ADMIN_TOKEN, this::incrementRevision)).isNull();
+  }
+
+  private ClusterConfig incrementRevision(ClusterConfig config) {
+    return config.withRevision(config.revision() + 1);
+  }
+
+  private ClusterConfig addAccount(ClusterConfig config, String name) {
+    MarketTable table = MarketTable.of(List.of(new NamedAccount(name, TradingStatus.ACTIVE)));
+    Arrays.stream(cluster.nodes).forEach(node -> node.store.getMarketStore().addTable(table));
+    return config.withMarkets(
+        config.venues(),
+        new Manifest(
+            1, table.getHash(), List.of(new Manifest.Venue("V00", TradingStatus.ACTIVE, null))));
+  }
+
+  private static ClusterConfig moveShard(ClusterConfig config, int shard, String... nodes) {
+    List<ShardConfig> shards = new ArrayList<>(config.shards());
+    shards.set(shard, new ShardConfig(shards.get(shard).initialNodes(), List.of(nodes)));
+    return config.withPlacement(config.coordinators(), shards);
+  }
+}

@@ -1,0 +1,37 @@
+package io.leglock.sdk;
+
+import io.leglock.participant.Liquidity;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.VenueOrder;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Takes no new lock without a config lease, because an order's indexes may then mean other names to
+ * its sender.
+ */
+record LeasedLiquidity(int venue, Liquidity books, BooleanSupplier hasLease) implements Liquidity {
+  @Override
+  public LockResult lock(VenueOrder order, long nowNs) {
+    return hasLease.getAsBoolean()
+        ? books.lock(order, nowNs)
+        : new Refusal(new AbortReason(AbortCode.VENUE_REFUSED, order.legs().get(0).index(), venue));
+  }
+
+  @Override
+  public Hold restore(VenueOrder order, List<Fill> fills, long nowNs) {
+    return books.restore(order, fills, nowNs);
+  }
+
+  @Override
+  public void execute(Hold hold, long nowNs) {
+    books.execute(hold, nowNs);
+  }
+
+  @Override
+  public void release(Hold hold, long nowNs) {
+    books.release(hold, nowNs);
+  }
+}
