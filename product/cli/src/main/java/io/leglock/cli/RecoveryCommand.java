@@ -8,6 +8,7 @@ import io.leglock.operations.ClusterException;
 import io.leglock.operations.ConfigClient;
 import io.leglock.operations.recovery.Backup;
 import io.leglock.operations.recovery.ClusterRecovery;
+import io.leglock.operations.recovery.ConfigRecovery;
 import io.leglock.operations.recovery.GroupEvidence;
 import io.leglock.operations.recovery.LedgerSet;
 import io.leglock.operations.recovery.Reconciler;
@@ -38,6 +39,8 @@ import picocli.CommandLine.Parameters;
 abstract class RecoveryCommand implements Callable<Integer> {
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
   @Mixin ClusterOption cluster = new ClusterOption();
 
   abstract int runOnShards(ClusterConfig config, Markets markets, List<ShardClient> shards)
@@ -46,8 +49,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = cluster.getDirectory();
-    ClusterConfig config =
-        new ConfigClient(directory, Duration.ofMinutes(1), System.err::println).fetchConfig();
+    ClusterConfig config = new ConfigClient(directory, TIMEOUT, System.err::println).fetchConfig();
     try (LeglockClient client = directory.connectClient(config, directory.readCallerToken())) {
       return runOnShards(
           config,
@@ -58,6 +60,10 @@ abstract class RecoveryCommand implements Callable<Integer> {
     } catch (CompletionException e) {
       throw new ClusterException(String.valueOf(e.getMessage()), e);
     }
+  }
+
+  ConfigRecovery createConfigRecovery() {
+    return new ConfigRecovery(cluster.getDirectory(), TIMEOUT, System.err::println);
   }
 
   private static void printFinding(Markets markets, GroupId id, @Nullable String finding) {
@@ -71,25 +77,34 @@ abstract class RecoveryCommand implements Callable<Integer> {
     System.out.println(line.put("finding", finding));
   }
 
-  /** The option that locates every venue's ledger. */
+  /** The option that locates every venue's data directory. */
   static final class LedgerOption {
     @Option(
         names = "--ledgers",
         paramLabel = "DIRECTORY",
-        description = "Holds copies such as V00/ledger (default: the venues' data directories).")
+        description = "Holds copies of the venues' data directories, such as DIRECTORY/V00.")
     private @Nullable Path root;
 
-    List<Path> listLedgers(ClusterDirectory directory, ClusterConfig config) {
+    List<Path> listDirectories(ClusterDirectory directory, ClusterConfig config) {
       return config.venues().stream()
           .map(
               venue ->
                   root == null ? directory.getDataDirectory(venue) : root.resolve(venue.name()))
-          .map(dataDirectory -> dataDirectory.resolve("ledger"))
           .toList();
+    }
+
+    LedgerSet createLedgerSet(
+        ClusterDirectory directory, ClusterConfig config, Set<Integer> incompleteVenues) {
+      return new LedgerSet(
+          listDirectories(directory, config).stream().map(path -> path.resolve("ledger")).toList(),
+          config.clusterId(),
+          incompleteVenues);
     }
   }
 
-  @Command(name = "backup", description = "Copies every outcome from a running cluster.")
+  @Command(
+      name = "backup",
+      description = "Copies every outcome and the config from a running cluster.")
   static final class BackupCommand extends RecoveryCommand {
     @Parameters(paramLabel = "BACKUP", description = "A new directory.")
     private Path outputDirectory = Path.of("");
@@ -101,6 +116,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
         new Backup(outputDirectory, config.clusterId()).saveShard(shard);
         System.err.println("Saved shard " + shard.index() + ".");
       }
+      createConfigRecovery().exportConfig(outputDirectory);
       return 0;
     }
   }
@@ -109,6 +125,8 @@ abstract class RecoveryCommand implements Callable<Integer> {
       name = "recover",
       description = "Stops every shard, and gives it what only a backup or the ledgers have.")
   static final class RecoverCommand extends RecoveryCommand {
+    private static final String CONFIG_INPUT = "config";
+
     @Mixin private LedgerOption ledgers = new LedgerOption();
 
     @Option(names = "--backup", paramLabel = "DIRECTORY", description = "What `backup` wrote.")
@@ -117,13 +135,23 @@ abstract class RecoveryCommand implements Callable<Integer> {
     @Option(
         names = "--accept-incomplete",
         split = ",",
-        paramLabel = "VENUE",
-        description = "Venues that have no whole, current ledger. Lost IDs can trade again.")
-    private List<String> incompleteVenues = new ArrayList<>();
+        paramLabel = "INPUT",
+        description = "Venues, or `config`, of which no whole and current copy exists.")
+    private List<String> incompleteInputs = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      requireProcessStates(cluster.getDirectory().readConfig());
+      ClusterConfig config = cluster.getDirectory().readConfig();
+      requireProcessStates(config);
+      // Nodes with a rolled-back config pass no request to a shard, so the config comes first.
+      ConfigRecovery recovery = createConfigRecovery();
+      ConfigRecovery.Plan plan =
+          recovery.checkInputs(
+              backupDirectory,
+              ledgers.listDirectories(cluster.getDirectory(), config),
+              incompleteInputs.contains(CONFIG_INPUT));
+      plan.unknowns().forEach(unknown -> System.err.println("Warning: " + unknown + "."));
+      recovery.reinstateConfig(plan);
       return super.call();
     }
 
@@ -134,18 +162,21 @@ abstract class RecoveryCommand implements Callable<Integer> {
               shards,
               markets,
               backupDirectory == null ? null : new Backup(backupDirectory, config.clusterId()),
-              new LedgerSet(
-                  ledgers.listLedgers(cluster.getDirectory(), config),
-                  config.clusterId(),
-                  incompleteVenues.stream()
-                      .map(name -> config.getProcess(name).requireRole("venue").getIndex())
-                      .collect(Collectors.toSet())),
+              ledgers.createLedgerSet(
+                  cluster.getDirectory(), config, parseIncompleteVenues(config)),
               (id, finding) -> printFinding(markets, id, finding),
               System.err::println)
           .recoverShards();
       System.err.println(
           "Recovered every shard, with the kill switch on. Start the venues, and run `leglock reconcile`.");
       return 0;
+    }
+
+    private Set<Integer> parseIncompleteVenues(ClusterConfig config) {
+      return incompleteInputs.stream()
+          .filter(name -> !name.equals(CONFIG_INPUT))
+          .map(name -> config.getProcess(name).requireRole("venue").getIndex())
+          .collect(Collectors.toSet());
     }
 
     /** A running venue still writes its ledger, and would not ask for the restored trades. */
@@ -180,13 +211,10 @@ abstract class RecoveryCommand implements Callable<Integer> {
     @Override
     int runOnShards(ClusterConfig config, Markets markets, List<ShardClient> shards)
         throws InterruptedException {
+      createConfigRecovery()
+          .verifyVenueConfigs(ledgers.listDirectories(cluster.getDirectory(), config));
       Reconciler reconciler =
-          new Reconciler(
-              shards,
-              new LedgerSet(
-                  ledgers.listLedgers(cluster.getDirectory(), config),
-                  config.clusterId(),
-                  Set.of()));
+          new Reconciler(shards, ledgers.createLedgerSet(cluster.getDirectory(), config, Set.of()));
       long outcomeCount = reconciler.scanRanges();
       Thread.sleep(config.lockTtlMs() + TERMINATION_MS);
       reconciler.loadEvidence();

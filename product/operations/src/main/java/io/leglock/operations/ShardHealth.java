@@ -67,7 +67,12 @@ public record ShardHealth(
     List<String> problems = new ArrayList<>();
     for (String name : members) {
       ShardStatus status = replicas.get(name);
-      if (!isReachable.test(name)) {
+      if (!isReachable.test(name) && leader.isEmpty() && !desiredNodes.contains(name)) {
+        problems.add(
+            ("%s is down, and the replicas do not know that it has left: start it, or if it is gone,"
+                    + " start all nodes on empty data directories and run `leglock recover`")
+                .formatted(name));
+      } else if (!isReachable.test(name)) {
         problems.add(
             "%s is down: start it with `leglock cluster up`, or run `leglock node replace`"
                 .formatted(name));

@@ -8,6 +8,7 @@ import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.ShardControls;
+import io.leglock.runtime.control.RecordFile;
 import io.leglock.storage.disk.DurableFiles;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -23,7 +24,11 @@ import java.util.zip.GZIPOutputStream;
 
 /** A directory with one gzip file for each shard. docs/storage.md has the format. */
 public record Backup(Path directory, String clusterId) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** A backup of this version has no config. */
+  private static final int OLD_FORMAT_VERSION = 1;
+
   private static final int BUFFER_BYTES = 64 << 10;
 
   /**
@@ -41,7 +46,7 @@ public record Backup(Path directory, String clusterId) {
     try (DataOutputStream out =
         new DataOutputStream(
             new GZIPOutputStream(Files.newOutputStream(partialFile), BUFFER_BYTES))) {
-      out.writeUTF(formatHeader(shard.index()));
+      out.writeUTF(formatHeader(FORMAT_VERSION, shard.index()));
       writeBlock(out, new Encoder().write(controls));
       shard.readOutcomes(groups -> writeBlock(out, new Encoder().writeList(groups)));
       writeBlock(out, new Encoder());
@@ -68,9 +73,13 @@ public record Backup(Path directory, String clusterId) {
         new DataInputStream(
             new GZIPInputStream(Files.newInputStream(getFile(shard)), BUFFER_BYTES))) {
       String header = in.readUTF();
-      if (!header.equals(formatHeader(shard))) {
+      String expected = formatHeader(FORMAT_VERSION, shard);
+      if (!header.equals(expected) && !header.equals(formatHeader(OLD_FORMAT_VERSION, shard))) {
         throw new IOException(
-            "the header is \"%.100s\": expected \"%s\"".formatted(header, formatHeader(shard)));
+            "the header is \"%.100s\": expected \"%s\"".formatted(header, expected));
+      }
+      if (header.equals(expected) && Files.notExists(RecordFile.ofDirectory(directory).path())) {
+        throw new IOException("the backup has no config file, so it is incomplete");
       }
       ShardControls controls = ShardControls.decode(new Decoder(in.readNBytes(in.readInt())));
       for (int length = in.readInt(); length != 0; length = in.readInt()) {
@@ -96,8 +105,8 @@ public record Backup(Path directory, String clusterId) {
     }
   }
 
-  private String formatHeader(int shard) {
-    return "leglock backup " + FORMAT_VERSION + ", cluster " + clusterId + ", shard " + shard;
+  private String formatHeader(int version, int shard) {
+    return "leglock backup " + version + ", cluster " + clusterId + ", shard " + shard;
   }
 
   private Path getFile(int shard) {

@@ -43,6 +43,9 @@ public record ClusterRecovery(
     ledgers.readEvents(
         event -> owners.get(event.shard()).addOwner(event.sequence(), event.order().id()));
     List<Long> backupEnds = shards.stream().map(this::checkBackup).toList();
+    for (ShardClient shard : shards) {
+      requireLedgerEnds(shard, owners.get(shard.index()), backupEnds.get(shard.index()));
+    }
 
     for (ShardClient shard : shards) {
       loadBackup(shard, owners.get(shard.index()), backupEnds.get(shard.index()));
@@ -51,7 +54,6 @@ public record ClusterRecovery(
     reconciler.scanRanges();
     reconciler.loadEvidence();
     for (ShardClient shard : shards) {
-      requireLedgerEnds(shard, owners.get(shard.index()));
       reconciler.listEvidence(shard).forEach(this::requireLedgerEvents);
     }
 
@@ -136,12 +138,12 @@ public record ClusterRecovery(
   }
 
   /** A ledger that ends before a finished group that no input has may have held that group. */
-  private void requireLedgerEnds(ShardClient shard, SequenceOwners owners) {
-    long shardEnd = shard.readState().nextSequence();
+  private void requireLedgerEnds(ShardClient shard, SequenceOwners owners, long backupEnd) {
+    long storedEnd = Math.max(shard.readState().nextSequence(), backupEnd);
     long watermark = ledgers.getMaxWatermark(shard.index());
     List<Long> ends = ledgers.listEnds(shard.index());
     for (int venue = 0; venue < ends.size(); venue++) {
-      long sequence = Math.max(shardEnd, ends.get(venue));
+      long sequence = Math.max(storedEnd, ends.get(venue));
       while (sequence < watermark && owners.hasOwner(sequence)) {
         sequence++;
       }

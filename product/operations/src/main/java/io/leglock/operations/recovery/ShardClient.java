@@ -102,7 +102,9 @@ public record ShardClient(LeglockClient client, int index) {
           .join();
     } catch (CompletionException e) {
       throw new ClusterException(
-          Objects.requireNonNullElse(e.getCause(), e).getMessage() + ": see docs/runbook.md", e);
+          Objects.requireNonNullElse(e.getCause(), e).getMessage()
+              + ": see `leglock cluster status`",
+          e);
     }
   }
 }

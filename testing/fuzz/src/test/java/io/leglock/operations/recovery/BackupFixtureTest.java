@@ -1,6 +1,7 @@
 package io.leglock.operations.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.formats.Fixtures;
 import io.leglock.protocol.group.Fill;
@@ -21,9 +22,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupFixtureTest {
+  @TempDir private Path directory;
+
   @Test
-  void readsABackup(@TempDir Path directory) throws IOException {
-    byte[] bytes = HexFormat.of().parseHex(Fixtures.readText("backup.txt").strip());
+  void readsABackupOfVersion1() throws IOException {
+    assertContent("backup.txt");
+  }
+
+  @Test
+  void readsABackupOfVersion2OnlyBesideItsConfig() throws IOException {
+    assertThatThrownBy(() -> assertContent("backup-2.txt")).hasMessageContaining("no config file");
+    Files.createFile(directory.resolve("config"));
+    assertContent("backup-2.txt");
+  }
+
+  private void assertContent(String fixtureName) throws IOException {
+    byte[] bytes = HexFormat.of().parseHex(Fixtures.readText(fixtureName).strip());
     Files.write(directory.resolve("shard-9.gz"), bytes);
     List<Object> values = new ArrayList<>();
 

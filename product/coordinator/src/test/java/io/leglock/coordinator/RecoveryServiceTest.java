@@ -1,0 +1,135 @@
+package io.leglock.coordinator;
+
+import static io.leglock.coordinator.ScriptedShard.CLIENT;
+import static io.leglock.coordinator.ScriptedShard.createFill;
+import static io.leglock.coordinator.ScriptedShard.createGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.cluster.ShardStop;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.Submitter;
+import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.FeedPage;
+import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.RecoveryChange;
+import io.leglock.protocol.message.client.RecoveryRequest;
+import io.leglock.protocol.message.client.Rejection;
+import io.leglock.protocol.message.client.ShardControls;
+import io.leglock.protocol.message.client.SubmitReply;
+import java.math.BigDecimal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What clients see of a shard that has been recovered. */
+class RecoveryServiceTest {
+  private static final Grant GRANT = new Grant("desk", List.of(AccountRange.ALL), false);
+  private static final Group GROUP = createGroup(0, "lost");
+  private static final Outcome COMMIT = Outcome.ofCommit(List.of(createFill(0), createFill(1)));
+  private static final Outcome ABORT = Outcome.ofAbort(AbortReason.of(AbortCode.REASON_LOST));
+  private static final FinalGroup WHOLE_GROUP = createStoredGroup(GROUP, COMMIT, Submitter.UNKNOWN);
+  private static final FinalGroup PARTIAL_GROUP =
+      createStoredGroup(
+          new Group(GROUP.id(), List.of(GROUP.legs().get(1))),
+          Outcome.ofCommit(List.of(new Fill(0, 20, 10_000))),
+          Submitter.UNKNOWN_WITH_LOST_LEGS);
+
+  private final ScriptedShard script = new ScriptedShard().electLeader();
+
+  @Test
+  void rejectsEveryCursorFromBeforeARecovery() {
+    recoverShard(WHOLE_GROUP);
+    long position = ((FeedPage) readFeed(0)).nextPosition();
+    assertThat(readFeed(position)).isInstanceOf(FeedPage.class);
+    assertThat(((Rejection) readFeed(1)).code()).isEqualTo(ErrorCode.INVALID);
+
+    recoverShard(WHOLE_GROUP);
+
+    assertThat(((Rejection) readFeed(position)).code()).isEqualTo(ErrorCode.INVALID);
+    assertThat(((FeedPage) readFeed(0)).groups()).containsExactly(WHOLE_GROUP);
+  }
+
+  @Test
+  void answersOnlyTheSameLegsWithARebuiltOutcome() {
+    recoverShard(WHOLE_GROUP);
+
+    assertThat(resubmitGroup(GROUP.withMaxNetCost(BigDecimal.TEN)))
+        .isEqualTo(WHOLE_GROUP.outcome());
+    Leg extraLeg = new Leg(2, 1, Side.BUY, 1, 1);
+    script.submitGroup(
+        new Group(GROUP.id(), List.of(GROUP.legs().get(0), GROUP.legs().get(1), extraLeg)));
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void completesAPartialGroupAndNeverReducesIt() {
+    recoverShard(PARTIAL_GROUP);
+    assertThat(resubmitGroup(GROUP).fills()).containsExactly(createFill(1));
+
+    recoverShard(WHOLE_GROUP);
+    recoverShard(PARTIAL_GROUP);
+    script.shard.installSnapshot(script.shard.takeSnapshot().data());
+
+    assertThat(resubmitGroup(GROUP)).isEqualTo(WHOLE_GROUP.outcome());
+    assertThat(((FeedPage) readFeed(0)).groups()).containsExactly(WHOLE_GROUP);
+  }
+
+  @Test
+  void commitsARebuiltAbortThatALaterLedgerHasExecuted() {
+    recoverShard(createStoredGroup(GROUP, ABORT, Submitter.UNKNOWN));
+    recoverShard(WHOLE_GROUP);
+
+    assertThat(resubmitGroup(GROUP)).isEqualTo(WHOLE_GROUP.outcome());
+  }
+
+  @Test
+  void keepsAnOutcomeThatWasNotRebuilt() {
+    FinalGroup original = createStoredGroup(GROUP, ABORT, ScriptedShard.SUBMITTER);
+    recoverShard(original);
+    recoverShard(WHOLE_GROUP);
+
+    assertThat(resubmitGroup(GROUP)).isEqualTo(original.outcome());
+  }
+
+  private static FinalGroup createStoredGroup(Group group, Outcome outcome, Submitter submitter) {
+    return new FinalGroup(5, group, outcome.withProvenance(new Provenance(1, submitter)));
+  }
+
+  private void recoverShard(FinalGroup group) {
+    script.commitLog();
+    sendRequest(new RecoveryRequest(1, 0, true, null, Long.MAX_VALUE, List.of()));
+    assertThat(script.shard.getStop()).isEqualTo(ShardStop.RECOVERY);
+    RecoveryChange change =
+        new RecoveryChange(ShardControls.NONE, List.of(group), List.of(), List.of(6L, 6L, 6L));
+    sendRequest(new RecoveryRequest(2, 0, false, change, Long.MAX_VALUE, List.of()));
+    script.electLeader().commitLog();
+    script.discardMessages();
+  }
+
+  private void sendRequest(RecoveryRequest request) {
+    script.shard.onRecoveryRequest(script.createRequester(), request);
+    script.commitLog();
+  }
+
+  private Outcome resubmitGroup(Group group) {
+    script.submitGroup(group);
+    return ((SubmitReply) script.takeMessages(CLIENT).get(0)).outcome();
+  }
+
+  private Message readFeed(long position) {
+    script.shard.readFeed(
+        script.createRequester(), GRANT, new FeedQuery(1, 0, position, 0, TradeDates.NONE));
+    return script.takeConfirmedReplies().get(0);
+  }
+}
