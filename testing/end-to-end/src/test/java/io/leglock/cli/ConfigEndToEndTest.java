@@ -152,6 +152,35 @@ class ConfigEndToEndTest {
   }
 
   @Test
+  @Order(Integer.MAX_VALUE - 2)
+  void formerNodesOfAMovedShardDelayRevocation() {
+    String token = createToken("moved");
+    ClusterConfig config = operator.directory.readConfig();
+    List<String> newNodes = config.shards().get(0).nodes();
+    int[] stoppedHosts =
+        IntStream.range(0, VENUE_HOST)
+            .filter(host -> !newNodes.subList(0, 2).contains("C" + host))
+            .toArray();
+    IntStream.of(stoppedHosts).forEach(host -> hosts.get(host).close());
+    try {
+      List<ShardConfig> shards =
+          config.shards().stream()
+              .map(shard -> new ShardConfig(shard.initialNodes(), newNodes))
+              .toList();
+      operator.directory.writeConfig(
+          config.withPlacement(config.coordinators(), shards).withRevision(config.revision()));
+      operator.runCommand("cluster apply");
+      CliProcess.Result result = operator.tryCommand("token revoke moved --timeout 4");
+      assertThat(result.stderr()).contains("is committed, but the former nodes of a moved shard");
+      assertThat(result.exitCode()).isNotZero();
+    } finally {
+      IntStream.of(stoppedHosts).forEach(ConfigEndToEndTest::startHost);
+    }
+    operator.runCommand("cluster apply");
+    assertThat(submitUntilAnswered("C" + stoppedHosts[0], token)).isEqualTo(401);
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE - 1)
   void drainRevokesTheServiceTokenAndMigrationKeepsThat() throws IOException {
     String token = createToken("migrated");

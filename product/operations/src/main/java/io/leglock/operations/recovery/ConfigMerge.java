@@ -1,6 +1,7 @@
 package io.leglock.operations.recovery;
 
 import io.leglock.operations.ClusterException;
+import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -158,7 +160,12 @@ final class ConfigMerge {
   }
 
   private @Nullable String findRenamedIndex(Input from, Input to) {
-    if (from.stored().config().toCatalog().equals(to.stored().config().toCatalog())) {
+    Catalog catalog = from.stored().config().toCatalog();
+    // Empty nodes that committed an old file without its tables never had a lease.
+    boolean isUnusedFile =
+        from.stored().hasOneRevision()
+            && catalog.manifest().listHashes().stream().map(tableFinder).anyMatch(Objects::isNull);
+    if (isUnusedFile || catalog.equals(to.stored().config().toCatalog())) {
       return null;
     }
     return new MarketChange(loadMarkets(from), loadMarkets(to)).findLostName();

@@ -18,6 +18,7 @@ import io.leglock.runtime.control.ConfigReport;
 import io.leglock.runtime.control.ConfigRoutes;
 import io.leglock.runtime.control.RecordFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -106,11 +107,15 @@ public final class ConfigRecovery {
   public Plan checkInputs(
       @Nullable Path backupDirectory, List<Path> venueDirectories, boolean acceptsLoss) {
     Plan plan = new Plan(backupDirectory, venueDirectories, acceptsLoss, List.of());
-    return new Plan(
-        backupDirectory,
-        venueDirectories,
-        acceptsLoss,
-        mergeInputs(plan, fetchReports()).listUnknowns());
+    ConfigMerge merge = mergeInputs(plan, fetchReports());
+    List<String> unknowns = new ArrayList<>(merge.listUnknowns());
+    if (backupDirectory != null
+        && !merge.getMarkets().getTablesByHash().isEmpty()
+        && !Files.exists(RecordFile.ofDirectory(backupDirectory).path())) {
+      unknowns.add(
+          backupDirectory + " has no config, so nothing proves that its groups had today's names");
+    }
+    return new Plan(backupDirectory, venueDirectories, acceptsLoss, unknowns);
   }
 
   /** Returns once the reachable nodes serve a config that descends from every input. */

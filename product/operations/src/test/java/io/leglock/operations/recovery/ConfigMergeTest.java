@@ -72,6 +72,15 @@ class ConfigMergeTest {
   }
 
   @Test
+  void needsNoMarketTableOfTheFileThatEmptyNodesCommitted() {
+    ConfigRecord imported = addAccounts(ConfigRecord.ofFile(FILE), "old");
+    tablesByHash.clear();
+    ConfigRecord backup = addAccounts(first, "zoe");
+    assertThat(mergeRecords(imported, backup).getMarkets().getCatalog())
+        .isEqualTo(backup.config().toCatalog());
+  }
+
+  @Test
   void refusesAConfigWhoseMarketTableIsInNoInput() {
     ConfigRecord named = addAccounts(first, "zoe");
     tablesByHash.clear();
