@@ -47,6 +47,7 @@ final class FaultSchedule {
     cluster.startAll();
     if (nodeCount > replicaCount && maxOldDiskCount > 0 && random.nextBoolean()) {
       createBackupsOfAnEarlierMembership();
+      restartMajorityWhileTheOthersLag();
     }
     for (int count = 0; count < FAULT_COUNT; count++) {
       cluster.runFor(random.nextInt(random.nextBoolean() ? 30 : 600));
@@ -64,9 +65,12 @@ final class FaultSchedule {
 
   /** Moves all shards twice with backups in between, and erases the nodes that they have left. */
   private void createBackupsOfAnEarlierMembership() {
-    moveAllShards();
+    List<Integer> nodes = drawNodes(nodeCount);
+    moveAllShards(nodes.subList(nodeCount - replicaCount, nodeCount));
     IntStream.range(0, nodeCount).forEach(this::takeBackup);
-    moveAllShards();
+    // Only a minority stays, at the end of the placement.
+    int shift = replicaCount / 2 + 1;
+    moveAllShards(nodes.subList(nodeCount - replicaCount - shift, nodeCount - shift));
     for (SimulatedNode node : cluster.getNodes()) {
       if (node.getMembers().isEmpty() && random.nextInt(4) > 0) {
         node.kill();
@@ -77,8 +81,18 @@ final class FaultSchedule {
     }
   }
 
-  private void moveAllShards() {
-    List<Integer> nodes = drawNodes(replicaCount);
+  /** Leaves the newest entries only on nodes that restart, as many as tolerated on old disks. */
+  private void restartMajorityWhileTheOthersLag() {
+    List<Integer> nodes = cluster.getPlacement(0).nodes();
+    int laggingCount = replicaCount / 2;
+    cluster.isolateNodes(nodes.subList(0, laggingCount));
+    cluster.runFor(random.nextInt(600));
+    restartNode(cluster.getNode(nodes.get(laggingCount)));
+    nodes.subList(laggingCount + 1, replicaCount).forEach(this::restartOnOldDisk);
+    cluster.healPartition();
+  }
+
+  private void moveAllShards(List<Integer> nodes) {
     IntStream.range(0, cluster.getShardCount())
         .forEach(shard -> cluster.setDesiredNodes(shard, nodes));
     cluster.awaitConvergence();
