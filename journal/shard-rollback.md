@@ -69,7 +69,14 @@ Three more seeds failed beyond the tolerance:
 |---|---|---|
 | No leader and no stop | The replicas took their floor from a truncated log. Later replies showed a majority of lost logs, but only a probing replica reported that. | Every leaderless replica that has not caught up reports it. |
 | An exception for two leaders of term 1 | An append from before the disks were emptied arrived 820 ms late. | That replica stops with `DATA_LOST`, and the node's other shards continue. |
-| NOT_FOUND after ABORTED, in 1 of 6,000 | All logs were truncated 5 ms after a logged refusal. No log, archive or ledger had any trace of it. | No system can detect that. The simulation now rolls back only once a ledger has each shard's last group. |
+| NOT_FOUND after ABORTED, in 1 of 6,000 | All logs were truncated 5 ms after a logged refusal. No log, archive or ledger had any trace of it. | No system can detect that. The invariants excuse exactly this loss. |
+
+At first the simulation avoided that seed, 3219, by rolling back only once a ledger had each shard's last group. That
+also removed every rollback with a trailing refusal or an unsent RESERVE, detectable or not. The script is restored.
+The history now forgets a last abort only if its ID is in no coordinator's log or group file, and no venue has received
+its sequence number, a later one or a higher watermark. Seeds change meaning with the code: 3219 fails on e9ebb7c, and
+passes there with this invariant and one excused abort. On later code it reaches no data loss.
+
 ## Damage that reaches the end of every log
 
 With no wait for a watermark, a run of 12,000 seeds that damage all logs had 13 failures, with three causes. None hung.

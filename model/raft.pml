@@ -5,6 +5,8 @@
  * lost. A reply is a bit at its receiver, which acts on it at any later step. CRASHES=1 lets a
  * candidate or leader lose its unsynced writes. With OLD_DISK=1, node 0 restarts once with any
  * prefix of its log and without its vote. With CHANGES=1, a leader may add or remove one voter.
+ * MOVE=1 needs N=4 and both of those. The voters then go from {0, 1, 2} to {0, 2, 3}, node 1 may
+ * lose its disk after its removal, and node 0 may restart with the placement from before the move.
  * Each MUTANT value removes one rule and must produce a violation.
  */
 #ifndef N
@@ -28,6 +30,9 @@
 #ifndef CHANGES
 #define CHANGES 0
 #endif
+#ifndef MOVE
+#define MOVE 0
+#endif
 #ifndef MUTANT
 #define MUTANT 0
 #endif
@@ -45,6 +50,9 @@
 #define OLD_DISK_CAMPAIGNS 12    /* a restarted node campaigns with a log below its floor */
 #define OLD_DISK_FEW_REPLIES 13  /* a probe counts its sender toward the majority */
 #define NO_REPLY_FENCE 14        /* replies from before a restart count with those after it */
+#define MOVE_OWN_MEMBERSHIP 15   /* a probe ignores the membership of a more advanced reply */
+#define MOVE_COUNTS_ERASED 16    /* a probe counts a desired voter that has no record */
+#define MOVE_SKIPS_PLACEMENT 17  /* a probe with an erased voter does not ask the desired nodes */
 
 #define FOLLOWER 0
 #define CANDIDATE 1
@@ -54,10 +62,13 @@
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4))
 #define IS_MAJORITY(set, voters) (2 * COUNT((set) & (voters)) > COUNT(voters))
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
+#define INITIAL_VOTERS (MOVE -> 7 : ALL_NODES)
+#define MOVED_VOTERS 13
+#define FORMER_VOTER 1
 
-/* An entry is its term and the nodes that are not voters from then on. Entry 0 is the origin. */
+/* An entry is its term and the nodes that differ from the initial voters. Entry 0 is the origin. */
 #define TERM_OF(entry) ((entry) >> 5)
-#define VOTERS_OF(entry) (ALL_NODES & ~(entry))
+#define VOTERS_OF(entry) (ALL_NODES & ((entry) ^ INITIAL_VOTERS))
 #define LAST_ENTRY(node) nodes[node].entries[nodes[node].lastIndex]
 #define VOTERS(node) VOTERS_OF(LAST_ENTRY(node))
 #define POSITION(node) (TERM_OF(LAST_ENTRY(node)) * 8 + nodes[node].lastIndex)
@@ -76,9 +87,18 @@ byte committed[ENTRIES + 1], commitTerm[ENTRIES + 1];
 /* RestartProbe of node 0. ReplyFence: who has a new restart token, and who a new challenge. */
 bool hasRestarted, isProbing;
 byte seenTerm, floorPosition, newTokenSet, newChallengeSet;
+byte replyPositions[N], latestPosition, latestCommitted, latestEffective;
+bool isErased, hasErasedReply;
 hidden byte i, j;
 
-#define IS_ACTIVE (_pid != 0 || !isProbing)
+#define IS_ACTIVE ((_pid != 0 || !isProbing) && (_pid != FORMER_VOTER || !isErased))
+#define COUNTED_SET(placement) (newTokenSet | (MUTANT == OLD_DISK_FEW_REPLIES)) & \
+  ~(hasErasedReply && MUTANT != MOVE_COUNTS_ERASED -> (placement) & BIT(FORMER_VOTER) : 0)
+#define HAS_REPLIES(voters, placement) (IS_MAJORITY(COUNTED_SET(placement), voters) && \
+  (!hasErasedReply || !((voters) & BIT(FORMER_VOTER)) || MUTANT == MOVE_SKIPS_PLACEMENT || \
+    ((placement) & ~newTokenSet) == BIT(0)))
+/* Node 0 leads a move in term 1, and the other elections follow its restart. */
+#define MAY_CAMPAIGN (MOVE && !hasRestarted -> _pid == 0 && SELF.term == 0 : _pid >= N - CANDIDATES)
 #define FLOOR (_pid == 0 -> floorPosition : 0)
 /* A reply with a new token is not counted under the challenge that precedes that token. */
 #define PASSES_FENCE(receiver) \
@@ -99,7 +119,7 @@ inline truncateAfter(index) {
 }
 
 inline appendAsLeader(voters) {
-  SELF.entries[SELF.lastIndex + 1] = SELF.term << 5 | (ALL_NODES & ~(voters));
+  SELF.entries[SELF.lastIndex + 1] = SELF.term << 5 | ((voters) ^ INITIAL_VOTERS);
   SELF.lastIndex++;
   for (i : 1 .. ENTRIES) { terms[SELF.term].sent[i] = SELF.entries[i] }
   skip
@@ -118,6 +138,28 @@ inline drawChallenge() {
     newChallengeSet = newChallengeSet | BIT(_pid)
   :: else
   fi
+}
+
+inline adoptLatestLog() {
+  latestPosition = POSITION(_pid); latestEffective = VOTERS(_pid); latestCommitted = INITIAL_VOTERS;
+  for (i : 1 .. SELF.lastIndex) {
+    latestCommitted = (committed[i] == SELF.entries[i] -> VOTERS_OF(committed[i]) : latestCommitted)
+  }
+  skip
+}
+
+inline evaluateReplies(placement) {
+  d_step {
+    isProbing && _pid == 0 &&
+    HAS_REPLIES(latestCommitted, placement) && HAS_REPLIES(latestEffective, placement) ->
+    for (i : 1 .. N - 1) {
+      floorPosition = ((latestCommitted | latestEffective) & BIT(i) ->
+        MAX(floorPosition, replyPositions[i]) : floorPosition);
+      replyPositions[i] = 0
+    }
+    latestPosition = 0; latestCommitted = 0; latestEffective = 0; hasErasedReply = false;
+    isProbing = false; becomeFollower(seenTerm)
+  }
 }
 
 inline handlePeer(peer) {
@@ -195,7 +237,7 @@ inline handleIndex(index) {
       OLD_DISK && _pid == 0 && !hasRestarted && index <= SELF.lastIndex + 1 ->
       truncateAfter(index - 1); becomeFollower(0);
       SELF.term = TERM_OF(LAST_ENTRY(0)); SELF.votedSet = 0;
-      seenTerm = SELF.term; hasRestarted = true; isProbing = true
+      seenTerm = SELF.term; hasRestarted = true; isProbing = true; adoptLatestLog()
     }
   fi
 }
@@ -203,6 +245,7 @@ inline handleIndex(index) {
 inline toggleVoter(node) {
   d_step {
     CHANGES && node < N && node != _pid && SELF.role == LEADER && SELF.lastIndex < ENTRIES &&
+    (!MOVE || ((VOTERS(_pid) ^ MOVED_VOTERS) & BIT(node) && COUNT(VOTERS(_pid) ^ BIT(node)) >= 3)) &&
     (TERM_OF(SELF.entries[SELF.commitIndex]) == SELF.term || MUTANT == CHANGE_BEFORE_COMMIT) &&
     (VOTERS_OF(SELF.entries[SELF.commitIndex]) == VOTERS(_pid) || MUTANT == CHANGE_DURING_CHANGE) ->
     appendAsLeader(VOTERS(_pid) ^ BIT(node))
@@ -216,7 +259,7 @@ end:
   :: handleIndex(1) :: handleIndex(2) :: handleIndex(3) :: handleIndex(4)
   :: toggleVoter(0) :: toggleVoter(1) :: toggleVoter(2) :: toggleVoter(3)
   :: d_step { /* becomeCandidate */
-      IS_ACTIVE && _pid >= N - CANDIDATES && SELF.term < TERMS &&
+      IS_ACTIVE && MAY_CAMPAIGN && SELF.term < TERMS &&
       (POSITION(_pid) >= FLOOR || MUTANT == OLD_DISK_CAMPAIGNS) ->
       becomeFollower(SELF.term + 1); SELF.role = CANDIDATE; SELF.votedSet = BIT(_pid)
     }
@@ -243,19 +286,25 @@ end:
       fi
     }
   :: d_step { /* replicate */
-      SELF.role == LEADER && SELF.lastIndex < ENTRIES -> appendAsLeader(VOTERS(_pid))
+      !MOVE && SELF.role == LEADER && SELF.lastIndex < ENTRIES -> appendAsLeader(VOTERS(_pid))
     }
   :: d_step { /* answerProbe */
       isProbing && _pid != 0 && !(newTokenSet & BIT(_pid)) ->
       drawChallenge();
       newTokenSet = newTokenSet | BIT(_pid);
       seenTerm = MAX(seenTerm, SELF.term);
-      floorPosition = MAX(floorPosition, POSITION(_pid))
+      replyPositions[_pid] = POSITION(_pid);
+      hasErasedReply = hasErasedReply || !IS_ACTIVE;
+      if
+      :: POSITION(_pid) > latestPosition && MUTANT != MOVE_OWN_MEMBERSHIP -> adoptLatestLog()
+      :: else
+      fi
     }
-  :: d_step { /* evaluateReplies */
-      isProbing && _pid == 0 &&
-      IS_MAJORITY(newTokenSet | (MUTANT == OLD_DISK_FEW_REPLIES), ALL_NODES) ->
-      isProbing = false; becomeFollower(seenTerm)
+  :: evaluateReplies(INITIAL_VOTERS)
+  :: evaluateReplies((MOVE -> MOVED_VOTERS : ALL_NODES))
+  :: d_step { /* a removed node loses its disk, and opens no replica */
+      MOVE && _pid == FORMER_VOTER && !isErased && VOTERS_OF(committed[ENTRIES]) == MOVED_VOTERS ->
+      truncateAfter(0); becomeFollower(0); SELF.term = 0; SELF.votedSet = 0; isErased = true
     }
   :: d_step { /* detectRestart */
       newTokenSet != 0 && SELF.role != FOLLOWER -> drawChallenge()

@@ -2,6 +2,7 @@ package io.leglock.simulation.fault;
 
 import static io.leglock.simulation.runtime.Scheduler.MILLISECOND_NS;
 
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.CoordinatorProcess;
@@ -11,11 +12,13 @@ import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.RunContext;
 import io.leglock.simulation.runtime.SeededRandom;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * Ends a run with more damage than the protocol tolerates. Every safety invariant stays in force,
- * so a shard that cannot recover all its outcomes must stop.
+ * so a shard that cannot recover all its outcomes must stop. Only an abort of which no disk and no
+ * venue has any evidence may be forgotten.
  */
 public final class DataLoss {
   /** Faults that delay the discovery of a loss, or could make a replica forget its stop. */
@@ -75,7 +78,7 @@ public final class DataLoss {
         .getCoordinators()
         .forEach(isEmpty ? CoordinatorProcess::discardBackup : CoordinatorProcess::takeBackup);
     workload.sendRandomRequests();
-    awaitEvidence(cluster.getShape().listShards());
+    liveness.awaitNewCommits(cluster.getShape().listShards());
     recordLoss(isEmpty ? "loss_empty_coordinators" : "loss_old_coordinators");
     cluster.getCoordinators().forEach(faults::crashNode);
     cluster.getCoordinators().forEach(CoordinatorProcess::restoreBackup);
@@ -116,19 +119,21 @@ public final class DataLoss {
   private List<Integer> damageAllLogs() {
     int lane = shard % cluster.getShape().laneCount();
     List<Integer> shards = cluster.getShape().listShardsOfLane(lane);
-    awaitEvidence(shards);
+    liveness.awaitNewCommits(shards);
     recordLoss("loss_all_logs");
     cluster.getCoordinators().forEach(faults::crashNode);
     cluster.getCoordinators().forEach(node -> damage.damageLog(node, lane));
+    shards.forEach(this::excuseLossWithoutEvidence);
     cluster.getMessageInvariants().forgetLeaders();
     return shards;
   }
 
-  /** A logged refusal reaches no venue, so only a later group can show that it was lost. */
-  private void awaitEvidence(List<Integer> shards) {
-    do {
-      liveness.awaitNewCommits(shards);
-    } while (!shards.stream().allMatch(cluster.getHistory()::isLastGroupInALedger));
+  private void excuseLossWithoutEvidence(int damagedShard) {
+    Predicate<GroupId> isOnADisk =
+        id -> cluster.getCoordinators().stream().anyMatch(node -> node.storesId(damagedShard, id));
+    while (cluster.getHistory().forgetLastAbortWithoutEvidence(damagedShard, isOnADisk)) {
+      recordLoss("loss_without_evidence");
+    }
   }
 
   /** Returns all replicas of the shard, of which none, some or all have stopped. */

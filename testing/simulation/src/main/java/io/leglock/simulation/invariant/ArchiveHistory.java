@@ -1,6 +1,8 @@
 package io.leglock.simulation.invariant;
 
+import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.TradeDates;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,16 +21,25 @@ public final class ArchiveHistory {
 
   private static final class Partition {
     final List<byte[]> payloads = new ArrayList<>();
-    final Encoder records = new Encoder();
+    Encoder records = new Encoder();
+
+    void encodeRecord(byte[] payload) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(payload);
+      records
+          .writeInt(payload.length)
+          .writeRaw(payload, 0, payload.length)
+          .writeLong(checksum.getValue());
+    }
   }
 
   private final Map<Integer, Partition> partitionsByEpochDay =
       new TreeMap<>(Map.of(TradeDates.NONE, new Partition()));
   private final Set<Integer> droppableEpochDays = new TreeSet<>();
-  private int size;
+  private final List<Integer> epochDaysByPosition = new ArrayList<>();
 
   public int getSize() {
-    return size;
+    return epochDaysByPosition.size();
   }
 
   public int getPartitionSize(int epochDay) {
@@ -65,14 +76,20 @@ public final class ArchiveHistory {
   void addPayload(int epochDay, byte[] payload) {
     Partition partition = partitionsByEpochDay.computeIfAbsent(epochDay, unused -> new Partition());
     partition.payloads.add(payload);
-    size++;
-    CRC32C checksum = new CRC32C();
-    checksum.update(payload);
-    partition
-        .records
-        .writeInt(payload.length)
-        .writeRaw(payload, 0, payload.length)
-        .writeLong(checksum.getValue());
+    epochDaysByPosition.add(epochDay);
+    partition.encodeRecord(payload);
+  }
+
+  FinalGroup getLastGroup() {
+    List<byte[]> payloads = getPartition(epochDaysByPosition.get(getSize() - 1)).payloads;
+    return FinalGroup.decode(new Decoder(payloads.get(payloads.size() - 1)));
+  }
+
+  void removeLastGroup() {
+    Partition partition = getPartition(epochDaysByPosition.remove(getSize() - 1));
+    partition.payloads.remove(partition.payloads.size() - 1);
+    partition.records = new Encoder();
+    partition.payloads.forEach(partition::encodeRecord);
   }
 
   private Partition getPartition(int epochDay) {

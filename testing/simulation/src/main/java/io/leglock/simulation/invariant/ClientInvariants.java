@@ -92,7 +92,7 @@ public final class ClientInvariants {
   }
 
   private void recordOutcome(int client, GroupHistory group, @Nullable Outcome outcome) {
-    if (outcome != null) {
+    if (outcome != null && !outcome.equals(group.forgottenOutcome)) {
       history.checkGroup(
           group.outcome != null,
           Invariant.DURABILITY,

@@ -13,7 +13,6 @@ import io.leglock.simulation.runtime.Violation.Invariant;
 import io.leglock.storage.archive.ArchivedGroup;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +34,7 @@ public final class History {
   private final Map<GroupId, GroupHistory> groupsById = new LinkedHashMap<>();
   private final Map<GroupKey, GroupHistory> groupsByKey = new HashMap<>();
   private final Map<Integer, ArchiveHistory> archivesByShard = new HashMap<>();
+  private final Map<Integer, Long> venueBoundsByShard = new HashMap<>();
 
   public History(Consumer<Violation> violationHandler) {
     this.violationHandler = violationHandler;
@@ -83,13 +83,32 @@ public final class History {
     return groupsById.values().stream().filter(group -> !group.executingVenues.isEmpty()).count();
   }
 
-  /** Returns whether some ledger has the last group that {@code shard} is known to have begun. */
-  public boolean isLastGroupInALedger(int shard) {
-    return groupsByKey.entrySet().stream()
-        .filter(entry -> entry.getKey().shard() == shard)
-        .max(Comparator.comparingLong(entry -> entry.getKey().sequence()))
-        .filter(entry -> !entry.getValue().ledgerStates.isEmpty())
-        .isPresent();
+  /**
+   * Forgets the last outcome of {@code shard} and returns true, if nothing can show that it
+   * existed: it is on no coordinator's disk, and no venue has received its sequence number, a later
+   * one or a watermark above it. Its ID, key and feed position may then be used again.
+   */
+  public boolean forgetLastAbortWithoutEvidence(int shard, Predicate<GroupId> isOnADisk) {
+    ArchiveHistory archive = getArchive(shard);
+    if (archive.getSize() == 0) {
+      return false;
+    }
+    FinalGroup last = archive.getLastGroup();
+    GroupHistory group = getGroup(last.group().id());
+    if (group.reservingLeader != null
+        || last.sequence() < venueBoundsByShard.getOrDefault(shard, 0L)
+        || isOnADisk.test(last.group().id())) {
+      return false;
+    }
+    archive.removeLastGroup();
+    groupsByKey.remove(group.key);
+    group.forgetAttempt();
+    return true;
+  }
+
+  /** Records that a venue can tell that {@code shard} has used the numbers below {@code bound}. */
+  void recordVenueBound(int shard, long bound) {
+    venueBoundsByShard.merge(shard, bound, Math::max);
   }
 
   /** Describes a begun group that has no outcome, or that is committed but not fully executed. */
