@@ -216,14 +216,9 @@ class FixEndToEndTest extends TradingFixture {
       assertThat(reply.getText()).isEqualTo("COMMITTED");
       assertThat(reply.listReportFields(CumQty.FIELD)).endsWith("10");
       assertThat(reply.reports().get(0).toString()).contains("\001442=2", "\001654=BUY");
-      BigDecimal netCost = BigDecimal.ZERO;
-      for (Message fill : reply.reports()) {
-        BigDecimal cost = fill.getDecimal(LastPx.FIELD).multiply(fill.getDecimal(LastQty.FIELD));
-        netCost = netCost.add(fill.toString().contains("\00154=1") ? cost : cost.negate());
-      }
       assertThat(reply.last().getInt(CumQty.FIELD)).isEqualTo(5);
       assertThat(reply.last().getDecimal(LastPx.FIELD).multiply(BigDecimal.valueOf(5)))
-          .isEqualByComparingTo(netCost);
+          .isEqualByComparingTo(computeNetCost(reply));
       assertThat(trader.submitGroup(group).listReportFields(ExecID.FIELD))
           .isEqualTo(reply.listReportFields(ExecID.FIELD));
 
@@ -268,16 +263,19 @@ class FixEndToEndTest extends TradingFixture {
 
       assertThat(reply.getText()).isEqualTo("COMMITTED");
       assertThat(reply.listReportFields(Price.FIELD)).containsOnly("");
-      assertThat(reply.last().getDecimal(LastPx.FIELD)).isBetween(BigDecimal.ZERO, BigDecimal.ONE);
+      assertThat(reply.last().getDecimal(LastPx.FIELD))
+          .isLessThanOrEqualTo(BigDecimal.ONE)
+          .isEqualByComparingTo(computeNetCost(reply).divide(BigDecimal.valueOf(5)));
       assertThat(trader.sendUntilAdmitted(createNetPricedOrder("sale", "2", "-1")).getText())
           .isEqualTo("COMMITTED");
       assertThat(trader.sendUntilAdmitted(createNetPricedOrder("high", "2", "1")).getText())
           .startsWith("ABORTED: NET_LIMIT_EXCEEDED");
 
-      // The buy and the sell cannot both fill at the reference price.
-      cluster.runCommand("limit set A0011 --max-notional 2100 --price-collar 0.001");
-      assertThat(trader.sendUntilAdmitted(createNetPricedOrder("collar", "1", "1")).getText())
-          .startsWith("ABORTED: LIMIT_EXCEEDED");
+      // A buy of 900 fills at several prices, and this collar allows only the reference price.
+      cluster.runCommand("limit set A0011 --max-notional 100000 --price-collar 0.001");
+      Message sweep = createNetPricedOrder("collar", "1", "20000");
+      sweep.getGroups(NoLegs.FIELD).get(0).setInt(LegRatioQty.FIELD, 180);
+      assertThat(trader.sendUntilAdmitted(sweep).getText()).startsWith("ABORTED: LIMIT_EXCEEDED");
       cluster.runCommand("limit set A0011 --max-notional 1900 --price-collar 2");
       assertThat(trader.sendUntilAdmitted(createNetPricedOrder("notional", "1", "1")).getText())
           .startsWith("REFUSED: LIMIT_EXCEEDED");
@@ -489,6 +487,15 @@ class FixEndToEndTest extends TradingFixture {
       order.addGroup(fields);
     }
     return order;
+  }
+
+  private static BigDecimal computeNetCost(Reply reply) throws Exception {
+    BigDecimal netCost = BigDecimal.ZERO;
+    for (Message fill : reply.reports()) {
+      BigDecimal cost = fill.getDecimal(LastPx.FIELD).multiply(fill.getDecimal(LastQty.FIELD));
+      netCost = netCost.add(fill.toString().contains("\00154=1") ? cost : cost.negate());
+    }
+    return netCost;
   }
 
   private static Message createNetPricedOrder(String id, String side, String price) {
