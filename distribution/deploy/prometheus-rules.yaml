@@ -56,7 +56,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.certificate }} certificate expires within 30 days."}
       - alert: LeglockStorageDamaged
-        expr: increase(leglock_events_total{event=~"archive_page_repaired|raft_log_lost"}[15m]) > 0
+        expr: increase(leglock_events_total{event=~"archive_page_repaired|raft_log_lost"}[15m]) > 0 or leglock_quarantined_files + leglock_damaged_log_files > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} found damaged data. Check its disk."}
       - alert: LeglockThrottleRejects

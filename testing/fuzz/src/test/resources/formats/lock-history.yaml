@@ -1,5 +1,6 @@
-# checksum=d54c67b
-formatVersion: 1
+# checksum=79980536
+formatVersion: 2
+label: fixture/V03/overdue-locks.yaml
 entries:
 - lock:
     shard: 9

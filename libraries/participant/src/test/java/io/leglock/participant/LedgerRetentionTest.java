@@ -2,11 +2,13 @@ package io.leglock.participant;
 
 import static io.leglock.participant.ScriptedVenue.LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.leglock.participant.ledger.LedgerEvent;
-import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.LedgerRetention;
 import io.leglock.participant.ledger.LockEvent;
+import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.TradeDates;
@@ -18,12 +20,15 @@ import io.leglock.storage.log.LogReader;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.storage.log.SegmentRewriter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,8 +36,15 @@ class LedgerRetentionTest extends GroupScript {
   private static final LocalDate FIRST_DATE = LocalDate.of(2027, 1, 4);
   private static final int GROUPS_PER_DAY = 200;
 
-  @TempDir Path directory;
+  private Path directory;
+  private StoredLedger ledger;
   private long nextSequence;
+
+  @BeforeEach
+  void createDirectory(@TempDir Path dataDirectory) throws IOException {
+    directory = Files.createDirectory(dataDirectory.resolve("ledger"));
+    ledger = new StoredLedger(directory, "test", 0);
+  }
 
   @Test
   void keepsEveryOtherEventAndTheStateOfARewrittenSegment() throws IOException {
@@ -43,12 +55,13 @@ class LedgerRetentionTest extends GroupScript {
             .toList();
     long recordBytes = countRecordBytes();
 
-    LedgerRetention.dropTradeDate(directory, FIRST_DATE);
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE);
 
     assertThat(readEvents()).isEqualTo(expected).hasSize(2 * (2 * GROUPS_PER_DAY + 20));
     assertThat(countRecordBytes()).isLessThan(recordBytes * 3 / 4);
     MemoryLog firstSegment = new MemoryLog();
-    new LogReader(directory).readSegment(0, record -> copyRecord(record, firstSegment));
+    new LogReader(directory, ledger.getLabel())
+        .readSegment(0, record -> copyRecord(record, firstSegment));
     firstSegment.flush();
     firstSegment.completeSync();
     venue.restart(firstSegment.crash());
@@ -59,15 +72,64 @@ class LedgerRetentionTest extends GroupScript {
   @Test
   void deletesEverySegmentButTheLastOnceAllDatesAreDropped() throws IOException {
     tradeDays(2, /* undatedInterval= */ 0);
-    List<Long> segments = new LogReader(directory).listSegments();
+    List<Long> segments = new LogReader(directory, ledger.getLabel()).listSegments();
 
-    LedgerRetention.dropTradeDate(directory, FIRST_DATE.plusDays(1));
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE.plusDays(1));
     assertThat(readEvents()).hasSize(2 * GROUPS_PER_DAY);
-    LedgerRetention.dropTradeDate(directory, FIRST_DATE);
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE);
 
     assertThat(readEvents()).isEmpty();
     assertThat(segments).hasSizeGreaterThan(5);
-    assertThat(new LogReader(directory).listSegments()).containsExactly(Collections.max(segments));
+    assertThat(new LogReader(directory, ledger.getLabel()).listSegments())
+        .containsExactly(Collections.max(segments));
+  }
+
+  @Test
+  void readsNoLedgerOfAnotherClusterOrVenue() throws IOException {
+    tradeDays(1, /* undatedInterval= */ 0);
+
+    for (StoredLedger other :
+        List.of(new StoredLedger(directory, "other", 0), new StoredLedger(directory, "test", 1))) {
+      assertThatThrownBy(() -> other.scanEvents(event -> {}))
+          .isInstanceOf(IOException.class)
+          .hasMessageContainingAll("belongs to another", other.getLabel().text());
+    }
+  }
+
+  @Test
+  void reportsAMissingFirstSegmentAndDropsNothing() throws IOException {
+    tradeDays(2, /* undatedInterval= */ 0);
+    Files.delete(directory.resolve("000000000000.log"));
+
+    assertThatThrownBy(() -> LedgerRetention.dropTradeDate(ledger, FIRST_DATE))
+        .isInstanceOf(IOException.class)
+        .hasMessageEndingWith("000000000000.log is missing");
+    List<LedgerEvent> events = new ArrayList<>();
+    assertThat(ledger.scanEvents(events::add).problem()).endsWith("000000000000.log is missing");
+    assertThat(events).hasSizeGreaterThan(2 * GROUPS_PER_DAY);
+  }
+
+  @Test
+  void dropByRootLeavesEveryFileToTheVenuesUser() throws IOException {
+    assumeTrue("root".equals(System.getProperty("user.name")));
+    tradeDays(2, /* undatedInterval= */ 10);
+    Files.createFile(directory.resolveSibling(".lock"));
+    Files.createFile(directory.resolveSibling("identity"));
+    for (Path path : listDataPaths()) {
+      Files.setAttribute(path, "unix:uid", 12_345);
+    }
+
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE);
+
+    assertThat(listDataPaths())
+        .contains(directory.resolve("dropped/" + FIRST_DATE))
+        .allSatisfy(path -> assertThat(Files.getAttribute(path, "unix:uid")).isEqualTo(12_345));
+  }
+
+  private List<Path> listDataPaths() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory.resolveSibling(""))) {
+      return paths.toList();
+    }
   }
 
   @Test
@@ -107,7 +169,7 @@ class LedgerRetentionTest extends GroupScript {
     }
     MemoryLog disk = venue.log.copy();
     for (long segment : disk.listSegments()) {
-      SegmentRewriter file = new SegmentRewriter(directory, segment);
+      SegmentRewriter file = new SegmentRewriter(directory, ledger.getLabel(), segment);
       disk.readSegment(segment, record -> file.addRecord(record.readRemainingBytes()));
       file.replaceSegment();
     }
@@ -119,14 +181,14 @@ class LedgerRetentionTest extends GroupScript {
 
   private long countRecordBytes() {
     AtomicLong byteCount = new AtomicLong();
-    LogReader.readRecords(
-        directory, record -> byteCount.addAndGet(record.readRemainingBytes().length));
+    new LogReader(directory, ledger.getLabel())
+        .readRecords(record -> byteCount.addAndGet(record.readRemainingBytes().length));
     return byteCount.get();
   }
 
-  private List<LedgerEvent> readEvents() {
+  private List<LedgerEvent> readEvents() throws IOException {
     List<LedgerEvent> events = new ArrayList<>();
-    LedgerReader.read(directory, events::add);
+    ledger.readEvents(events::add);
     return events;
   }
 }

@@ -5,7 +5,7 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.FixedSettings;
 import io.leglock.runtime.config.MarketDirectory;
 import io.leglock.storage.disk.DurableFiles;
-import io.leglock.storage.log.LogQuarantine;
+import io.leglock.storage.disk.Quarantine;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -29,10 +29,11 @@ import java.util.stream.Stream;
  */
 final class DataDirectory implements AutoCloseable {
   /** Also covers {@code GroupId.computeHash}: under another hash, a stored ID would run again. */
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
-  private static final String IDENTITY_FILE = "identity";
-  private static final String LOCK_FILE = ".lock";
+  /** The version whose files have no labels. Opening upgrades it. */
+  private static final int UNLABELLED_VERSION = 2;
+
   private static final long LOCK_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
   private final Path path;
@@ -42,7 +43,9 @@ final class DataDirectory implements AutoCloseable {
     this.path = path;
     lockChannel =
         DurableFiles.openPrivateFile(
-            path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            path.resolve(DurableFiles.LOCK_FILE),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
   }
 
   /** Opens or creates the directory. It refuses data of another process, cluster or layout. */
@@ -51,8 +54,12 @@ final class DataDirectory implements AutoCloseable {
     DataDirectory directory = new DataDirectory(path);
     try {
       directory.acquireLock();
-      directory.verifyIdentity(formatIdentity(config, name));
+      int storedVersion = directory.verifyIdentity(config, name);
       restrictToOwner(path.toRealPath());
+      if (storedVersion == UNLABELLED_VERSION) {
+        DataMigration.labelFiles(path, config, name);
+      }
+      directory.storeIdentity(formatText(formatIdentity(FORMAT_VERSION, config, name)));
       return directory;
     } catch (IOException | RuntimeException e) {
       directory.close();
@@ -95,37 +102,71 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private void verifyIdentity(List<String> expected) throws IOException {
-    Path file = path.resolve(IDENTITY_FILE);
-    String expectedChecksum = FixedSettings.formatChecksum("checksum", expected);
-    String expectedText = String.join("\n", expected) + "\n" + expectedChecksum + "\n";
-    String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+  /** Returns the format version of the stored data. */
+  private int verifyIdentity(ClusterConfig config, String name) throws IOException {
+    Path file = path.resolve(DurableFiles.IDENTITY_FILE);
+    String text = readIdentityText();
     List<String> stored = new ArrayList<>(text.lines().toList());
     String checksum = stored.isEmpty() ? "" : stored.remove(stored.size() - 1);
-    if (!checksum.equals(FixedSettings.formatChecksum("checksum", stored))) {
-      // Another identity differs in a field and in the checksum.
-      boolean isOwnIdentity =
-          text.contains(expectedChecksum) || differsInOneCharacter(text, expectedText);
-      if (!isOwnIdentity && (Files.exists(file) || !listDataEntries().isEmpty())) {
-        throw new IllegalArgumentException(
-            "dataDirectory %s %s. If it holds this process's data, write these lines to %s: %s"
-                .formatted(
-                    path,
-                    Files.exists(file)
-                        ? "has an identity file that does not match its checksum"
-                        : "is not empty and has no identity file",
-                    file,
-                    expectedText.strip().replace('\n', ' ')));
-      }
-      AtomicFiles.writeSecret(file, expectedText);
-      return;
+    if (checksum.equals(formatChecksum(stored))) {
+      int version =
+          stored.contains("formatVersion=" + UNLABELLED_VERSION)
+              ? UNLABELLED_VERSION
+              : FORMAT_VERSION;
+      requireEqual(stored, formatIdentity(version, config, name));
+      return version;
     }
+    if (!Files.exists(file) && listDataEntries().isEmpty()) {
+      return FORMAT_VERSION;
+    }
+    for (int version : List.of(FORMAT_VERSION, UNLABELLED_VERSION)) {
+      // Another identity differs in a field and in the checksum.
+      List<String> expected = formatIdentity(version, config, name);
+      if (text.contains(formatChecksum(expected))
+          || differsInOneCharacter(text, formatText(expected))) {
+        return version;
+      }
+    }
+    // The earlier version is right for any data, because the upgrade changes no existing label.
+    throw new IllegalArgumentException(
+        "dataDirectory %s %s. If it holds this process's data, write these lines to %s: %s"
+            .formatted(
+                path,
+                Files.exists(file)
+                    ? "has an identity file that does not match its checksum"
+                    : "is not empty and has no identity file",
+                file,
+                formatText(formatIdentity(UNLABELLED_VERSION, config, name))
+                    .strip()
+                    .replace('\n', ' ')));
+  }
+
+  private void requireEqual(List<String> stored, List<String> expected) {
     int index = Arrays.mismatch(stored.toArray(), expected.toArray());
     if (index >= 0) {
       throw new IllegalArgumentException(
           "dataDirectory %s was created with %s, but this process has %s"
               .formatted(path, stored.get(index), expected.get(index)));
     }
+  }
+
+  private void storeIdentity(String text) throws IOException {
+    if (!text.equals(readIdentityText())) {
+      AtomicFiles.writeSecret(path.resolve(DurableFiles.IDENTITY_FILE), text);
+    }
+  }
+
+  private String readIdentityText() throws IOException {
+    Path file = path.resolve(DurableFiles.IDENTITY_FILE);
+    return Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+  }
+
+  private static String formatText(List<String> lines) {
+    return String.join("\n", lines) + "\n" + formatChecksum(lines) + "\n";
+  }
+
+  private static String formatChecksum(List<String> lines) {
+    return FixedSettings.formatChecksum("checksum", lines);
   }
 
   private static boolean differsInOneCharacter(String text, String expected) {
@@ -141,15 +182,14 @@ final class DataDirectory implements AutoCloseable {
 
   private static boolean isData(String fileName) {
     return !fileName.startsWith(".")
-        && !fileName.startsWith(LogQuarantine.DIRECTORY_PREFIX)
-        && !fileName.equals(IDENTITY_FILE)
+        && !fileName.startsWith(Quarantine.DIRECTORY_PREFIX)
+        && !fileName.equals(DurableFiles.IDENTITY_FILE)
         && !fileName.equals(MarketDirectory.NAME)
         && !fileName.equals("lost+found");
   }
 
-  private static List<String> formatIdentity(ClusterConfig config, String name) {
-    List<String> lines =
-        new ArrayList<>(List.of("formatVersion=" + FORMAT_VERSION, "name=" + name));
+  private static List<String> formatIdentity(int version, ClusterConfig config, String name) {
+    List<String> lines = new ArrayList<>(List.of("formatVersion=" + version, "name=" + name));
     lines.addAll(FixedSettings.formatImmutableSettings(config));
     return lines;
   }

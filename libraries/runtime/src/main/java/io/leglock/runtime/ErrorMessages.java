@@ -1,6 +1,7 @@
 package io.leglock.runtime;
 
 import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.storage.log.CorruptLogException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -37,6 +38,7 @@ public final class ErrorMessages {
     }
     if (error instanceof IOException
         || error instanceof IllegalArgumentException
+        || error instanceof CorruptLogException
         || error instanceof MalformedDataException) {
       String message = Objects.requireNonNullElse(error.getMessage(), error.toString());
       return message.replaceAll("\\s*\\p{Cntrl}\\s*", " ") + describeFileError(error);

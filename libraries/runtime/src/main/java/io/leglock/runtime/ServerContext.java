@@ -21,8 +21,12 @@ import io.leglock.runtime.http.HttpSettings;
 import io.leglock.runtime.http.NodeInfo;
 import io.leglock.runtime.monitor.ClusterMonitor;
 import io.leglock.runtime.monitor.ProcessMonitor;
+import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.log.FileLog;
+import io.leglock.storage.log.LogScrubber;
+import io.leglock.storage.log.RetainedLog;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
 import io.leglock.transport.LinkFaults;
@@ -57,6 +61,9 @@ public final class ServerContext implements AutoCloseable {
   /** With more venues, each connection opens at its first message. */
   private static final int MAX_STANDBY_VENUE_COUNT = 64;
 
+  static final String ARCHIVE_DIRECTORY = "archive";
+  static final String LEDGER_DIRECTORY = "ledger";
+
   private static final Logger LOG = LoggerFactory.getLogger(ServerContext.class);
   private static final long MAX_FSYNC_DELAY_MS = 60_000;
 
@@ -68,6 +75,8 @@ public final class ServerContext implements AutoCloseable {
   public final ProcessMonitor monitor = new ProcessMonitor(metrics);
   public final DiskFaults diskFaults = new DiskFaults();
 
+  private final FileLabel clusterLabel;
+  private final LogScrubber logScrubber = new LogScrubber(metrics.getGauge("damaged_log_files"));
   private final @Nullable LinkFaults linkFaults;
   private final @Nullable TlsSettings tls;
   private final Consumer<Throwable> fatalHandler;
@@ -98,7 +107,9 @@ public final class ServerContext implements AutoCloseable {
     ClusterConfig config = configStore.getConfig();
     linkFaults = config.faultControl() ? new LinkFaults() : null;
     tls = config.usesTls() ? directory.loadNodeTls(self.name()) : null;
+    clusterLabel = FileLabel.ofCluster(config.clusterId());
     addResource(monitor).watchDiskSpace(dataPath);
+    monitor.watchQuarantines(List.of(dataPath, dataPath.resolve(ARCHIVE_DIRECTORY)));
     if (tls != null) {
       monitor.recordCertificateExpiry("process", directory.getCertificateFile(self.name()));
       monitor.recordCertificateExpiry("ca", directory.getCaFile());
@@ -134,12 +145,32 @@ public final class ServerContext implements AutoCloseable {
   /** Opens the log of the actor on {@code host}. {@link #close} closes the host, then the log. */
   public FileLog openLog(String name, ActorHost host) throws IOException {
     try {
-      FileLog log = addResource(FileLog.open(dataPath.resolve(name), host::wakeUp, diskFaults));
+      Path path = dataPath.resolve(name);
+      RetainedLog ledger =
+          name.equals(LEDGER_DIRECTORY)
+              ? new RetainedLog(path, getLabel(name), /* acceptsUnlabelled= */ false)
+              : null;
+      FileLog log =
+          addResource(
+              ledger == null
+                  ? FileLog.open(path, getLabel(name), host::wakeUp, diskFaults)
+                  : ledger.openLog(host::wakeUp, diskFaults));
+      logScrubber.addLog(log, ledger);
       monitor.watchLogSpace(name, log::hasSpaceForNewWork);
       return log;
     } finally {
       addResource(host);
     }
+  }
+
+  public ArchiveStore openArchiveStore() throws IOException {
+    return addResource(
+        ArchiveStore.open(dataPath.resolve(ARCHIVE_DIRECTORY), clusterLabel, diskFaults));
+  }
+
+  /** Returns the label of the entry {@code fileName} of this process's data directory. */
+  public FileLabel getLabel(String fileName) {
+    return clusterLabel.resolve(self.name()).resolve(fileName);
   }
 
   public ConfigService createConfigService(ActorHost socketHost, ActorHost actorHost) {
@@ -266,6 +297,7 @@ public final class ServerContext implements AutoCloseable {
 
   @Override
   public void close() {
+    logScrubber.close();
     while (!resources.isEmpty()) {
       CloseHelper.close(error -> LOG.warn("cannot close a resource", error), resources.pop());
     }

@@ -19,6 +19,7 @@ import io.leglock.runtime.config.VenueSettings;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.http.HttpServer;
+import io.leglock.runtime.monitor.LockHistory;
 import io.leglock.runtime.warmup.ClassPreloader;
 import io.leglock.storage.log.DurableLog;
 import io.leglock.storage.log.FileLog;
@@ -57,7 +58,8 @@ public final class VenueHost implements Server {
     filter = stages.filter();
     engine = stages.engine();
     context.monitor.watchOverdueLocks(
-        context.dataPath.resolve("overdue-locks.yaml"),
+        context.dataPath.resolve(LockHistory.FILE_NAME),
+        context.getLabel(LockHistory.FILE_NAME),
         engine.actor().getOverdueLocks()::drainChanges);
   }
 

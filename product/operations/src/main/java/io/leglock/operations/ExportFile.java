@@ -13,8 +13,11 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
-/** An exported file, beside a file with its SHA-256 in the format of {@code sha256sum}. */
-public record ExportFile(Path path) {
+/**
+ * An exported file, beside a file in the format of {@code sha256sum} with its SHA-256 and, in a
+ * comment, its cluster.
+ */
+public record ExportFile(Path path, String clusterId) {
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** Produces the content of an export. */
@@ -42,16 +45,28 @@ public record ExportFile(Path path) {
     } finally {
       Files.deleteIfExists(temporary);
     }
-    AtomicFiles.writeText(getChecksumPath(), readSummary().checksumLine());
+    AtomicFiles.writeText(getChecksumPath(), formatClusterLine() + readSummary().checksumLine());
   }
 
-  /** Returns the file's line count, or throws if it does not match its checksum. */
+  /** Returns the file's line count, or throws if its checksum or cluster does not match. */
   public long countVerifiedLines() throws IOException {
     Summary summary = readSummary();
-    if (!Files.readString(getChecksumPath()).equals(summary.checksumLine())) {
+    String stored = Files.readString(getChecksumPath());
+    if (!stored.startsWith(formatClusterLine())) {
+      throw new ClusterException(
+          getChecksumPath()
+              + " does not name the cluster "
+              + clusterId
+              + ": export the date again");
+    }
+    if (!stored.equals(formatClusterLine() + summary.checksumLine())) {
       throw new ClusterException(path + " does not match the checksum in " + getChecksumPath());
     }
     return summary.lineCount();
+  }
+
+  private String formatClusterLine() {
+    return "# cluster " + clusterId + "\n";
   }
 
   private Path getChecksumPath() {

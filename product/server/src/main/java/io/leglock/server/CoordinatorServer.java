@@ -58,9 +58,7 @@ final class CoordinatorServer implements Server {
     node = context.self.getIndex();
     ClusterConfig config = context.configStore.getConfig();
     initialTopology = config.toTopology();
-    ArchiveStore store =
-        context.addResource(
-            ArchiveStore.open(context.dataPath.resolve("archive"), context.diskFaults));
+    ArchiveStore store = context.openArchiveStore();
     store.reportRunCount(context.metrics.getGauge("max_index_runs"));
     List<ActorHost> hosts =
         IntStream.range(0, config.laneCount())

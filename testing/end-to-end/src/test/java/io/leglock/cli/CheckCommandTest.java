@@ -12,6 +12,7 @@ import io.leglock.operations.Provisioner;
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockTerms;
+import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.IndexedLeg;
@@ -21,6 +22,7 @@ import io.leglock.protocol.group.VenueOrder;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.log.FileLog;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -221,11 +223,9 @@ class CheckCommandTest {
 
   @Test
   void auditsLedgersOnDiskAndTheirExportAlike() throws IOException {
-    for (ProcessConfig venue : provisionCluster(false).venues()) {
-      writeLedger(
-          new ClusterDirectory(directory).getDataDirectory(venue).resolve("ledger"),
-          venue.getIndex(),
-          EntryType.EXECUTED);
+    provisionCluster(false);
+    for (StoredLedger ledger : ClusterAudit.listLedgers(new ClusterDirectory(directory))) {
+      writeLedger(ledger, EntryType.EXECUTED);
     }
 
     assertThat(runCommand("ledger export --dir $D")).as("%s", err).isZero();
@@ -264,12 +264,12 @@ class CheckCommandTest {
   @Test
   void exitsWithTwoOnATruncatedExportOrAMissingLedgerDirectory() throws IOException {
     provisionCluster(false);
-    List<Path> ledgers = ClusterAudit.listLedgers(new ClusterDirectory(directory));
-    writeLedger(ledgers.get(0), 0, EntryType.RELEASED);
+    List<StoredLedger> ledgers = ClusterAudit.listLedgers(new ClusterDirectory(directory));
+    writeLedger(ledgers.get(0), EntryType.RELEASED);
     writeInput(new Input(UNKNOWN, ""));
     assertIncomplete("--dir $D", "V01/ledger or its first segment is missing");
 
-    writeLedger(ledgers.get(1), 1, EntryType.EXECUTED);
+    writeLedger(ledgers.get(1), EntryType.EXECUTED);
     assertThat(runCommand("ledger export --dir $D")).isZero();
     writeInput(new Input(UNKNOWN, String.join("\n", out.toString().lines().limit(2).toList())));
     assertIncomplete("--ledger $D/ledger", "the ledger of V01 has 0 of its 2 exported lines");
@@ -285,10 +285,13 @@ class CheckCommandTest {
   @Test
   void auditsTheLedgerOfAReplacedDisk() throws IOException {
     provisionCluster(false);
-    List<Path> ledgers = ClusterAudit.listLedgers(new ClusterDirectory(directory));
-    writeLedger(ledgers.get(0), 0, EntryType.EXECUTED);
-    writeLedger(ledgers.get(1), 1, EntryType.EXECUTED);
-    writeLedger(directory.resolve("data/V01.replaced-ledger-1"), 1, EntryType.EXPIRED);
+    List<StoredLedger> ledgers = ClusterAudit.listLedgers(new ClusterDirectory(directory));
+    writeLedger(ledgers.get(0), EntryType.EXECUTED);
+    writeLedger(ledgers.get(1), EntryType.EXECUTED);
+    writeLedger(
+        new StoredLedger(
+            directory.resolve("data/V01.replaced-ledger-1"), ledgers.get(1).clusterId(), 1),
+        EntryType.EXPIRED);
     writeInput(new Input(COMMITTED, ""));
     assertThat(runCommand("check --dir $D --history $D/history")).isEqualTo(1);
     assertThat(err.toString()).contains("EXECUTION_WITH_RELEASE", "on replaced disk 1");
@@ -356,10 +359,11 @@ class CheckCommandTest {
         .hasSameTextualContentAs(directory.resolve("local/report.json"));
   }
 
-  private static void writeLedger(Path ledgerDirectory, int venue, EntryType finalEntry)
-      throws IOException {
+  private static void writeLedger(StoredLedger ledger, EntryType finalEntry) throws IOException {
+    int venue = ledger.venue();
     Semaphore synced = new Semaphore(0);
-    try (FileLog log = FileLog.open(ledgerDirectory, synced::release)) {
+    try (FileLog log =
+        FileLog.open(ledger.directory(), ledger.getLabel(), synced::release, new DiskFaults())) {
       LedgerWriter writer = new LedgerWriter(venue, log, () -> 20, () -> 99);
       VenueOrder order =
           new VenueOrder(

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.harness.audit.ClusterAudit;
 import io.leglock.operations.Polling;
-import io.leglock.participant.ledger.LedgerReader;
+import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LockEvent;
+import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.runtime.config.ProcessConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestInstance;
@@ -57,6 +61,14 @@ abstract class TradingFixture {
     return cluster.directory.readConfig().getProcess(name);
   }
 
+  private static void readEvents(StoredLedger ledger, Consumer<LedgerEvent> eventConsumer) {
+    try {
+      ledger.readEvents(eventConsumer);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Asserts that the venue ledgers executed each leg of {@code group} exactly once. */
   void assertExecutedOnce(Group group) {
     List<Integer> legIndexes = new ArrayList<>();
@@ -64,8 +76,8 @@ abstract class TradingFixture {
         CliCluster.TIMEOUT,
         () -> {
           legIndexes.clear();
-          for (Path ledger : ClusterAudit.listLocalLedgers(cluster.directory)) {
-            LedgerReader.read(
+          for (StoredLedger ledger : ClusterAudit.listLocalLedgers(cluster.directory)) {
+            readEvents(
                 ledger,
                 event -> {
                   if (event.event() == LockEvent.EXECUTED

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -17,6 +18,18 @@ public final class Fixtures {
 
   public static String readText(String fileName) throws IOException {
     return Files.readString(DIRECTORY.resolve(fileName));
+  }
+
+  /** Returns the bytes of {@code formatName.hex}. */
+  public static byte[] readBytes(String formatName) throws IOException {
+    byte[] bytes = new byte[0];
+    for (String line : readText(formatName + ".hex").lines().toList()) {
+      int offset = Integer.parseInt(line.substring(0, line.indexOf(' ')), 16);
+      byte[] part = HexFormat.of().parseHex(line.substring(line.indexOf(' ') + 1));
+      bytes = Arrays.copyOf(bytes, offset + part.length);
+      System.arraycopy(part, 0, bytes, offset, part.length);
+    }
+    return bytes;
   }
 
   /** Returns the fields, separated by {@code " | "}, of each line that is not a comment. */

@@ -11,7 +11,7 @@ import java.util.Map;
 /**
  * Bounds the lane's log. It starts a segment, has every shard repeat its state there, idle shards
  * too, and then deletes the earlier segments. Snapshots are spread over ticks, so that they do not
- * add up to a pause.
+ * add up to a pause. A checkpoint also replaces the segments that a scrub found damaged.
  */
 final class Checkpointer {
   private static final int MAX_SPREAD_TICKS = 32;
@@ -36,7 +36,8 @@ final class Checkpointer {
 
   void onTick(List<RaftReplica> replicas, Map<Integer, StoredShard> closedShards) {
     if (!isRunning) {
-      if (log.getSegmentBytes() - checkpointEndBytes < context.settings().checkpointBytes()) {
+      if (log.getSegmentBytes() - checkpointEndBytes < context.settings().checkpointBytes()
+          && !log.hasDamagedSegment()) {
         return;
       }
       isRunning = true;

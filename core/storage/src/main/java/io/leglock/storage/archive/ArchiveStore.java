@@ -3,14 +3,17 @@ package io.leglock.storage.archive;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.DiskFaults;
-import io.leglock.storage.disk.DurableFiles;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.LockedDirectory;
+import io.leglock.storage.disk.MarkerFile;
+import io.leglock.storage.disk.Quarantine;
 import io.leglock.storage.memory.InlineExecutor;
 import io.leglock.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -35,6 +38,7 @@ public final class ArchiveStore implements AutoCloseable {
 
   static final String GROUP_FILE_SUFFIX = ".groups";
   static final String DROP_MARKER_SUFFIX = ".dropped";
+  static final String JOINED_MARKER_SUFFIX = ".joined";
 
   final ArchiveWorker writer;
   final ArchiveWorker indexer;
@@ -43,12 +47,20 @@ public final class ArchiveStore implements AutoCloseable {
   final DiskFaults faults;
 
   private final LockedDirectory directory;
+  private final FileLabel clusterLabel;
   private final ArchiveSettings settings;
   private final Map<String, FileArchive> openArchives = new ConcurrentSkipListMap<>();
   private long idleScrubStepCount;
 
-  /** Opens or creates the store in {@code path}, which may be of any file system. */
+  /** Opens or creates a store of no cluster in {@code path}, which may be of any file system. */
   public ArchiveStore(Path path, DiskFaults faults, ArchiveSettings settings) throws IOException {
+    this(path, FileLabel.NO_CLUSTER, faults, settings);
+  }
+
+  private ArchiveStore(
+      Path path, FileLabel clusterLabel, DiskFaults faults, ArchiveSettings settings)
+      throws IOException {
+    this.clusterLabel = clusterLabel;
     this.faults = faults;
     this.settings = settings;
     directory = LockedDirectory.open(path, faults);
@@ -56,6 +68,7 @@ public final class ArchiveStore implements AutoCloseable {
     indexer = new ArchiveWorker(settings.executorFactory().apply("archive-indexer"));
     merger = new ArchiveWorker(settings.executorFactory().apply("archive-merger"));
     writer.repeatEverySecond(directory::refreshFreeSpace);
+    writer.repeatSteps(this::tryAdvanceRestores, MergeScheduler.STEP_DELAY_NS);
     merger.repeatSteps(mergeScheduler::tryAdvanceMerge, MergeScheduler.STEP_DELAY_NS);
     merger.repeatSteps(
         () -> tryAdvanceAny(archive -> archive.rebuilder::tryAdvance),
@@ -63,15 +76,12 @@ public final class ArchiveStore implements AutoCloseable {
     merger.repeatSteps(this::tryAdvanceScrub, Scrubber.STEP_DELAY_NS);
   }
 
-  /** Opens or creates the store in {@code path}. */
-  public static ArchiveStore open(Path path) throws IOException {
-    return open(path, new DiskFaults());
-  }
-
-  /** Like {@link #open(Path)}, with {@code faults} that a scenario controls. */
-  public static ArchiveStore open(Path path, DiskFaults faults) throws IOException {
+  /** Opens or creates the store in {@code path}, for the cluster of {@code clusterLabel}. */
+  public static ArchiveStore open(Path path, FileLabel clusterLabel, DiskFaults faults)
+      throws IOException {
     return new ArchiveStore(
         path,
+        clusterLabel,
         faults,
         new ArchiveSettings(ArchiveSettings.DEFAULT_BATCH_KEY_COUNT, GroupId::computeHash));
   }
@@ -110,7 +120,11 @@ public final class ArchiveStore implements AutoCloseable {
     }
     try {
       GroupFile file =
-          new GroupFile(directory, getPath(name + GROUP_FILE_SUFFIX), shard, settings.random());
+          new GroupFile(
+              directory,
+              getPath(name + GROUP_FILE_SUFFIX),
+              clusterLabel.resolve(name),
+              settings.random());
       try {
         FileArchive archive = new FileArchive(name, file, this);
         openArchives.put(name, archive);
@@ -174,6 +188,24 @@ public final class ArchiveStore implements AutoCloseable {
     }
   }
 
+  /** Quarantines a misplaced marker, which would delete a live date on every replica. */
+  List<Integer> readDroppedEpochDays(int shard) {
+    List<Integer> epochDays = new ArrayList<>();
+    try {
+      for (int epochDay : listEpochDays(shard, DROP_MARKER_SUFFIX)) {
+        MarkerFile marker = getMarker(formatPartitionName(shard, epochDay), DROP_MARKER_SUFFIX);
+        if (marker.readValue() == MarkerFile.INVALID) {
+          Quarantine.moveFile(marker.path(), marker.path() + " is no marker of " + marker.label());
+        } else {
+          epochDays.add(epochDay);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return epochDays;
+  }
+
   /** Starts deleting a partition, after the queued writes and runs. Its owner must not use it. */
   void dropPartition(int shard, int epochDay) {
     String name = formatPartitionName(shard, epochDay);
@@ -185,7 +217,10 @@ public final class ArchiveStore implements AutoCloseable {
    * The marker is durable first, so a partly deleted partition is never taken for a damaged one.
    */
   private void deletePartition(String name) throws IOException {
-    createMarker(getPath(name + DROP_MARKER_SUFFIX));
+    MarkerFile marker = getMarker(name, DROP_MARKER_SUFFIX);
+    if (!marker.exists() || marker.readValue() == MarkerFile.INVALID) {
+      marker.writeValue(0);
+    }
     FileArchive archive = openArchives.get(name);
     if (archive != null) {
       archive.discardFiles();
@@ -207,19 +242,13 @@ public final class ArchiveStore implements AutoCloseable {
     return getPath(name + ".index");
   }
 
-  Path getJoinedMarker(String name) {
-    return getPath(name + ".joined");
+  /** Only its existence counts: a misplaced one costs no more than a catch-up. */
+  MarkerFile getJoinedMarker(String name) {
+    return getMarker(name, JOINED_MARKER_SUFFIX);
   }
 
-  void createJoinedMarker(String name) throws IOException {
-    createMarker(getJoinedMarker(name));
-  }
-
-  private void createMarker(Path marker) throws IOException {
-    if (!Files.exists(marker)) {
-      DurableFiles.createPrivateFile(marker);
-      directory.syncEntries();
-    }
+  private MarkerFile getMarker(String name, String suffix) {
+    return new MarkerFile(getPath(name + suffix), clusterLabel.resolve(name));
   }
 
   private Path getPath(String fileName) {
@@ -241,6 +270,14 @@ public final class ArchiveStore implements AutoCloseable {
     synchronized (mergeScheduler) {
       openArchives.remove(name);
     }
+  }
+
+  private boolean tryAdvanceRestores() throws IOException {
+    boolean hasAdvanced = false;
+    for (FileArchive archive : openArchives.values()) {
+      hasAdvanced |= archive.file.tryAdvanceRestore();
+    }
+    return hasAdvanced;
   }
 
   private boolean tryAdvanceScrub() throws IOException {

@@ -9,7 +9,6 @@ import io.leglock.protocol.group.GroupId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -29,10 +28,10 @@ final class FileArchive implements OutcomeArchive {
 
   final Scrubber scrubber;
   final RunRebuilder rebuilder;
+  final GroupFile file;
 
   private final String name;
   private final ArchiveStore store;
-  private final GroupFile file;
   private final RunSet runs;
   private final ShardIndex index;
   private final AtomicBoolean isRepairQueued = new AtomicBoolean();
@@ -57,7 +56,7 @@ final class FileArchive implements OutcomeArchive {
     scrubber = new Scrubber(file, runs);
     rebuilder = new RunRebuilder(store, file, runs, index);
     recovered = runs.getPrefix();
-    hasJoinedMarker = Files.exists(store.getJoinedMarker(name));
+    hasJoinedMarker = store.getJoinedMarker(name).exists();
     store.mergeScheduler.addRunSet(runs);
     try {
       recoverTail();
@@ -103,7 +102,8 @@ final class FileArchive implements OutcomeArchive {
     LongArrayList offsets = index.findIdOffsets(store.computeHash(id));
     for (int candidate = 0; candidate < offsets.size(); candidate++) {
       RecordCursor cursor =
-          new RecordCursor(getAppender(), offsets.getLong(candidate), LOOKUP_BUFFER_BYTES);
+          new RecordCursor(
+              file.format, getAppender(), offsets.getLong(candidate), LOOKUP_BUFFER_BYTES);
       FinalGroup group = FinalGroup.decode(file.requirePayload(cursor));
       if (group.group().id().equals(id)) {
         return group;
@@ -171,7 +171,8 @@ final class FileArchive implements OutcomeArchive {
   }
 
   private RecordCursor openCheckpoint(long recordIndex, int bufferBytes) {
-    return new RecordCursor(getAppender(), index.findCheckpointOffset(recordIndex), bufferBytes);
+    return new RecordCursor(
+        file.format, getAppender(), index.findCheckpointOffset(recordIndex), bufferBytes);
   }
 
   @Override
@@ -190,7 +191,7 @@ final class FileArchive implements OutcomeArchive {
     RecordCursor cursor =
         appender == null
             ? file.openCursor(offset)
-            : new RecordCursor(appender, offset, RecordCursor.SCAN_BUFFER_BYTES);
+            : new RecordCursor(file.format, appender, offset, RecordCursor.SCAN_BUFFER_BYTES);
     List<Encoded<FinalGroup>> groups = new ArrayList<>();
     try {
       while (groups.size() < maxCount && cursor.getOffset() < getEndOffset()) {
@@ -219,7 +220,7 @@ final class FileArchive implements OutcomeArchive {
     Encoder records = new Encoder();
     Encoder payload = new Encoder();
     for (int next = 0; next < groups.size() && offset + records.getLength() < endOffset; next++) {
-      GroupFile.encodeRecord(groups.get(next).copyTo(payload.clear()), records);
+      file.format.encodeRecord(groups.get(next).copyTo(payload.clear()), records);
     }
     if (!isRepairQueued.getAndSet(true)) {
       store.writer.submitTask(
@@ -258,7 +259,7 @@ final class FileArchive implements OutcomeArchive {
   public void markJoined() {
     if (!hasJoinedMarker) {
       hasJoinedMarker = true;
-      store.writer.submitTask(() -> store.createJoinedMarker(name));
+      store.writer.submitTask(() -> store.getJoinedMarker(name).writeValue(0));
     }
   }
 

@@ -53,7 +53,7 @@ final class GroupAppender implements RecordCursor.ByteSource {
               + " bytes: expected at most "
               + RecordCursor.MAX_PAYLOAD_BYTES);
     }
-    GroupFile.encodeRecord(payload, chunk);
+    file.format.encodeRecord(payload, chunk);
     groupCount++;
     if (getEndOffset() - syncRequestOffset >= SYNC_INTERVAL_BYTES) {
       requestSync();

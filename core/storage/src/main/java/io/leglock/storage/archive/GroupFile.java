@@ -1,21 +1,24 @@
 package io.leglock.storage.archive;
 
 import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encoder;
 import io.leglock.storage.disk.DurableFiles;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.LockedDirectory;
 import io.leglock.storage.disk.PageCache;
+import io.leglock.storage.disk.Quarantine;
 import io.leglock.storage.log.CorruptLogException;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Random;
@@ -28,58 +31,50 @@ import org.slf4j.LoggerFactory;
 /**
  * The append-only file of one shard's groups. One thread writes it while another reads it.
  *
- * <pre>
- * header: magic "LGAR" (4) | version (4) | shard (4) | key multiplier (8) | synced length (8)
- *         | CRC32C of these (4)
- * record: payload length (varint) | payload | CRC32C of the payload (varint)
- * </pre>
- *
- * <p>The header is alone in its sector, and is rewritten after each sync. Its length is a lower
- * bound of what was synced: an invalid record below it is corruption, not a torn tail.
+ * <p>A {@link GroupHeader} precedes records in {@link RecordFormat}, and is rewritten after each
+ * sync. Its length is a lower bound of what was synced: an invalid record below it is corruption,
+ * not a torn tail.
  */
 final class GroupFile implements Closeable {
   static final int DATA_OFFSET = 512;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupFile.class);
-  private static final int MAGIC = 0x4C474152;
-  private static final int OLDEST_VERSION = 2;
-  private static final int VERSION = 3;
-  private static final int HEADER_CHECKSUM_OFFSET = 28;
-  private static final int HEADER_BYTES = HEADER_CHECKSUM_OFFSET + Integer.BYTES;
+  private static final int RESTORE_STEP_BYTES = 1 << 20;
 
+  final RecordFormat format;
+
+  private final LockedDirectory directory;
   private final Path path;
-  private final int shard;
-  private final long keyMultiplier;
-  private final FileChannel channel;
   private final NavigableSet<Long> damagedOffsets = new ConcurrentSkipListSet<>();
-  private volatile long syncedBytes;
 
-  /** Opens {@code path}, a file of {@code shard}, creating it atomically if it is absent. */
-  GroupFile(LockedDirectory directory, Path path, int shard, Random random) throws IOException {
-    this.shard = shard;
+  /** A replaced channel stays open, because another thread may be reading it. */
+  private final List<FileChannel> openChannels = new ArrayList<>();
+
+  private volatile FileChannel channel;
+  private volatile GroupHeader header;
+  private @Nullable Object fileKey;
+
+  /** The copy that will replace a deleted or replaced file, or null. */
+  private @Nullable FileChannel restoredCopy;
+
+  /**
+   * Opens {@code path}. If it is absent or lacks {@code label}, atomically creates an empty one.
+   */
+  GroupFile(LockedDirectory directory, Path path, FileLabel label, Random random)
+      throws IOException {
+    this.directory = directory;
     this.path = path;
-    if (!Files.exists(path)) {
-      Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
-      Files.deleteIfExists(temporary);
-      Files.write(
-          DurableFiles.createPrivateFile(temporary),
-          encodeHeader(random.nextLong() | 1, DATA_OFFSET),
-          StandardOpenOption.CREATE,
-          StandardOpenOption.SYNC);
-      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+    format = RecordFormat.of(label);
+    Files.deleteIfExists(DurableFiles.getTemporaryPath(path));
+    GroupHeader stored = Files.exists(path) ? recoverHeader(label, random) : null;
+    header = stored != null ? stored : GroupHeader.of(label, random.nextLong() | 1, DATA_OFFSET);
+    if (stored == null) {
+      DurableFiles.replacePrivateFile(path, header.encode());
+    } else {
+      directory.syncEntries();
     }
-    directory.syncEntries();
-    ByteBuffer header = readHeader();
-    // Without a header all bytes count as synced, so that none is truncated as a torn tail.
-    keyMultiplier = header == null ? random.nextLong() | 1 : header.getLong();
-    syncedBytes = header == null ? Math.max(DATA_OFFSET, Files.size(path)) : header.getLong();
-    channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
-  }
-
-  static void encodeRecord(Encoder payload, Encoder out) {
-    int length = payload.getLength();
-    out.writeInt(length).writeRaw(payload.getBuffer(), 0, length);
-    out.writeLong(computeChecksum(payload.getBuffer(), 0, length));
+    fileKey = readFileKey();
+    channel = openChannel(path);
   }
 
   static long computeChecksum(byte[] bytes, int offset, int length) {
@@ -89,11 +84,11 @@ final class GroupFile implements Closeable {
   }
 
   long getKeyMultiplier() {
-    return keyMultiplier;
+    return header.keyMultiplier();
   }
 
   long getSyncedBytes() {
-    return syncedBytes;
+    return header.syncedBytes();
   }
 
   long getLength() throws IOException {
@@ -110,18 +105,19 @@ final class GroupFile implements Closeable {
 
   /** Rewrites the recovered bytes before {@code endOffset} that are not known to be synced. */
   void rewriteTail(long endOffset) throws IOException {
-    PageCache.rewriteRange(path, syncedBytes, endOffset);
+    PageCache.rewriteRange(path, getSyncedBytes(), endOffset);
   }
 
   /** Syncs the first {@code byteCount} bytes, and drops any others. */
-  void syncPrefix(long byteCount) throws IOException {
+  synchronized void syncPrefix(long byteCount) throws IOException {
     channel.truncate(byteCount).force(false);
-    writeBytes(0, encodeHeader(keyMultiplier, byteCount));
-    syncedBytes = byteCount;
+    GroupHeader synced = header.withSyncedBytes(byteCount);
+    writeBytes(0, synced.encode());
+    header = synced;
   }
 
   RecordCursor openCursor(long offset) {
-    return new RecordCursor(this::readBytes, offset, RecordCursor.SCAN_BUFFER_BYTES);
+    return new RecordCursor(format, this::readBytes, offset, RecordCursor.SCAN_BUFFER_BYTES);
   }
 
   /** Reads a record that must exist. If it is invalid, records the damage and returns null. */
@@ -161,7 +157,7 @@ final class GroupFile implements Closeable {
     writeBytes(offset, records);
     channel.force(false);
     long endOffset = offset + records.length;
-    if (endOffset < syncedBytes && openCursor(endOffset).readPayload() == null) {
+    if (endOffset < getSyncedBytes() && openCursor(endOffset).readPayload() == null) {
       damagedOffsets.add(endOffset);
     } else {
       LOGGER.info("{} is repaired up to offset {}", path, endOffset);
@@ -169,44 +165,91 @@ final class GroupFile implements Closeable {
     damagedOffsets.subSet(offset, endOffset).clear();
   }
 
-  @Override
-  public void close() throws IOException {
-    channel.close();
+  /**
+   * Rewrites an overwritten header. If the path no longer leads to the open file, whose content is
+   * still intact, copies one more part of it back. The writer thread calls it.
+   *
+   * @return whether there is more to copy
+   */
+  synchronized boolean tryAdvanceRestore() throws IOException {
+    if (!channel.isOpen()) {
+      return false;
+    }
+    if (!header.equals(GroupHeader.read(channel))) {
+      LOGGER.warn("{} has a damaged header; rewriting it", path);
+      writeBytes(0, header.encode());
+    }
+    if (restoredCopy == null) {
+      if (Objects.equals(fileKey, readFileKey())) {
+        return false;
+      }
+      Quarantine.moveFile(path, path + " was deleted or replaced while it was open");
+      restoredCopy = openChannel(DurableFiles.getTemporaryPath(path));
+    }
+    return directory.hasSpaceFor(0) && copyNextPart(restoredCopy);
   }
 
-  /** Returns the verified header, positioned at the key multiplier, or null if it is damaged. */
-  private @Nullable ByteBuffer readHeader() throws IOException {
-    byte[] header = new byte[HEADER_BYTES];
-    try (InputStream in = Files.newInputStream(path)) {
-      in.readNBytes(header, 0, HEADER_BYTES);
+  @Override
+  public synchronized void close() throws IOException {
+    for (FileChannel open : openChannels) {
+      open.close();
     }
-    ByteBuffer view = ByteBuffer.wrap(header);
-    if (view.getInt() != MAGIC
-        || view.getInt(HEADER_CHECKSUM_OFFSET)
-            != (int) computeChecksum(header, 0, HEADER_CHECKSUM_OFFSET)) {
-      LOGGER.warn("{} has a damaged header; rebuilding it and the index", path);
+  }
+
+  private boolean copyNextPart(FileChannel copy) throws IOException {
+    byte[] bytes = new byte[RESTORE_STEP_BYTES];
+    int byteCount = readBytes(copy.size(), bytes);
+    FileAccess.writeBytes(copy, copy.size(), ByteBuffer.wrap(bytes, 0, byteCount));
+    copy.force(false);
+    if (byteCount < bytes.length) {
+      DurableFiles.replaceFile(DurableFiles.getTemporaryPath(path), path);
+      fileKey = readFileKey();
+      channel = copy;
+      restoredCopy = null;
+      LOGGER.info("{} is restored from the open file", path);
+    }
+    return true;
+  }
+
+  private FileChannel openChannel(Path file) throws IOException {
+    FileChannel opened =
+        DurableFiles.openPrivateFile(
+            file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    openChannels.add(opened);
+    return opened;
+  }
+
+  private @Nullable Object readFileKey() throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException e) {
       return null;
     }
-    int version = view.getInt();
-    int storedShard = view.getInt();
-    if (version < OLDEST_VERSION || version > VERSION || storedShard != shard) {
-      throw new IOException(
-          "%s has format version %d and shard %d: expected %d to %d and %d"
-              .formatted(path, version, storedShard, OLDEST_VERSION, VERSION, shard));
-    }
-    return view;
   }
 
-  private byte[] encodeHeader(long multiplier, long syncedBytes) {
-    byte[] header = new byte[DATA_OFFSET];
-    ByteBuffer view =
-        ByteBuffer.wrap(header)
-            .putInt(MAGIC)
-            .putInt(VERSION)
-            .putInt(shard)
-            .putLong(multiplier)
-            .putLong(syncedBytes);
-    view.putInt((int) computeChecksum(header, 0, HEADER_CHECKSUM_OFFSET));
-    return header;
+  /** Returns the stored or rebuilt header. Quarantines a file without {@code label}, for null. */
+  private @Nullable GroupHeader recoverHeader(FileLabel label, Random random) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      GroupHeader stored = GroupHeader.read(file);
+      if (stored != null) {
+        stored.requireKnownVersion(path);
+        if (stored.hasLabel(label)) {
+          return stored;
+        }
+      } else {
+        // All up to the last valid record counts as synced, so that none is truncated.
+        RecordCursor cursor = RecordCursor.openFile(format, file);
+        long endOffset = DATA_OFFSET;
+        while (cursor.findPayload() != null) {
+          endOffset = cursor.getOffset();
+        }
+        if (endOffset > DATA_OFFSET) {
+          LOGGER.warn("{} has a damaged header; rebuilding it and the index", path);
+          return GroupHeader.of(label, random.nextLong() | 1, endOffset);
+        }
+      }
+    }
+    Quarantine.moveFile(path, path + " is not the group file of " + label);
+    return null;
   }
 }

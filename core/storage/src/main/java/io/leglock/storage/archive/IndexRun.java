@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -125,6 +126,13 @@ final class IndexRun implements Closeable {
   /** Returns whether a read has thrown {@link CorruptLogException}. */
   boolean isDamaged() {
     return isDamaged;
+  }
+
+  /** A deleted run stays readable, but a merge and a restart need its file. */
+  void verifyPath() {
+    if (!Files.exists(path)) {
+      throw recordDamage(0, "the file is missing");
+    }
   }
 
   /** Reads the filter lines and the entries of {@code bucket}. */

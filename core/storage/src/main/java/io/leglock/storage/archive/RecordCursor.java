@@ -3,6 +3,7 @@ package io.leglock.storage.archive;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive records of a {@link GroupFile} through a buffer. */
@@ -18,16 +19,26 @@ final class RecordCursor {
   /** The varints of a length and a checksum. */
   private static final int MAX_FRAMING_BYTES = 10;
 
+  private final RecordFormat format;
   private final ByteSource source;
   private byte[] buffer;
   private long bufferOffset;
   private Decoder in = new Decoder(new byte[0]);
   private long offset;
 
-  RecordCursor(ByteSource source, long offset, int bufferBytes) {
+  RecordCursor(RecordFormat format, ByteSource source, long offset, int bufferBytes) {
+    this.format = format;
     this.source = source;
     this.offset = offset;
     buffer = new byte[bufferBytes];
+  }
+
+  static RecordCursor openFile(RecordFormat format, FileChannel file) {
+    return new RecordCursor(
+        format,
+        (offset, bytes) -> FileAccess.readBytes(file, offset, bytes),
+        GroupFile.DATA_OFFSET,
+        SCAN_BUFFER_BYTES);
   }
 
   /** Returns the file offset of the next record. */
@@ -53,6 +64,27 @@ final class RecordCursor {
     return payload;
   }
 
+  /**
+   * Like {@link #readPayload}, but searches past invalid bytes for a record of up to 32 KiB. The
+   * buffer must have at least {@link #SCAN_BUFFER_BYTES}.
+   */
+  @Nullable Decoder findPayload() throws IOException {
+    Decoder payload = readPayload();
+    for (boolean hasMoreBytes = true; payload == null && hasMoreBytes; ) {
+      bufferOffset = offset;
+      int byteCount = source.readBytes(offset, buffer);
+      hasMoreBytes = byteCount == buffer.length;
+      int scanBytes = hasMoreBytes ? byteCount / 2 : byteCount;
+      offset += scanBytes;
+      for (int start = 0; start < scanBytes && payload == null; start++) {
+        in = new Decoder(buffer, start, Math.min(byteCount - start, SCAN_BUFFER_BYTES / 2));
+        payload = parseRecord();
+      }
+      in = new Decoder(buffer, 0, 0);
+    }
+    return payload;
+  }
+
   /** Returns whether the full buffer may hold only the start of a valid record. */
   private boolean mayExceedBuffer() {
     try {
@@ -68,7 +100,7 @@ final class RecordCursor {
     try {
       int length = in.readInt();
       int start = in.skipBytes(length);
-      if (length == 0 || in.readLong() != GroupFile.computeChecksum(buffer, start, length)) {
+      if (length == 0 || in.readLong() != format.computeChecksum(buffer, start, length)) {
         return null;
       }
       offset = bufferOffset + in.skipBytes(0);

@@ -65,6 +65,7 @@ final class Scrubber {
     }
     int endBucket = Math.min(run.getBucketCount(), bucket + STEP_BUCKET_COUNT);
     try {
+      run.verifyPath();
       while (bucket < endBucket) {
         run.verifyBucket(bucket++);
       }

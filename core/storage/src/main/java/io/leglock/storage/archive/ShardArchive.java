@@ -49,7 +49,7 @@ public final class ShardArchive {
     this.decorator = decorator;
     undatedPartition = getOrCreatePartition(TradeDates.NONE);
     currentPartition = undatedPartition;
-    store.listEpochDays(shard, ArchiveStore.DROP_MARKER_SUFFIX).forEach(this::dropPartition);
+    store.readDroppedEpochDays(shard).forEach(this::dropPartition);
     for (int epochDay : store.listEpochDays(shard, ArchiveStore.GROUP_FILE_SUFFIX)) {
       if (!isDropped(epochDay)) {
         getOrCreatePartition(epochDay);

@@ -5,10 +5,21 @@ public final class CorruptLogException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final String file;
+  private final boolean isMisplaced;
 
   public CorruptLogException(String file, long offset, String problem) {
-    super(file + " is corrupt at offset " + offset + ": " + problem);
+    this(file, "is corrupt at offset " + offset + ": " + problem, /* isMisplaced= */ false);
+  }
+
+  CorruptLogException(String file, String problem, boolean isMisplaced) {
+    super(file + " " + problem);
     this.file = file;
+    this.isMisplaced = isMisplaced;
+  }
+
+  /** Returns whether the file is intact, but does not have the expected label. */
+  public boolean isMisplaced() {
+    return isMisplaced;
   }
 
   public String getFile() {

@@ -40,6 +40,9 @@ public interface DurableLog extends AutoCloseable {
   /** Deletes the segments before {@code segment}, once all records appended so far are durable. */
   void deleteSegmentsBefore(long segment);
 
+  /** Returns whether a scrub found damage in a segment that {@link #listSegments} returns. */
+  boolean hasDamagedSegment();
+
   /** Returns false when the free disk space is needed to finish the work that is already open. */
   boolean hasSpaceForNewWork();
 

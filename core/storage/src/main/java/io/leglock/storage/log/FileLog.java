@@ -1,6 +1,7 @@
 package io.leglock.storage.log;
 
 import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.LockedDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,20 +50,16 @@ public final class FileLog extends SegmentedLog {
    * Opens or creates the log in {@code path}, and truncates a torn tail.
    *
    * @param wakeUp runs on the writer thread after each sync, and after a failure
-   * @throws CorruptLogException if the last segment is damaged. {@link #readSegment} throws it for
-   *     the other segments.
+   * @throws CorruptLogException if the last segment is damaged or lacks {@code label}. {@link
+   *     #readSegment} throws it for the other segments.
    */
-  public static FileLog open(Path path, Runnable wakeUp) throws IOException {
-    return open(path, wakeUp, new DiskFaults());
-  }
-
-  /** Like {@link #open(Path, Runnable)}, with {@code faults} that a scenario controls. */
-  public static FileLog open(Path path, Runnable wakeUp, DiskFaults faults) throws IOException {
+  public static FileLog open(Path path, FileLabel label, Runnable wakeUp, DiskFaults faults)
+      throws IOException {
     LockedDirectory directory = LockedDirectory.open(path, faults);
     try {
       FileLog log =
           new FileLog(
-              directory, new FileSegmentSink(directory, faults, WRITE_BUFFER_BYTES), wakeUp);
+              directory, new FileSegmentSink(directory, label, faults, WRITE_BUFFER_BYTES), wakeUp);
       log.writerThread.start();
       return log;
     } catch (IOException | RuntimeException e) {
@@ -101,6 +98,15 @@ public final class FileLog extends SegmentedLog {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  SegmentDirectory getSegmentDirectory() {
+    return sink.segments;
+  }
+
+  /** Waits for the write in progress. */
+  synchronized SegmentWriter.SyncedRange readSyncedRange() {
+    return getWriter().getSyncedRange();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.leglock.storage.log;
 
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.DurableFiles;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.LockedDirectory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 
 /**
  * Writes segment files. One deleted segment is kept as the spare file from which the next segment
@@ -24,11 +26,11 @@ final class FileSegmentSink implements Closeable {
   private final Path spareFile;
   private final BlockAppender appender;
 
-  FileSegmentSink(LockedDirectory directory, DiskFaults faults, int bufferBytes)
+  FileSegmentSink(LockedDirectory directory, FileLabel label, DiskFaults faults, int bufferBytes)
       throws IOException {
     this.directory = directory;
     this.faults = faults;
-    segments = new SegmentDirectory(directory.getPath());
+    segments = new SegmentDirectory(directory.getPath(), label);
     spareFile = directory.getPath().resolve("spare");
     appender = new BlockAppender(directory.getBlockBytes(), bufferBytes);
     // After a partial restore, the spare file could hold frames of a segment number yet to come.
@@ -67,7 +69,14 @@ final class FileSegmentSink implements Closeable {
   }
 
   void deleteSegment(long segment) throws IOException {
-    Files.move(segments.getPath(segment), spareFile, StandardCopyOption.ATOMIC_MOVE);
+    Path file = segments.getPath(segment);
+    // A misplaced file is not recycled: it could hold frames of a segment number yet to come.
+    if (Files.exists(file)
+        && Arrays.equals(segments.readHeader(segment), segments.encodeHeader(segment))) {
+      Files.move(file, spareFile, StandardCopyOption.ATOMIC_MOVE);
+    } else {
+      Files.deleteIfExists(file);
+    }
     directory.syncEntries();
   }
 

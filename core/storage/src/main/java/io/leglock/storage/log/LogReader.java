@@ -1,6 +1,7 @@
 package io.leglock.storage.log;
 
 import io.leglock.protocol.codec.Decoder;
+import io.leglock.storage.disk.FileLabel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -18,19 +19,18 @@ import java.util.function.Consumer;
 public final class LogReader {
   private final SegmentDirectory source;
 
-  public LogReader(Path directory) {
-    this(new SegmentDirectory(directory));
+  public LogReader(Path directory, FileLabel label) {
+    this(new SegmentDirectory(directory, label));
   }
 
   LogReader(SegmentDirectory source) {
     this.source = source;
   }
 
-  /** Reads every record of the log in {@code directory}, in order. */
-  public static void readRecords(Path directory, Consumer<Decoder> recordConsumer) {
-    LogReader reader = new LogReader(directory);
-    for (long segment : reader.listSegments()) {
-      reader.readSegment(segment, recordConsumer);
+  /** Reads every record of the log, in order. */
+  public void readRecords(Consumer<Decoder> recordConsumer) {
+    for (long segment : listSegments()) {
+      readSegment(segment, recordConsumer);
     }
   }
 
@@ -41,7 +41,7 @@ public final class LogReader {
       for (int index = 1; index < segments.size(); index++) {
         long expected = segments.get(index - 1) + 1;
         if (segments.get(index) != expected) {
-          throw new CorruptLogException(source.getFileName(expected), 0, "the file is missing");
+          throw source.createMissingError(expected);
         }
       }
       return segments;
@@ -52,7 +52,7 @@ public final class LogReader {
 
   public void readSegment(long segment, Consumer<Decoder> recordConsumer) {
     try {
-      boolean isLastSegment = !source.listSegments().contains(segment + 1);
+      boolean isLastSegment = source.listSegments().stream().allMatch(other -> other <= segment);
       new SegmentReader(source, segment, recordConsumer).readSegment(isLastSegment);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -2,6 +2,7 @@ package io.leglock.storage.log;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.LockedDirectory;
 import io.leglock.storage.memory.MemoryDisk;
 import java.io.IOException;
@@ -114,7 +115,8 @@ public final class MemoryLog extends SegmentedLog {
 
   private static FileSegmentSink openSink(Path path, DiskFaults faults) {
     try {
-      return new FileSegmentSink(LockedDirectory.open(path, faults), faults, WRITE_BUFFER_BYTES);
+      return new FileSegmentSink(
+          LockedDirectory.open(path, faults), FileLabel.NO_CLUSTER, faults, WRITE_BUFFER_BYTES);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,22 +1,61 @@
 package io.leglock.storage.log;
 
+import io.leglock.storage.disk.DurableFiles;
+import io.leglock.storage.disk.FileLabel;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
-/** Names and reads the segment files in {@code directory}. */
-record SegmentDirectory(Path directory) {
+/**
+ * Names and reads the segment files in {@code directory}.
+ *
+ * @param acceptsUnlabelled whether segments of format version 1 count as having {@code label}
+ */
+record SegmentDirectory(Path directory, FileLabel label, boolean acceptsUnlabelled) {
   private static final int DIGIT_COUNT = 12;
   private static final Pattern FILE_NAME = Pattern.compile("[0-9]{" + DIGIT_COUNT + "}\\.log");
   private static final int READ_BUFFER_BYTES = 64 << 10;
+
+  SegmentDirectory(Path directory, FileLabel label) {
+    this(directory, label, /* acceptsUnlabelled= */ false);
+  }
+
+  byte[] encodeHeader(long segment) {
+    return SegmentFormat.encodeHeader(label, segment);
+  }
+
+  byte[] readHeader(long segment) throws IOException {
+    try (InputStream in = Files.newInputStream(getPath(segment))) {
+      return in.readNBytes(SegmentFormat.HEADER_BYTES);
+    }
+  }
+
+  boolean isUnlabelled(long segment) throws IOException {
+    return Arrays.equals(readHeader(segment), SegmentFormat.encodeUnlabelledHeader(segment));
+  }
+
+  void validateHeader(long segment) throws IOException {
+    try {
+      if (!acceptsUnlabelled || !isUnlabelled(segment)) {
+        SegmentFormat.validateHeader(readHeader(segment), label, segment, getFileName(segment));
+      }
+    } catch (NoSuchFileException e) {
+      throw createMissingError(segment);
+    }
+  }
+
+  CorruptLogException createMissingError(long segment) {
+    return new CorruptLogException(getFileName(segment), "is missing", /* isMisplaced= */ false);
+  }
 
   Path getPath(long segment) {
     return directory.resolve(String.format(Locale.ROOT, "%0" + DIGIT_COUNT + "d.log", segment));
@@ -24,14 +63,12 @@ record SegmentDirectory(Path directory) {
 
   /** Returns the segment numbers in ascending order. */
   List<Long> listSegments() throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .filter(FILE_NAME.asMatchPredicate())
-          .map(name -> Long.parseLong(name.substring(0, DIGIT_COUNT)))
-          .sorted()
-          .toList();
-    }
+    return DurableFiles.listEntries(directory).stream()
+        .map(file -> file.getFileName().toString())
+        .filter(FILE_NAME.asMatchPredicate())
+        .map(name -> Long.parseLong(name.substring(0, DIGIT_COUNT)))
+        .sorted()
+        .toList();
   }
 
   InputStream openSegment(long segment, long offset) throws IOException {

@@ -1,6 +1,7 @@
 package io.leglock.storage.log;
 
 import io.leglock.protocol.codec.Decoder;
+import io.leglock.storage.disk.FileLabel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -12,7 +13,7 @@ import java.util.zip.CRC32C;
  * The bytes of a segment: a header, then one frame for each sync. Integers are little-endian.
  *
  * <pre>
- * header: magic "LGLK" (4) | version (4) | segment number (8) | CRC32C of these (4)
+ * header: magic "LGLK" (4) | version (4) | label hash + segment number (8) | CRC32C of these (4)
  * frame:  marker (8) | CRC32C of the rest (4) | end flag (1 bit), payload length (31 bits) | payload
  * </pre>
  *
@@ -25,7 +26,8 @@ final class SegmentFormat {
   static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
   private static final int MAGIC = 0x4B4C474C;
-  private static final int VERSION = 1;
+  private static final int UNLABELLED_VERSION = 1;
+  private static final int VERSION = 2;
   private static final int VERSION_OFFSET = 4;
   private static final int HEADER_CHECKSUM_OFFSET = 16;
   private static final int FRAME_CHECKSUM_OFFSET = 8;
@@ -35,26 +37,44 @@ final class SegmentFormat {
 
   private SegmentFormat() {}
 
-  static byte[] encodeHeader(long segment) {
-    byte[] header = new byte[HEADER_BYTES];
-    ByteBuffer view = wrapBytes(header).putInt(MAGIC).putInt(VERSION).putLong(segment);
-    view.putInt(computeChecksum(header, 0, HEADER_CHECKSUM_OFFSET));
-    return header;
+  static byte[] encodeHeader(FileLabel label, long segment) {
+    return encodeFields(VERSION, label.computeHash() + segment);
   }
 
-  /** Another version is not reported as corruption, because the owner discards a corrupt log. */
-  static void validateHeader(byte[] header, long segment, String file) throws IOException {
-    if (Arrays.equals(header, encodeHeader(segment))) {
+  /** Returns the header of format version 1, whose frames are those of the current version. */
+  static byte[] encodeUnlabelledHeader(long segment) {
+    return encodeFields(UNLABELLED_VERSION, segment);
+  }
+
+  /** A later version is not reported as corruption, because the owner discards a corrupt log. */
+  static void validateHeader(byte[] header, FileLabel label, long segment, String file)
+      throws IOException {
+    if (Arrays.equals(header, encodeHeader(label, segment))) {
       return;
     }
     ByteBuffer view = wrapBytes(header);
-    if (header.length == HEADER_BYTES
-        && view.getInt(HEADER_CHECKSUM_OFFSET) == computeChecksum(header, 0, HEADER_CHECKSUM_OFFSET)
-        && view.getInt(VERSION_OFFSET) != VERSION) {
-      throw new IOException(
-          file + " has format version " + view.getInt(VERSION_OFFSET) + ": expected " + VERSION);
+    if (header.length != HEADER_BYTES
+        || view.getInt(HEADER_CHECKSUM_OFFSET)
+            != computeChecksum(header, 0, HEADER_CHECKSUM_OFFSET)) {
+      throw new CorruptLogException(file, 0, "the segment header is invalid");
     }
-    throw new CorruptLogException(file, 0, "the segment header is invalid");
+    int version = view.getInt(VERSION_OFFSET);
+    if (version != VERSION && version != UNLABELLED_VERSION) {
+      throw new IOException(file + " has format version " + version + ": expected " + VERSION);
+    }
+    String problem =
+        version == VERSION
+            ? "belongs to another cluster, process or position"
+            : "is of an earlier release, and is not beside that release's identity file";
+    throw new CorruptLogException(
+        file, problem + ": expected segment " + segment + " of " + label, /* isMisplaced= */ true);
+  }
+
+  private static byte[] encodeFields(int version, long identifier) {
+    byte[] header = new byte[HEADER_BYTES];
+    ByteBuffer view = wrapBytes(header).putInt(MAGIC).putInt(version).putLong(identifier);
+    view.putInt(computeChecksum(header, 0, HEADER_CHECKSUM_OFFSET));
+    return header;
   }
 
   /** Fills in the first {@link #FRAME_HEADER_BYTES} of {@code frame}, ahead of its payload. */

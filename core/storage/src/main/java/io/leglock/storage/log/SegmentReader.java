@@ -39,9 +39,7 @@ final class SegmentReader {
 
   Extent readSegment(boolean isLastSegment) throws IOException {
     String file = source.getFileName(segment);
-    try (InputStream in = source.openSegment(segment, 0)) {
-      SegmentFormat.validateHeader(in.readNBytes(SegmentFormat.HEADER_BYTES), segment, file);
-    }
+    source.validateHeader(segment);
     readFrames();
     long invalidOffset = offset;
     if (!isEnded && !isLastSegment) {
@@ -55,6 +53,16 @@ final class SegmentReader {
       }
     }
     return new Extent(offset, isEnded);
+  }
+
+  /** Requires valid frames up to {@code syncedBytes}, or up to the end frame if that is earlier. */
+  void verifyPrefix(long syncedBytes) throws IOException {
+    source.validateHeader(segment);
+    readFrames();
+    if (!isEnded && offset < syncedBytes) {
+      throw new CorruptLogException(
+          source.getFileName(segment), offset, "a synced frame is invalid");
+    }
   }
 
   private void readFrames() throws IOException {

@@ -2,10 +2,9 @@ package io.leglock.storage.log;
 
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.storage.disk.DurableFiles;
+import io.leglock.storage.disk.FileLabel;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 
 /** Replaces the records of a segment that its log has ended, also while the log's owner runs. */
 public final class SegmentRewriter {
@@ -13,10 +12,10 @@ public final class SegmentRewriter {
   private final long segment;
   private final Encoder content = new Encoder();
 
-  public SegmentRewriter(Path directory, long segment) {
-    this.segments = new SegmentDirectory(directory);
+  public SegmentRewriter(Path directory, FileLabel label, long segment) {
+    this.segments = new SegmentDirectory(directory, label);
     this.segment = segment;
-    content.writeRaw(SegmentFormat.encodeHeader(segment), 0, SegmentFormat.HEADER_BYTES);
+    content.writeRaw(segments.encodeHeader(segment), 0, SegmentFormat.HEADER_BYTES);
   }
 
   public void addRecord(byte[] record) {
@@ -26,17 +25,7 @@ public final class SegmentRewriter {
   /** Stores the added records. A reader or a power loss sees the old file or the new one. */
   public void replaceSegment() throws IOException {
     addFrame(startFrame(), /* isEnd= */ true);
-    Path temporary = segments.directory().resolve("rewrite.tmp");
-    DurableFiles.syncPath(
-        Files.write(DurableFiles.createPrivateFile(temporary), content.toByteArray()));
-    Files.move(temporary, segments.getPath(segment), StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.syncPath(segments.directory());
-  }
-
-  /** Deletes the segment, which must be the first. */
-  public void deleteSegment() throws IOException {
-    Files.delete(segments.getPath(segment));
-    DurableFiles.syncPath(segments.directory());
+    DurableFiles.replacePrivateFile(segments.getPath(segment), content.toByteArray());
   }
 
   private static Encoder startFrame() {

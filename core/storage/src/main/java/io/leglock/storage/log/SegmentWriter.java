@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Recovers the end of a log, then turns writes into synced frames. One thread uses it. */
 final class SegmentWriter {
+  /** The segments on disk, and the size of the frames in the last. */
+  record SyncedRange(long firstSegment, long lastSegment, long lastSegmentBytes) {}
+
   private static final byte[] BLANK_FRAME_HEADER = new byte[FRAME_HEADER_BYTES];
 
   private final FileSegmentSink sink;
@@ -34,6 +37,10 @@ final class SegmentWriter {
     if (extent.isEnded()) {
       createSegment(lastSegment + 1);
     }
+  }
+
+  SyncedRange getSyncedRange() {
+    return new SyncedRange(firstSegment, lastSegment, offset);
   }
 
   long getFirstSegment() {
@@ -84,7 +91,7 @@ final class SegmentWriter {
   }
 
   private void createSegment(long segment) throws IOException {
-    sink.createSegment(segment, SegmentFormat.encodeHeader(segment));
+    sink.createSegment(segment, sink.segments.encodeHeader(segment));
     lastSegment = segment;
     offset = SegmentFormat.HEADER_BYTES;
   }

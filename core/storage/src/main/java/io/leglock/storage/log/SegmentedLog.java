@@ -38,6 +38,7 @@ public abstract class SegmentedLog implements DurableLog {
   private long segmentBytes;
   private long appendedPosition;
   private volatile long durablePosition;
+  private volatile long lastDamagedSegment = -1;
   private volatile @Nullable IOException failure;
 
   SegmentedLog(FileSegmentSink sink) {
@@ -132,6 +133,19 @@ public abstract class SegmentedLog implements DurableLog {
   @Override
   public final boolean hasSpaceForNewWork() {
     return directory.hasSpaceFor(0) && queuedBytes.get() < BACKLOG_BYTES;
+  }
+
+  @Override
+  public final boolean hasDamagedSegment() {
+    return lastDamagedSegment >= firstSegment;
+  }
+
+  final void setLastDamagedSegment(long segment) {
+    lastDamagedSegment = segment;
+  }
+
+  final SegmentWriter getWriter() {
+    return writer;
   }
 
   /** Returns the size of the records that the next flush queues. */

@@ -3,6 +3,8 @@ package io.leglock.storage.archive;
 import com.sun.management.OperatingSystemMXBean;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.TradeDates;
+import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.FileLabel;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -20,7 +22,8 @@ final class ArchiveBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[0]);
-    try (ArchiveStore store = ArchiveStore.open(directory)) {
+    try (ArchiveStore store =
+        ArchiveStore.open(directory, FileLabel.NO_CLUSTER, new DiskFaults())) {
       measureCost(
           directory,
           Long.parseLong(arguments[1]),

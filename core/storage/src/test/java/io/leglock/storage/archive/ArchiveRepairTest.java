@@ -80,7 +80,7 @@ class ArchiveRepairTest {
   @Test
   void lookupTreatsAValidRecordOfAnotherIdAsDamage() throws IOException {
     Encoder record = new Encoder();
-    GroupFile.encodeRecord(new Encoder().write(GROUPS.get(500)), record);
+    SampleGroups.FORMAT.encodeRecord(new Encoder().write(GROUPS.get(500)), record);
     byte[] bytes = Files.readAllBytes(getGroupFile(first));
     System.arraycopy(record.getBuffer(), 0, bytes, GroupFile.DATA_OFFSET, record.getLength());
     Files.write(getGroupFile(first), bytes);

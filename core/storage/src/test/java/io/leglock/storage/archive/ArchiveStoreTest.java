@@ -138,7 +138,7 @@ class ArchiveStoreTest {
   void truncatesATornTail() throws IOException {
     storeGroups(createGroups(0, 400));
     Encoder tail = new Encoder().writeRaw(new byte[40], 0, 40);
-    GroupFile.encodeRecord(new Encoder().write(createGroup(-1)), tail);
+    SampleGroups.FORMAT.encodeRecord(new Encoder().write(createGroup(-1)), tail);
     Files.write(getGroupFile(), tail.toByteArray(), StandardOpenOption.APPEND);
     storeGroups(createGroups(400, 10));
     assertStoredContents(createGroups(0, 410));

@@ -7,6 +7,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
+import io.leglock.storage.disk.FileLabel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -16,6 +17,9 @@ import java.util.stream.LongStream;
 
 /** Committed groups shaped like the reference workload's, each a function of its sequence. */
 final class SampleGroups {
+  /** The records of shard 0 without a trade date. */
+  static final RecordFormat FORMAT = RecordFormat.of(FileLabel.NO_CLUSTER.resolve("shard-0"));
+
   private SampleGroups() {}
 
   static FinalGroup createGroup(long sequence) {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.TradeDates;
+import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.FileLabel;
+import io.leglock.storage.disk.MarkerFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +31,8 @@ class ShardArchiveTest {
     for (int day = 0; day < 10; day++) {
       LocalDate date = FIRST_DATE.plusDays(day);
       LocalDate expiredDate = date.minusDays(RETAINED_DAY_COUNT);
-      try (ArchiveStore store = ArchiveStore.open(directory)) {
+      try (ArchiveStore store =
+          ArchiveStore.open(directory, FileLabel.NO_CLUSTER, new DiskFaults())) {
         ShardArchive archive = store.openArchive(0);
         appendGroups(archive, date);
         archive.dropPartition(TradeDates.toEpochDay(expiredDate));
@@ -48,7 +52,8 @@ class ShardArchiveTest {
 
   @Test
   void movesTheIndexOfAnIdleDateToTheDisk() throws IOException {
-    try (ArchiveStore store = ArchiveStore.open(directory)) {
+    try (ArchiveStore store =
+        ArchiveStore.open(directory, FileLabel.NO_CLUSTER, new DiskFaults())) {
       ShardArchive archive = store.openArchive(0);
       appendGroups(archive, FIRST_DATE);
       archive.flush();
@@ -61,12 +66,17 @@ class ShardArchiveTest {
 
   @Test
   void finishesADropThatACrashInterrupted() throws IOException {
-    try (ArchiveStore store = ArchiveStore.open(directory)) {
+    try (ArchiveStore store =
+        ArchiveStore.open(directory, FileLabel.NO_CLUSTER, new DiskFaults())) {
       appendGroups(store.openArchive(0), FIRST_DATE);
     }
-    Files.createFile(directory.resolve("shard-0.2027-01-04.dropped"));
+    new MarkerFile(
+            directory.resolve("shard-0.2027-01-04.dropped"),
+            FileLabel.NO_CLUSTER.resolve("shard-0.2027-01-04"))
+        .writeValue(0);
 
-    try (ArchiveStore store = ArchiveStore.open(directory)) {
+    try (ArchiveStore store =
+        ArchiveStore.open(directory, FileLabel.NO_CLUSTER, new DiskFaults())) {
       assertThat(store.openArchive(0).getSize()).isZero();
     }
     assertThat(directory.resolve("shard-0.2027-01-04.groups")).doesNotExist();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.FileLabel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -16,7 +17,8 @@ class CallerSyncTest {
   @Test
   void leavesALargeWriteToTheWriterThread(@TempDir Path directory) throws Exception {
     Semaphore wakeUps = new Semaphore(0);
-    try (FileLog log = FileLog.open(directory, wakeUps::release)) {
+    try (FileLog log =
+        FileLog.open(directory, FileLabel.NO_CLUSTER, wakeUps::release, new DiskFaults())) {
       synchronized (log) {
         LongSupplier callerSync = log.enableCallerSync(0);
         log.append(out -> out.writeRaw(new byte[100_000], 0, 100_000));
@@ -32,7 +34,7 @@ class CallerSyncTest {
   @Test
   void reportsAFailedWrite(@TempDir Path directory) throws Exception {
     DiskFaults faults = new DiskFaults();
-    try (FileLog log = FileLog.open(directory, () -> {}, faults)) {
+    try (FileLog log = FileLog.open(directory, FileLabel.NO_CLUSTER, () -> {}, faults)) {
       LongSupplier callerSync = log.enableCallerSync(0);
       faults.setWriteFailing(true);
       log.append(out -> out.writeInt(1));
@@ -46,7 +48,7 @@ class CallerSyncTest {
   void leavesSyncsToTheWriterThreadAfterASlowOne(@TempDir Path directory) throws Exception {
     DiskFaults faults = new DiskFaults();
     Semaphore wakeUps = new Semaphore(0);
-    try (FileLog log = FileLog.open(directory, wakeUps::release, faults)) {
+    try (FileLog log = FileLog.open(directory, FileLabel.NO_CLUSTER, wakeUps::release, faults)) {
       LongSupplier callerSync = log.enableCallerSync(0);
       faults.setSyncDelay(Duration.ofMillis(30));
       log.append(out -> out.writeInt(1));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.FileDamage;
+import io.leglock.storage.disk.FileLabel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -103,15 +104,15 @@ class FileLogTest {
 
   @Test
   void refusesALaterVersionWithoutReportingCorruption() throws Exception {
-    byte[] header = SegmentFormat.encodeHeader(0);
-    header[4] = 2;
+    byte[] header = SegmentFormat.encodeHeader(FileLabel.NO_CLUSTER, 0);
+    header[4] = 3;
     CRC32C checksum = new CRC32C();
     checksum.update(header, 0, 16);
     SegmentFormat.wrapBytes(header).putInt(16, (int) checksum.getValue());
     Files.write(getSegmentPath(0), header);
     assertThatThrownBy(this::openLog)
         .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
   }
 
   @Test
@@ -139,11 +140,11 @@ class FileLogTest {
   }
 
   private FileLog openLog() throws IOException {
-    return FileLog.open(directory, wakeUps::release, faults);
+    return FileLog.open(directory, FileLabel.NO_CLUSTER, wakeUps::release, faults);
   }
 
   private Path getSegmentPath(long segment) {
-    return new SegmentDirectory(directory).getPath(segment);
+    return new SegmentDirectory(directory, FileLabel.NO_CLUSTER).getPath(segment);
   }
 
   private void storeRecords(String... records) throws IOException, InterruptedException {
@@ -164,7 +165,7 @@ class FileLogTest {
 
   private List<String> readRecords() {
     List<String> records = new ArrayList<>();
-    LogReader.readRecords(directory, in -> records.add(in.readString()));
+    new LogReader(directory, FileLabel.NO_CLUSTER).readRecords(in -> records.add(in.readString()));
     return records;
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +83,8 @@ class MemoryLogTest {
     log.sealRecords();
     for (int bit = 0; bit < checkedBytes * Byte.SIZE; bit++) {
       MemoryDisk damaged = disk.copySynced();
-      Path file = new SegmentDirectory(damaged.getRoot().resolve("log")).getPath(0);
+      Path file =
+          new SegmentDirectory(damaged.getRoot().resolve("log"), FileLabel.NO_CLUSTER).getPath(0);
       byte[] bytes = Files.readAllBytes(file);
       bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
       Files.write(file, bytes);

@@ -2,12 +2,9 @@ package io.leglock.participant.ledger;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
-import io.leglock.storage.log.LogReader;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -22,31 +19,11 @@ public final class LedgerReader {
   private final Int2ObjectHashMap<Long2ObjectHashMap<LockTerms>> openLocksByShard =
       new Int2ObjectHashMap<>();
   private final Map<Integer, Long> nextSequenceByShard = new HashMap<>();
+  private final Map<Integer, Long> watermarkByShard = new HashMap<>();
   private final LedgerDecoder decoder = new LedgerDecoder(new EventVisitor());
 
   public LedgerReader(Consumer<LedgerEvent> eventConsumer) {
     this.eventConsumer = eventConsumer;
-  }
-
-  /**
-   * Emits the events in {@code ledgerDirectory}, except those of dropped trade dates, whether or
-   * not its venue is running.
-   */
-  public static void read(Path ledgerDirectory, Consumer<LedgerEvent> eventConsumer) {
-    LogReader.readRecords(
-        ledgerDirectory, forDirectory(ledgerDirectory, eventConsumer)::readRecord);
-  }
-
-  /** Returns a reader that skips the trade dates that {@code ledgerDirectory} has dropped. */
-  public static LedgerReader forDirectory(
-      Path ledgerDirectory, Consumer<LedgerEvent> eventConsumer) {
-    Set<Integer> droppedEpochDays = LedgerRetention.readDroppedEpochDays(ledgerDirectory);
-    return new LedgerReader(
-        event -> {
-          if (!droppedEpochDays.contains(event.order().id().epochDay())) {
-            eventConsumer.accept(event);
-          }
-        });
   }
 
   /**
@@ -61,6 +38,11 @@ public final class LedgerReader {
     return nextSequenceByShard.getOrDefault(shard, 0L);
   }
 
+  /** Returns the highest watermark of {@code shard} read so far. */
+  public long getWatermark(int shard) {
+    return watermarkByShard.getOrDefault(shard, 0L);
+  }
+
   private final class EventVisitor implements LedgerVisitor {
     @Override
     public void onVerdictWord(int shard, long firstSequence, long word) {
@@ -71,6 +53,7 @@ public final class LedgerReader {
     @Override
     public void onWatermark(int shard, long watermark, List<Long> unsettledSequences) {
       nextSequenceByShard.merge(shard, watermark, Math::max);
+      watermarkByShard.merge(shard, watermark, Math::max);
     }
 
     @Override

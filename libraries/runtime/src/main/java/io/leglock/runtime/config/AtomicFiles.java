@@ -34,6 +34,7 @@ public final class AtomicFiles {
       try {
         Files.write(temporaryFile, content);
         Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
+        DurableFiles.adoptDataOwner(temporaryFile);
         DurableFiles.syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
       } finally {

@@ -71,6 +71,16 @@ public record Diagnosis(
         Alert.Level.WARNING,
         "Less than " + MIN_FREE_DISK_PERCENT + "% of the disk is free",
         selectNames(statusesByName, Diagnosis::isDiskLow));
+    addAlert(
+        alerts,
+        Alert.Level.WARNING,
+        "A damaged, deleted or misplaced file is quarantined in a corrupt-N directory",
+        selectNames(statusesByName, status -> status.streamValues("quarantined_files").sum() > 0));
+    addAlert(
+        alerts,
+        Alert.Level.WARNING,
+        "A ledger or log has a damaged or missing file, which the process's output names",
+        selectNames(statusesByName, status -> status.streamValues("damaged_log_files").sum() > 0));
     long warningSeconds = now.plus(EXPIRY_WARNING).getEpochSecond();
     addAlert(
         alerts,

@@ -2,9 +2,12 @@ package io.leglock.runtime.monitor;
 
 import io.leglock.protocol.cluster.OverdueLock;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.storage.disk.FileLabel;
+import io.leglock.storage.disk.Quarantine;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -67,8 +70,9 @@ public final class ProcessMonitor implements AutoCloseable {
     var unused = timer.scheduleWithFixedDelay(guardedTask, 0, 1, TimeUnit.SECONDS);
   }
 
-  public void watchOverdueLocks(Path historyFile, Supplier<List<OverdueLock>> drainChanges) {
-    LockHistory history = new LockHistory(historyFile);
+  public void watchOverdueLocks(
+      Path historyFile, FileLabel label, Supplier<List<OverdueLock>> drainChanges) {
+    LockHistory history = new LockHistory(historyFile, label);
     overdueLocks = history::listEntries;
     repeatEverySecond(() -> history.recordChanges(drainChanges.get(), System.currentTimeMillis()));
   }
@@ -87,6 +91,22 @@ public final class ProcessMonitor implements AutoCloseable {
         () -> {
           metrics.getGauge("disk_free_bytes").set(directory.toFile().getUsableSpace());
           metrics.getGauge("disk_size_bytes").set(directory.toFile().getTotalSpace());
+        });
+  }
+
+  /** Counts the quarantine directories in {@code parents}, which only an operator deletes. */
+  public void watchQuarantines(List<Path> parents) {
+    repeatEverySecond(
+        () -> {
+          try {
+            int count = 0;
+            for (Path parent : parents) {
+              count += Quarantine.listDirectories(parent).size();
+            }
+            metrics.getGauge("quarantined_files").set(count);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
         });
   }
 

@@ -89,7 +89,8 @@ public final class TradeDateCommand {
     LocalDate date = target.parseDate();
     try (LeglockClient client = target.options.connectClient()) {
       TradeDateStatus status = requireFinished(fetchDates(client).getStatus(date));
-      getExportFile(outputDirectory, date).writeFiles(out -> writeOutcomes(client, status, out));
+      getExportFile(target, outputDirectory, date)
+          .writeFiles(out -> writeOutcomes(client, status, out));
       printStatus(status);
     }
   }
@@ -107,7 +108,7 @@ public final class TradeDateCommand {
           Path exportDirectory)
       throws IOException {
     LocalDate date = target.parseDate();
-    ExportFile export = getExportFile(exportDirectory, date);
+    ExportFile export = getExportFile(target, exportDirectory, date);
     long exportedCount = export.countVerifiedLines();
     try (LeglockClient client = target.options.connectClient()) {
       TradeDateList dates = fetchDates(client);
@@ -141,8 +142,10 @@ public final class TradeDateCommand {
     return ClientOptions.awaitReply(client.listTradeDates());
   }
 
-  private static ExportFile getExportFile(Path directory, LocalDate date) {
-    return new ExportFile(directory.resolve(date + ".outcomes.jsonl"));
+  private static ExportFile getExportFile(Target target, Path directory, LocalDate date) {
+    return new ExportFile(
+        directory.resolve(date + ".outcomes.jsonl"),
+        target.options.getDirectory().readConfig().clusterId());
   }
 
   private static @Nullable String findUnfinishedWork(TradeDateStatus status) {

@@ -3,10 +3,10 @@ package io.leglock.operations.recovery;
 import io.leglock.operations.ClusterException;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
-import io.leglock.participant.ledger.LedgerRetention;
+import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.group.NameFormat;
-import io.leglock.storage.log.LogReader;
-import java.nio.file.Files;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,25 +34,17 @@ public final class LedgerSet {
   void readEvents(Consumer<LedgerEvent> eventConsumer) {
     readerByVenue.clear();
     for (int venue = 0; venue < directoryByVenue.size(); venue++) {
-      Path directory = directoryByVenue.get(venue);
-      int expectedVenue = venue;
-      LedgerReader reader =
-          new LedgerReader(
-              event -> {
-                if (event.venue() != expectedVenue) {
-                  throw new ClusterException(
-                      "%s is not the ledger of %s in cluster %s"
-                          .formatted(directory, NameFormat.VENUE.format(expectedVenue), clusterId));
-                }
-                eventConsumer.accept(event);
-              });
-      readerByVenue.add(reader);
-      if (!Files.isDirectory(directory)) {
-        reportIncomplete(venue, "it is missing");
-        continue;
+      StoredLedger ledger = new StoredLedger(directoryByVenue.get(venue), clusterId, venue);
+      try {
+        StoredLedger.Scan scan = ledger.scanEvents(eventConsumer);
+        readerByVenue.add(scan.reader());
+        droppedEpochDays.addAll(ledger.readDroppedEpochDays());
+        if (scan.problem() != null) {
+          reportIncomplete(venue, scan.problem());
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
-      LogReader.readRecords(directory, reader::readRecord);
-      droppedEpochDays.addAll(LedgerRetention.readDroppedEpochDays(directory));
     }
   }
 

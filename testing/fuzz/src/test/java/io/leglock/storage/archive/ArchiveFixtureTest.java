@@ -12,17 +12,46 @@ import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.LockedDirectory;
+import io.leglock.storage.disk.MarkerFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveFixtureTest {
+  private static final FileLabel CLUSTER_LABEL = FileLabel.ofCluster("fixture");
+  private static final FileLabel LABEL = CLUSTER_LABEL.resolve("shard-9");
+
   @TempDir Path directory;
+
+  @Test
+  void upgradesAGroupFileOfVersionThree() throws IOException {
+    Path path =
+        Files.write(directory.resolve("shard-9.groups"), Fixtures.readBytes("group-file-v3"));
+    GroupId id = new GroupId(7, "basket-1");
+    int shardCount =
+        IntStream.range(10, Integer.MAX_VALUE)
+            .filter(count -> id.computeShard(count) == 9)
+            .findFirst()
+            .orElseThrow();
+    ArchiveMigration.labelFiles(directory, CLUSTER_LABEL, shardCount);
+
+    Fixtures.assertBytes("group-file", Files.readAllBytes(path));
+  }
+
+  @Test
+  void writesAMarker() throws IOException {
+    Path path = directory.resolve("shard-9.joined");
+    new MarkerFile(path, LABEL).writeValue(3);
+
+    Fixtures.assertText("marker.txt", Files.readString(path));
+  }
 
   @Test
   void writesAGroupFile() throws IOException {
@@ -34,10 +63,10 @@ class ArchiveFixtureTest {
     Encoder payload = new Encoder().write(new FinalGroup(300, group, outcome));
     ArchivedGroup.writeKeys(payload, -2, 5);
     Encoder record = new Encoder();
-    GroupFile.encodeRecord(payload, record);
+    RecordFormat.of(LABEL).encodeRecord(payload, record);
     Path path = directory.resolve("shard-9.groups");
     try (LockedDirectory locked = LockedDirectory.open(directory, new DiskFaults());
-        GroupFile file = new GroupFile(locked, path, 9, new Random(1))) {
+        GroupFile file = new GroupFile(locked, path, LABEL, new Random(1))) {
       file.writeBytes(GroupFile.DATA_OFFSET, record.toByteArray());
       file.syncPrefix(GroupFile.DATA_OFFSET + (long) record.getLength());
     }

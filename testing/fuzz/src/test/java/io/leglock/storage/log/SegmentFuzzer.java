@@ -2,6 +2,7 @@ package io.leglock.storage.log;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.memory.MemoryDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import java.util.List;
 public final class SegmentFuzzer {
   public static void fuzzerTestOneInput(FuzzedDataProvider data) throws IOException {
     ByteArrayOutputStream segment = new ByteArrayOutputStream();
-    segment.writeBytes(SegmentFormat.encodeHeader(0));
+    segment.writeBytes(SegmentFormat.encodeHeader(FileLabel.NO_CLUSTER, 0));
     List<Long> expected = new ArrayList<>();
     boolean isLastSegment = data.consumeBoolean();
     for (int remainingCount = data.consumeInt(1, 8); remainingCount > 0; remainingCount--) {
@@ -56,7 +57,8 @@ public final class SegmentFuzzer {
   }
 
   private static SegmentDirectory createSource(byte[] file) throws IOException {
-    SegmentDirectory source = new SegmentDirectory(new MemoryDisk().getRoot());
+    SegmentDirectory source =
+        new SegmentDirectory(new MemoryDisk().getRoot(), FileLabel.NO_CLUSTER);
     Files.write(source.getPath(0), file);
     return source;
   }

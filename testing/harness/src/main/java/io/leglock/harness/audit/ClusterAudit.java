@@ -6,10 +6,11 @@ import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.partition.AuditInput;
 import io.leglock.checker.partition.Resources;
 import io.leglock.checker.result.AuditResult;
-import io.leglock.participant.ledger.LedgerRetention;
+import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,29 +23,31 @@ public final class ClusterAudit {
   private ClusterAudit() {}
 
   public static AuditResult audit(
-      List<Path> ledgerDirectories,
+      List<StoredLedger> ledgers,
       Path historyDirectory,
       AuditSettings settings,
       Path temporaryDirectory)
       throws IOException {
     List<AuditInput> inputs =
         new ArrayList<>(InputFiles.openHistories(historyDirectory, List.of()));
-    inputs.addAll(openLedgers(ledgerDirectories, 0, Markets.NUMBERED));
+    inputs.addAll(openLedgers(ledgers, 0, Markets.NUMBERED));
     return Checker.audit(inputs, settings, Resources.createDefault(temporaryDirectory));
   }
 
   /**
-   * Opens each ledger and those of the disks that it replaced. Throws if one lacks its start.
-   * {@code clockOffsetMicros} is added to every time.
+   * Opens each ledger and those of the disks that it replaced. Throws if one is absent. {@code
+   * clockOffsetMicros} is added to every time.
    */
   public static List<AuditInput> openLedgers(
-      List<Path> ledgerDirectories, long clockOffsetMicros, Markets markets) throws IOException {
+      List<StoredLedger> ledgers, long clockOffsetMicros, Markets markets) throws IOException {
     List<AuditInput> inputs = new ArrayList<>();
-    for (Path current : ledgerDirectories) {
+    for (StoredLedger current : ledgers) {
       inputs.addAll(openLedger(current, 0, clockOffsetMicros, markets));
-      for (int disk = 1; Files.exists(getReplacedLedger(current, disk)); disk++) {
-        inputs.addAll(
-            openLedger(getReplacedLedger(current, disk), disk, clockOffsetMicros, markets));
+      for (int disk = 1; Files.exists(getReplacedLedger(current.directory(), disk)); disk++) {
+        StoredLedger replaced =
+            new StoredLedger(
+                getReplacedLedger(current.directory(), disk), current.clusterId(), current.venue());
+        inputs.addAll(openLedger(replaced, disk, clockOffsetMicros, markets));
       }
     }
     return inputs;
@@ -58,17 +61,15 @@ public final class ClusterAudit {
   }
 
   private static List<AuditInput> openLedger(
-      Path directory, int replacedDisk, long clockOffsetMicros, Markets markets)
+      StoredLedger ledger, int replacedDisk, long clockOffsetMicros, Markets markets)
       throws IOException {
-    List<LedgerSegment> segments =
-        Files.isDirectory(directory) ? LedgerSegment.listSegments(List.of(directory)) : List.of();
-    if (segments.isEmpty()
-        || (segments.get(0).number() != 0
-            && LedgerRetention.readDroppedEpochDays(directory).isEmpty())) {
+    if (!Files.isDirectory(ledger.directory())) {
       throw new IOException(
-          "the audit is incomplete: the ledger " + directory + " or its first segment is missing");
+          "the audit is incomplete: the ledger "
+              + ledger.directory()
+              + " or its first segment is missing");
     }
-    return segments.stream()
+    return LedgerSegment.listSegments(List.of(ledger)).stream()
         .<AuditInput>map(
             segment ->
                 partitioner ->
@@ -87,15 +88,23 @@ public final class ClusterAudit {
         .toList();
   }
 
-  /** Returns the ledger directory of every venue. */
-  public static List<Path> listLedgers(ClusterDirectory cluster) {
-    return cluster.readConfig().venues().stream()
-        .map(venue -> cluster.getDataDirectory(venue).resolve("ledger"))
+  /** Returns the ledger of every venue. */
+  public static List<StoredLedger> listLedgers(ClusterDirectory cluster) {
+    ClusterConfig config = cluster.readConfig();
+    return config.venues().stream()
+        .map(
+            venue ->
+                new StoredLedger(
+                    cluster.getDataDirectory(venue).resolve("ledger"),
+                    config.clusterId(),
+                    venue.getIndex()))
         .toList();
   }
 
-  /** Returns the ledger directories that exist on this host. */
-  public static List<Path> listLocalLedgers(ClusterDirectory cluster) {
-    return listLedgers(cluster).stream().filter(Files::isDirectory).toList();
+  /** Returns the ledgers that exist on this host. */
+  public static List<StoredLedger> listLocalLedgers(ClusterDirectory cluster) {
+    return listLedgers(cluster).stream()
+        .filter(ledger -> Files.isDirectory(ledger.directory()))
+        .toList();
   }
 }

@@ -3,6 +3,7 @@ package io.leglock.harness.audit;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.IndexedLeg;
@@ -12,7 +13,6 @@ import io.leglock.protocol.market.Markets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.HashSet;
 import java.util.List;
@@ -38,12 +38,12 @@ public final class LedgerExporter {
 
   /** A running venue can append between the two passes, so a declared size is a lower bound. */
   public static void exportLedgers(
-      List<Path> ledgerDirectories, @Nullable LocalDate tradeDate, Markets markets, Writer out)
+      List<StoredLedger> ledgers, @Nullable LocalDate tradeDate, Markets markets, Writer out)
       throws IOException {
     LedgerExporter exporter =
         new LedgerExporter(
             GroupJson.FACTORY.copy().setRootValueSeparator(null).createGenerator(out), markets);
-    List<LedgerSegment> segments = LedgerSegment.listSegments(ledgerDirectories);
+    List<LedgerSegment> segments = LedgerSegment.listSegments(ledgers);
     for (LedgerSegment segment : segments) {
       segment.readEvents(
           tradeDate,

@@ -1,12 +1,8 @@
 package io.leglock.harness.audit;
 
 import io.leglock.participant.ledger.LedgerEvent;
-import io.leglock.participant.ledger.LedgerReader;
-import io.leglock.protocol.codec.MalformedDataException;
-import io.leglock.storage.log.CorruptLogException;
-import io.leglock.storage.log.LogReader;
+import io.leglock.participant.ledger.StoredLedger;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,18 +12,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One segment of a venue's ledger. It starts with a checkpoint, so segments are read in parallel.
  */
-public record LedgerSegment(Path directory, long number) {
-  /** Returns the segments of each directory in order. */
-  public static List<LedgerSegment> listSegments(List<Path> ledgerDirectories) throws IOException {
+public record LedgerSegment(StoredLedger ledger, long number) {
+  /** Returns the segments of each ledger in order. */
+  public static List<LedgerSegment> listSegments(List<StoredLedger> ledgers) throws IOException {
     List<LedgerSegment> segments = new ArrayList<>();
-    for (Path directory : ledgerDirectories) {
-      try {
-        new LogReader(directory)
-            .listSegments()
-            .forEach(number -> segments.add(new LedgerSegment(directory, number)));
-      } catch (CorruptLogException e) {
-        throw new IOException(e.getMessage(), e);
-      }
+    for (StoredLedger ledger : ledgers) {
+      ledger.listSegments().forEach(number -> segments.add(new LedgerSegment(ledger, number)));
     }
     return segments;
   }
@@ -44,11 +34,6 @@ public record LedgerSegment(Path directory, long number) {
   }
 
   public void readEvents(Consumer<LedgerEvent> consumer) throws IOException {
-    try {
-      new LogReader(directory)
-          .readSegment(number, LedgerReader.forDirectory(directory, consumer)::readRecord);
-    } catch (CorruptLogException | MalformedDataException e) {
-      throw new IOException("segment " + number + " of " + directory + ": " + e.getMessage(), e);
-    }
+    ledger.readSegment(number, ledger.createReader(consumer));
   }
 }

@@ -13,6 +13,8 @@ import io.leglock.checker.result.AuditResult;
 import io.leglock.harness.audit.ClusterAudit;
 import io.leglock.harness.load.RunClock;
 import io.leglock.harness.scenario.Scenario;
+import io.leglock.participant.ledger.StoredLedger;
+import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import java.io.IOException;
@@ -155,9 +157,14 @@ final class RunAudit {
     if (hosts.listGenerators().contains(hosts.getName())) {
       inputs.addAll(InputFiles.openHistories(context.directory().getHistoryDirectory(), List.of()));
     }
-    List<Path> ledgers =
+    List<StoredLedger> ledgers =
         hosts.selectLocalNames(config.venues()).stream()
-            .map(name -> context.cluster().getDataDirectory(name).resolve("ledger"))
+            .map(
+                name ->
+                    new StoredLedger(
+                        context.cluster().getDataDirectory(name).resolve("ledger"),
+                        config.clusterId(),
+                        NameFormat.VENUE.parse(name)))
             .toList();
     inputs.addAll(
         ClusterAudit.openLedgers(

@@ -189,7 +189,7 @@ public final class Cluster {
             epochDay ->
                 replica
                     .findGroupFile(shard, epochDay)
-                    .filter(file -> archive.matchesFile(epochDay, DiskFiles.readFile(file)))
+                    .filter(file -> archive.matchesFile(shard, epochDay, DiskFiles.readFile(file)))
                     .isPresent());
   }
 

@@ -10,6 +10,7 @@ import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.simulation.runtime.SeededRandom;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.log.CorruptLogException;
 import io.leglock.storage.log.LogReader;
 import io.leglock.storage.log.MemoryLog;
@@ -126,7 +127,8 @@ public final class VenueProcess extends NodeProcess {
     List<LedgerEvent> events = new ArrayList<>();
     Path directory = getPath(LEDGER_DIRECTORY);
     if (Files.exists(directory)) {
-      LogReader.readRecords(directory, new LedgerReader(events::add)::readRecord);
+      new LogReader(directory, FileLabel.NO_CLUSTER)
+          .readRecords(new LedgerReader(events::add)::readRecord);
     }
     return events;
   }

@@ -4,6 +4,9 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.TradeDates;
+import io.leglock.storage.archive.ArchiveStore;
+import io.leglock.storage.archive.RecordFormat;
+import io.leglock.storage.disk.FileLabel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,7 +15,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.zip.CRC32C;
 
 /** Every group that any replica of one shard has archived, and the bytes that store them. */
 public final class ArchiveHistory {
@@ -22,15 +24,7 @@ public final class ArchiveHistory {
   private static final class Partition {
     final List<byte[]> payloads = new ArrayList<>();
     Encoder records = new Encoder();
-
-    void encodeRecord(byte[] payload) {
-      CRC32C checksum = new CRC32C();
-      checksum.update(payload);
-      records
-          .writeInt(payload.length)
-          .writeRaw(payload, 0, payload.length)
-          .writeLong(checksum.getValue());
-    }
+    int encodedCount;
   }
 
   private final Map<Integer, Partition> partitionsByEpochDay =
@@ -51,8 +45,16 @@ public final class ArchiveHistory {
   }
 
   /** Returns whether {@code groupFile} has only a prefix of a partition after its header. */
-  public boolean matchesFile(int epochDay, byte[] groupFile) {
-    Encoder records = getPartition(epochDay).records;
+  public boolean matchesFile(int shard, int epochDay, byte[] groupFile) {
+    RecordFormat format =
+        RecordFormat.of(
+            FileLabel.NO_CLUSTER.resolve(ArchiveStore.formatPartitionName(shard, epochDay)));
+    Partition partition = getPartition(epochDay);
+    Encoder records = partition.records;
+    while (partition.encodedCount < partition.payloads.size()) {
+      byte[] payload = partition.payloads.get(partition.encodedCount++);
+      format.encodeRecord(new Encoder().writeRaw(payload, 0, payload.length), records);
+    }
     int recordBytes = groupFile.length - HEADER_BYTES;
     return recordBytes >= 0
         && recordBytes <= records.getLength()
@@ -77,7 +79,6 @@ public final class ArchiveHistory {
     Partition partition = partitionsByEpochDay.computeIfAbsent(epochDay, unused -> new Partition());
     partition.payloads.add(payload);
     epochDaysByPosition.add(epochDay);
-    partition.encodeRecord(payload);
   }
 
   FinalGroup getLastGroup() {
@@ -89,7 +90,7 @@ public final class ArchiveHistory {
     Partition partition = getPartition(epochDaysByPosition.remove(getSize() - 1));
     partition.payloads.remove(partition.payloads.size() - 1);
     partition.records = new Encoder();
-    partition.payloads.forEach(partition::encodeRecord);
+    partition.encodedCount = 0;
   }
 
   private Partition getPartition(int epochDay) {

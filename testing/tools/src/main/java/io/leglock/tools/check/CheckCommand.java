@@ -3,6 +3,7 @@ package io.leglock.tools.check;
 import io.leglock.checker.Checker;
 import io.leglock.checker.model.AuditSettings;
 import io.leglock.harness.audit.ClusterAudit;
+import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +42,7 @@ public final class CheckCommand implements Callable<Integer> {
     ClusterDirectory cluster = root == null ? null : new ClusterDirectory(root);
     inputs.requireBothKinds(cluster);
     AuditSettings settings = audit.readSettings(cluster);
-    List<Path> ledgers = cluster == null ? List.of() : ClusterAudit.listLedgers(cluster);
+    List<StoredLedger> ledgers = cluster == null ? List.of() : ClusterAudit.listLedgers(cluster);
     return report.publishReport(
         settings,
         Checker.audit(

@@ -4,7 +4,7 @@ import io.leglock.checker.input.InputFiles;
 import io.leglock.checker.model.GroupKey;
 import io.leglock.checker.partition.AuditInput;
 import io.leglock.harness.audit.ClusterAudit;
-import io.leglock.participant.ledger.LedgerRetention;
+import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,10 +41,11 @@ final class InputOptions {
   }
 
   /** Returns a filter without the dates that the ledgers of {@link #openInputs} have dropped. */
-  Predicate<GroupKey> createDateFilter(List<Path> ledgerDirectories) {
+  Predicate<GroupKey> createDateFilter(List<StoredLedger> storedLedgers) throws IOException {
     Set<LocalDate> droppedDates = new HashSet<>();
-    for (Path directory : ledgers.isEmpty() ? ledgerDirectories : List.<Path>of()) {
-      LedgerRetention.readDroppedEpochDays(directory)
+    for (StoredLedger ledger : ledgers.isEmpty() ? storedLedgers : List.<StoredLedger>of()) {
+      ledger
+          .readDroppedEpochDays()
           .forEach(epochDay -> droppedDates.add(LocalDate.ofEpochDay(epochDay)));
     }
     if (!droppedDates.isEmpty()) {
@@ -56,8 +57,8 @@ final class InputOptions {
     return key -> !droppedDates.contains(key.tradeDate());
   }
 
-  /** Reads {@code ledgerDirectories} unless {@code --ledger} was given. */
-  List<AuditInput> openInputs(List<Path> ledgerDirectories, @Nullable ClusterDirectory cluster)
+  /** Reads {@code storedLedgers} unless {@code --ledger} was given. */
+  List<AuditInput> openInputs(List<StoredLedger> storedLedgers, @Nullable ClusterDirectory cluster)
       throws IOException {
     List<String> venueNames =
         cluster == null ? List.of() : cluster.readConfig().toCatalog().manifest().listVenueNames();
@@ -72,7 +73,7 @@ final class InputOptions {
       inputs.addAll(InputFiles.openLedgers(ledger, venueNames));
     }
     if (ledgers.isEmpty() && cluster != null) {
-      inputs.addAll(ClusterAudit.openLedgers(ledgerDirectories, 0, cluster.readMarkets()));
+      inputs.addAll(ClusterAudit.openLedgers(storedLedgers, 0, cluster.readMarkets()));
     }
     return inputs;
   }

@@ -9,6 +9,7 @@ import io.leglock.harness.audit.LedgerExporter;
 import io.leglock.operations.ClusterException;
 import io.leglock.operations.ExportFile;
 import io.leglock.participant.ledger.LedgerRetention;
+import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
@@ -42,7 +43,7 @@ public final class LedgerCommand {
           "Prints every ledger on this host as JSON Lines, whether the venues run or not.")
   void exportLedgers(@Mixin ClusterOption cluster, @Mixin TradeDateOption tradeDate)
       throws IOException {
-    List<Path> ledgers = listLocalLedgers(cluster.getDirectory());
+    List<StoredLedger> ledgers = listLocalLedgers(cluster.getDirectory());
     try (Writer out = CheckedOutput.open(Objects.requireNonNull(spec))) {
       LedgerExporter.exportLedgers(
           ledgers, tradeDate.parseDate(), cluster.getDirectory().readMarkets(), out);
@@ -73,10 +74,10 @@ public final class LedgerCommand {
       }
     }
     Markets markets = options.getDirectory().readMarkets();
-    for (Path ledger : listLocalLedgers(options.getDirectory())) {
-      if (!LedgerRetention.readDroppedEpochDays(ledger).contains(TradeDates.toEpochDay(date))) {
-        String fileName = date + "." + ledger.resolveSibling("").getFileName() + ".jsonl";
-        new ExportFile(outputDirectory.resolve(fileName))
+    for (StoredLedger ledger : listLocalLedgers(options.getDirectory())) {
+      if (!ledger.readDroppedEpochDays().contains(TradeDates.toEpochDay(date))) {
+        String fileName = date + "." + ledger.getVenueName() + ".jsonl";
+        new ExportFile(outputDirectory.resolve(fileName), ledger.clusterId())
             .writeFiles(
                 out ->
                     LedgerExporter.exportLedgers(
@@ -89,9 +90,9 @@ public final class LedgerCommand {
     }
   }
 
-  private List<Path> listLocalLedgers(ClusterDirectory directory) throws IOException {
+  private List<StoredLedger> listLocalLedgers(ClusterDirectory directory) throws IOException {
     CommandSpec command = Objects.requireNonNull(spec);
-    List<Path> ledgers = ClusterAudit.listLocalLedgers(directory);
+    List<StoredLedger> ledgers = ClusterAudit.listLocalLedgers(directory);
     if (ledgers.isEmpty()) {
       throw new IOException(directory.root() + " has no ledger: no venue has run on this host");
     }

@@ -1,0 +1,25 @@
+package io.leglock.storage.log;
+
+import io.leglock.storage.disk.DurableFiles;
+import io.leglock.storage.disk.FileLabel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** Upgrades a log from format version 1. It can be interrupted and repeated. */
+public final class LogMigration {
+  private LogMigration() {}
+
+  /** Gives {@code label} to each segment that has none, by one write within its first sector. */
+  public static void labelSegments(Path directory, FileLabel label) throws IOException {
+    SegmentDirectory segments = new SegmentDirectory(directory, label);
+    for (long segment : segments.listSegments()) {
+      if (segments.isUnlabelled(segment)) {
+        Files.write(
+            segments.getPath(segment), segments.encodeHeader(segment), StandardOpenOption.WRITE);
+      }
+      DurableFiles.syncPath(segments.getPath(segment));
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package io.leglock.storage.log;
+
+import io.leglock.protocol.group.TradeDates;
+import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.DurableFiles;
+import io.leglock.storage.disk.FileLabel;
+import io.leglock.storage.disk.MarkerFile;
+import io.leglock.storage.disk.Quarantine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+
+/**
+ * A log whose owner deletes no segment, such as a ledger, and the markers that say whether it is
+ * whole. Methods throw {@link CorruptLogException} for a damaged or misplaced marker.
+ */
+public final class RetainedLog {
+  /** Holds a marker for each dropped date, and the lock of the process that drops one. */
+  private static final String DROP_DIRECTORY = "dropped";
+
+  private static final Pattern DATE_NAME = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+
+  private final SegmentDirectory segments;
+  private final MarkerFile createdMarker;
+  private final MarkerFile emptiedMarker;
+  private final MarkerFile firstSegmentMarker;
+
+  /** {@code acceptsUnlabelled} is for a data directory that its process has not upgraded yet. */
+  public RetainedLog(Path directory, FileLabel label, boolean acceptsUnlabelled) {
+    segments = new SegmentDirectory(directory, label, acceptsUnlabelled);
+    createdMarker =
+        new MarkerFile(directory.resolveSibling(directory.getFileName() + ".created"), label);
+    emptiedMarker = new MarkerFile(directory.resolve("emptied"), label);
+    firstSegmentMarker = new MarkerFile(getDropDirectory().resolve("first-segment"), label);
+  }
+
+  /** Opens the log for its owner. If it has lost all segments, that is recorded first. */
+  public FileLog openLog(Runnable wakeUp, DiskFaults faults) throws IOException {
+    Path directory = segments.directory();
+    if (!segments.listSegments().isEmpty()) {
+      markCreated();
+    } else if (createdMarker.exists()) {
+      if (!isQuarantined()) {
+        Quarantine.moveFile(directory, directory + " has lost all its segments");
+      }
+      emptiedMarker.writeValue(0);
+    }
+    FileLog log = FileLog.open(directory, segments.label(), wakeUp, faults);
+    try {
+      markCreated();
+      return log;
+    } catch (IOException e) {
+      log.close();
+      throw e;
+    }
+  }
+
+  /** Returns whether this log replaced one that was quarantined or deleted. */
+  public boolean wasEmptied() throws IOException {
+    return emptiedMarker.exists() || (segments.acceptsUnlabelled() && isQuarantined());
+  }
+
+  /** Returns the segments that a whole log has, some of which may be missing. */
+  public List<Long> listExpectedSegments() throws IOException {
+    List<Long> stored = segments.listSegments();
+    long lastSegment = stored.isEmpty() ? 0 : stored.get(stored.size() - 1);
+    return LongStream.rangeClosed(readFirstSegment(), lastSegment).boxed().toList();
+  }
+
+  /** Returns the first segment that no drop has deleted. */
+  long readFirstSegment() throws IOException {
+    List<Long> stored = segments.listSegments();
+    long firstStored = stored.isEmpty() ? 0 : stored.get(0);
+    if (firstSegmentMarker.exists()) {
+      return Math.min(firstStored, readMarker(firstSegmentMarker));
+    }
+    return segments.acceptsUnlabelled() && !listDateMarkers().isEmpty() ? firstStored : 0;
+  }
+
+  public LogReader createReader() {
+    return new LogReader(segments);
+  }
+
+  public SegmentRewriter createRewriter(long segment) {
+    return new SegmentRewriter(segments.directory(), segments.label(), segment);
+  }
+
+  /** Deletes {@code segment}, which must be the first. */
+  public void deleteSegment(long segment) throws IOException {
+    firstSegmentMarker.writeValue(segment + 1);
+    Files.delete(segments.getPath(segment));
+    DurableFiles.syncPath(segments.directory());
+  }
+
+  public Path getDropDirectory() {
+    return segments.directory().resolve(DROP_DIRECTORY);
+  }
+
+  public List<LocalDate> listDroppedDates() throws IOException {
+    List<LocalDate> dates = new ArrayList<>();
+    for (MarkerFile marker : listDateMarkers()) {
+      if (!isUnlabelled(marker)) {
+        readMarker(marker);
+      }
+      dates.add(TradeDates.parseDate(String.valueOf(marker.path().getFileName())));
+    }
+    return dates;
+  }
+
+  public void markDropped(LocalDate date) throws IOException {
+    new MarkerFile(getDropDirectory().resolve(date.toString()), segments.label()).writeValue(0);
+  }
+
+  /** Writes the markers of an earlier release's log. It can be interrupted and repeated. */
+  public void labelMarkers() throws IOException {
+    if (wasEmptied()) {
+      emptiedMarker.writeValue(0);
+    }
+    if (!firstSegmentMarker.exists() && readFirstSegment() > 0) {
+      firstSegmentMarker.writeValue(readFirstSegment());
+    }
+    for (MarkerFile marker : listDateMarkers()) {
+      if (isUnlabelled(marker)) {
+        marker.writeValue(0);
+      }
+    }
+  }
+
+  private void markCreated() throws IOException {
+    if (!createdMarker.exists()) {
+      createdMarker.writeValue(0);
+    }
+  }
+
+  private boolean isQuarantined() throws IOException {
+    Path directory = segments.directory().toAbsolutePath();
+    return Quarantine.listDirectories(directory.resolveSibling("")).stream()
+        .anyMatch(quarantine -> Files.exists(quarantine.resolve(directory.getFileName())));
+  }
+
+  private boolean isUnlabelled(MarkerFile marker) throws IOException {
+    return segments.acceptsUnlabelled() && Files.size(marker.path()) == 0;
+  }
+
+  private List<MarkerFile> listDateMarkers() throws IOException {
+    return DurableFiles.listEntries(getDropDirectory()).stream()
+        .filter(file -> DATE_NAME.matcher(String.valueOf(file.getFileName())).matches())
+        .map(file -> new MarkerFile(file, segments.label()))
+        .toList();
+  }
+
+  private static long readMarker(MarkerFile marker) throws IOException {
+    long value = marker.readValue();
+    if (value == MarkerFile.INVALID) {
+      throw new CorruptLogException(
+          marker.path().toString(),
+          "is damaged or misplaced: expected a marker of " + marker.label(),
+          /* isMisplaced= */ true);
+    }
+    return value;
+  }
+}

@@ -1,0 +1,136 @@
+package io.leglock.participant.ledger;
+
+import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.group.TradeDates;
+import io.leglock.storage.disk.DurableFiles;
+import io.leglock.storage.disk.FileLabel;
+import io.leglock.storage.log.CorruptLogException;
+import io.leglock.storage.log.LogReader;
+import io.leglock.storage.log.RetainedLog;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ledger that {@code directory} is expected to hold, whether or not its venue is running. Each
+ * read checks the cluster and the venue, and reports a problem as an {@link IOException} of one
+ * line.
+ */
+public record StoredLedger(Path directory, String clusterId, int venue) {
+  /** The format version of a data directory whose files have no labels. */
+  private static final String UNLABELLED_IDENTITY = "formatVersion=2";
+
+  /**
+   * What a read of all intact segments found.
+   *
+   * @param problem why the ledger may lack events, or null if its files are whole
+   */
+  public record Scan(LedgerReader reader, @Nullable String problem) {}
+
+  private interface Read<T> {
+    T readValue() throws IOException;
+  }
+
+  /** Emits the events of all dates that are not dropped. Throws unless every segment is intact. */
+  public void readEvents(Consumer<LedgerEvent> eventConsumer) throws IOException {
+    LedgerReader reader = createReader(eventConsumer);
+    for (long segment : listSegments()) {
+      readSegment(segment, reader);
+    }
+  }
+
+  /** Like {@link #readEvents}, but skips what is damaged or missing. A misplaced file throws. */
+  public Scan scanEvents(Consumer<LedgerEvent> eventConsumer) throws IOException {
+    LedgerReader reader = createReader(eventConsumer);
+    String problem = null;
+    for (long segment : listSegments()) {
+      try {
+        readSegment(segment, reader);
+      } catch (IOException e) {
+        if (!(e.getCause() instanceof CorruptLogException damage) || damage.isMisplaced()) {
+          throw e;
+        }
+        problem = Objects.requireNonNullElse(problem, damage.getMessage());
+      }
+    }
+    if (problem == null && openLog().wasEmptied()) {
+      problem = directory + " replaced a ledger that was quarantined or deleted";
+    }
+    return new Scan(reader, problem);
+  }
+
+  /** Returns the segments of a whole ledger. Reading one that is missing throws. */
+  public List<Long> listSegments() throws IOException {
+    return runRead(openLog()::listExpectedSegments);
+  }
+
+  /** Returns a reader for {@link #readSegment} that skips the dropped trade dates. */
+  public LedgerReader createReader(Consumer<LedgerEvent> eventConsumer) throws IOException {
+    Set<Integer> droppedEpochDays = readDroppedEpochDays();
+    return new LedgerReader(
+        event -> {
+          if (event.venue() != venue) {
+            throw new MalformedDataException(
+                "it is the ledger of %s: expected %s"
+                    .formatted(NameFormat.VENUE.format(event.venue()), getVenueName()));
+          }
+          if (!droppedEpochDays.contains(event.order().id().epochDay())) {
+            eventConsumer.accept(event);
+          }
+        });
+  }
+
+  public void readSegment(long segment, LedgerReader reader) throws IOException {
+    LogReader log = openLog().createReader();
+    runRead(
+        () -> {
+          log.readSegment(segment, reader::readRecord);
+          return reader;
+        });
+  }
+
+  public Set<Integer> readDroppedEpochDays() throws IOException {
+    return runRead(openLog()::listDroppedDates).stream()
+        .map(TradeDates::toEpochDay)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  public String getVenueName() {
+    return NameFormat.VENUE.format(venue);
+  }
+
+  public FileLabel getLabel() {
+    return FileLabel.ofCluster(clusterId).resolve(getVenueName()).resolve("ledger");
+  }
+
+  /** Only the identity file of its own release can vouch for a ledger without labels. */
+  RetainedLog openLog() throws IOException {
+    Path identity = directory.resolveSibling(DurableFiles.IDENTITY_FILE);
+    boolean acceptsUnlabelled =
+        Files.exists(identity)
+            && Files.readAllLines(identity, StandardCharsets.ISO_8859_1)
+                .containsAll(
+                    List.of(
+                        UNLABELLED_IDENTITY, "name=" + getVenueName(), "clusterId=" + clusterId));
+    return new RetainedLog(directory, getLabel(), acceptsUnlabelled);
+  }
+
+  private <T> T runRead(Read<T> read) throws IOException {
+    try {
+      return read.readValue();
+    } catch (CorruptLogException e) {
+      throw new IOException(e.getMessage(), e);
+    } catch (MalformedDataException e) {
+      throw new IOException(directory + ": " + e.getMessage(), e);
+    }
+  }
+}
