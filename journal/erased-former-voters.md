@@ -20,8 +20,11 @@ All but the last were compared on paper.
 | Give every node a tombstone for every shard that it does not host | Closes the remaining gap. It needs a second probing mechanism, and a recovery would have to clear tombstones everywhere. |
 | **Ask the desired nodes when a voter has no log, and discount answers that contradict the placement or the tolerance** | Chosen. No format changes. Placements spread without Raft, so a disagreement only delays a start. |
 
+At first only a node without a replica counted as erased. Seed 81,140 then lost entries: the placement had added both
+erased voters back, so they had opened empty replicas. An empty log now counts too, unless its node is an initial one.
+
 One gap remains. It takes a replica that missed the removal, the erased former voter, an old disk at a third node, and a
-placement on that node that lists neither the former voter nor its successor. Those nodes cannot tell this from a restart
+placement on that node that omits the former voter's successor. Those nodes cannot tell this from a restart
 while an erased voter is being replaced. So a removed node's disk counts toward the tolerance until all replicas have
 applied the removal.
 

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class RaftCore {
   static final int NO_NODE = -1;
 
+  /** The index of a bootstrap entry. A leader's entry at this index is never a membership. */
+  static final long BOOTSTRAP_INDEX = LogPosition.ORIGIN.index() + 1;
+
   /** Receives each change of the state that must survive a restart. */
   interface Listener {
     void onTermChanged(int term, int votedNode);
@@ -264,7 +267,7 @@ final class RaftCore {
    */
   void bootstrap(List<Integer> voters) {
     becomeFollower(1);
-    long index = LogPosition.ORIGIN.index() + 1;
+    long index = BOOTSTRAP_INDEX;
     Entry entry = new Entry(0, index, null, new Membership(index, voters, List.of()));
     addEntry(entry);
     commitUpTo(index);

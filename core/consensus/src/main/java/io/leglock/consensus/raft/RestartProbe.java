@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -197,19 +196,36 @@ final class RestartProbe {
 
   /**
    * Returns the replies without those that show {@code membership} or {@code desiredNodes} to be
-   * outdated. A voter with neither a replica nor a tombstone has lost its disk, and its own
-   * placement omits it. In a current membership only a minority of undesired voters can do so.
+   * outdated. Only a minority of the current voters can be erased, and a node with neither a
+   * replica nor a tombstone has a placement that omits it.
    */
   private Map<Integer, ProbeReply> selectCountedReplies(
       Membership membership, List<Integer> desiredNodes) {
-    IntPredicate hasNoRecord =
-        voter -> matchesReply(voter, reply -> reply.summary().equals(LogSummary.EMPTY));
-    boolean isOutdated = membership.hasMajority(hasNoRecord);
+    // The voters of a bootstrap entry start without a log.
+    boolean isOutdated =
+        membership.index() != RaftCore.BOOTSTRAP_INDEX && membership.hasMajority(this::isErased);
     Map<Integer, ProbeReply> counted = new TreeMap<>(replies);
-    counted
-        .keySet()
-        .removeIf(voter -> hasNoRecord.test(voter) && (isOutdated || desiredNodes.contains(voter)));
+    replies.forEach(
+        (voter, reply) -> {
+          boolean hasNoRecord = reply.summary().equals(LogSummary.EMPTY);
+          if ((isOutdated && isErased(voter)) || (hasNoRecord && desiredNodes.contains(voter))) {
+            counted.remove(voter);
+          }
+        });
     return counted;
+  }
+
+  /**
+   * Returns whether {@code voter} has lost its log without knowing it. An empty replica reports the
+   * initial membership, and every other voter had a log when it was promoted.
+   */
+  private boolean isErased(int voter) {
+    return matchesReply(
+        voter,
+        reply ->
+            reply.summary().position().equals(LogPosition.ORIGIN)
+                && !reply.summary().hasVoter(voter)
+                && !reply.isLogLost());
   }
 
   /**

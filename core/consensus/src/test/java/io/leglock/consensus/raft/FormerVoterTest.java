@@ -63,6 +63,27 @@ class FormerVoterTest {
   }
 
   @Test
+  void restoredVoterDoesNotTakeErasedVotersThatAreAddedBackForAMajority() {
+    moveShard(List.of(3, 4, 5));
+    SimulatedNode.Disk backup = cluster.getNode(3).getDisk().copy();
+    moveShard(List.of(3, 0, 1));
+    restartWithEmptyDisk(4);
+    restartWithEmptyDisk(5);
+    cluster.isolateNodes(List.of(1));
+    cluster.runFor(1000);
+    cluster.getNode(0).kill();
+    cluster.getNode(3).kill();
+    cluster.getNode(3).replaceDisk(backup);
+    // Nodes 4 and 5 open empty replicas.
+    cluster.setDesiredNodes(0, List.of(3, 4, 5));
+    cluster.runFor(200);
+    cluster.setFilter((sender, receiver, message) -> sender == 1 && message instanceof ProbeReply);
+    cluster.getNode(3).start();
+
+    assertShardWaitsForNode0();
+  }
+
+  @Test
   void erasedInitialNodeDoesNotVoteInItsFormerMembership() {
     SimulatedNode.Disk backup = cluster.getNode(1).getDisk().copy();
     cluster.isolateNodes(List.of(2));
