@@ -1,10 +1,8 @@
 package io.leglock.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.operations.Polling;
-import io.leglock.operations.recovery.ConfigRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,23 +75,21 @@ class ConfigRecoveryEndToEndTest {
     String token = cluster.runCommand("token create leaked --accounts bob");
     copyCluster();
     cluster.runCommand("markets apply " + writeMarkets("GME", "bob, zoe, amy"));
+    assertLedgerHas("GME", "zoe");
     cluster.runCommand("token revoke leaked");
     cluster.runCommand("limit set bob --max-quantity 5");
     String history = cluster.runCommand("cluster history");
     Path backup = root.resolve("backup");
-    createRecovery().exportConfig(backup);
+    cluster.runCommand("backup " + backup);
     rollBack(Stream.concat(NODE_DATA.stream(), HOST_FILES.stream()).toList());
 
     assertStopped(token);
-    assertThatThrownBy(() -> createRecovery().checkInputs(null, List.of(), false))
-        .hasMessageContaining("a revoked token may work again");
-    for (int repetition = 0; repetition < 2; repetition++) {
-      ConfigRecovery.Plan plan = createRecovery().checkInputs(backup, List.of(), false);
-      assertThat(plan.unknowns()).isEmpty();
-      createRecovery().reinstateConfig(plan);
-    }
+    cluster.runCommand("cluster down --only V00,V01");
+    cluster.assertCommandError("recover", "a revoked token may work again");
+    cluster.runCommand("recover --backup " + backup);
+    cluster.runCommand("recover --backup " + backup);
+    resumeTrading();
 
-    cluster.runCommand("cluster status --wait");
     assertThat(cluster.runCommand("cluster history"))
         .startsWith(history)
         .containsOnlyOnce("(recover)");
@@ -101,6 +97,7 @@ class ConfigRecoveryEndToEndTest {
     assertThat(submitGroup(readAdminToken(), "large", "bob", "IBM").body().toString())
         .contains("LIMIT_EXCEEDED");
     cluster.runCommand("markets apply " + writeMarkets("KO", "bob, amy, zoe"));
+    assertGroupBelongsToZoe();
     assertLedgerHas("KO", "zoe");
   }
 
@@ -115,11 +112,22 @@ class ConfigRecoveryEndToEndTest {
     rollBack(configFiles);
 
     assertStopped(readAdminToken());
-    ConfigRecovery.Plan plan = createRecovery().checkInputs(null, List.of(), true);
-    assertThat(plan.unknowns()).hasSize(1);
-    createRecovery().reinstateConfig(plan);
+    cluster.runCommand("cluster down --only V00,V01");
+    cluster.runCommand("recover --accept-incomplete config");
+    resumeTrading();
 
     cluster.runCommand("markets apply " + writeMarkets("GME", "amy, bob, zoe"));
+    assertGroupBelongsToZoe();
+  }
+
+  private void resumeTrading() {
+    cluster.runCommand("cluster up");
+    cluster.runCommand("cluster status --wait");
+    cluster.runCommand("reconcile");
+    cluster.runCommand("kill-switch off");
+  }
+
+  private void assertGroupBelongsToZoe() {
     CliCluster.Response replay = submitGroup(readAdminToken(), "group-GME", "zoe", "GME");
     assertThat(replay.isReplayed()).as("%s", replay).isTrue();
     assertThat(
@@ -143,12 +151,10 @@ class ConfigRecoveryEndToEndTest {
     cluster.assertCommandError("token revoke trader --timeout 1", "the config was rolled back");
   }
 
-  /** The venue names an index by its own config, which the export reads from the cluster's. */
   private void assertLedgerHas(String symbol, String account) {
     cluster.runCommand("cluster status --wait");
     assertThat(submitGroup(readAdminToken(), "group-" + symbol, account, symbol).body().toString())
         .contains("COMMITTED", symbol);
-    createRecovery().verifyVenueConfigs(List.of(cluster.directory.root().resolve("data/V00")));
     Polling.waitUntilClear(
         CliCluster.TIMEOUT,
         () ->
@@ -164,10 +170,6 @@ class ConfigRecoveryEndToEndTest {
 
   private String readAdminToken() {
     return cluster.directory.readAdminToken();
-  }
-
-  private ConfigRecovery createRecovery() {
-    return new ConfigRecovery(cluster.directory, CliCluster.TIMEOUT, message -> {});
   }
 
   private Path writeMarkets(String symbol, String accounts) throws IOException {
