@@ -2,6 +2,7 @@ package io.leglock.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,6 +119,31 @@ class ConfigRecoveryEndToEndTest {
 
     cluster.runCommand("markets apply " + writeMarkets("GME", "amy, bob, zoe"));
     assertGroupBelongsToZoe();
+  }
+
+  @Test
+  void recoversMarketTablesThatOnlyTheVenuesHave() {
+    cluster.runCommand("cluster down");
+    NODE_DATA.forEach(data -> deletePath(data + "/markets"));
+    deletePath("markets");
+    try (LocalCluster nodes = LocalCluster.openDetached(cluster.directory)) {
+      List<String> names = List.of("C0", "C1", "C2");
+      names.forEach(nodes::start);
+      nodes.awaitListening(names);
+    }
+    Polling.waitUntilClear(
+        CliCluster.TIMEOUT,
+        () -> {
+          String text = cluster.sendRequest("C0", null, "/ready", null).body().toString();
+          return text.matches(".*market table.*leglock recover.*") ? null : text;
+        });
+    cluster.runCommand("recover");
+    resumeTrading();
+    assertLedgerHas("IBM", "bob");
+  }
+
+  private void deletePath(String name) {
+    IoUtil.delete(cluster.directory.root().resolve(name).toFile(), false);
   }
 
   private void resumeTrading() {

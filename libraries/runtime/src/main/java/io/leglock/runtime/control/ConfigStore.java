@@ -111,7 +111,11 @@ public final class ConfigStore implements PolicySource {
   Optional<String> findMissingTableReason() {
     return missingHashes.stream()
         .findFirst()
-        .map(hash -> "no node has sent the market table " + hash);
+        .map(
+            hash ->
+                "no node has sent the market table "
+                    + hash
+                    + ". If all nodes run, run `leglock recover`");
   }
 
   /** Replaces the listener, and calls it at once, so that it misses no change. */
