@@ -213,8 +213,9 @@ abstract class RecoveryCommand implements Callable<Integer> {
         throws InterruptedException {
       createConfigRecovery()
           .verifyVenueConfigs(ledgers.listDirectories(cluster.getDirectory(), config));
-      Reconciler reconciler =
-          new Reconciler(shards, ledgers.createLedgerSet(cluster.getDirectory(), config, Set.of()));
+      LedgerSet ledgerSet = ledgers.createLedgerSet(cluster.getDirectory(), config, Set.of());
+      ledgerSet.acceptEmptiedLedgers();
+      Reconciler reconciler = new Reconciler(shards, ledgerSet);
       long outcomeCount = reconciler.scanRanges();
       Thread.sleep(config.lockTtlMs() + TERMINATION_MS);
       reconciler.loadEvidence();

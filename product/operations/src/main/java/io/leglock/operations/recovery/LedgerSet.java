@@ -23,11 +23,17 @@ public final class LedgerSet {
   private final Set<Integer> incompleteVenues;
   private final List<LedgerReader> readerByVenue = new ArrayList<>();
   private final Set<Integer> droppedEpochDays = new TreeSet<>();
+  private boolean acceptsEmptiedLedgers;
 
   public LedgerSet(List<Path> directoryByVenue, String clusterId, Set<Integer> incompleteVenues) {
     this.directoryByVenue = directoryByVenue;
     this.clusterId = clusterId;
     this.incompleteVenues = incompleteVenues;
+  }
+
+  /** For a comparison with intact shards, which have replayed their trades to such a ledger. */
+  public void acceptEmptiedLedgers() {
+    acceptsEmptiedLedgers = true;
   }
 
   /** Reads every ledger. The getters describe the last call. */
@@ -39,7 +45,10 @@ public final class LedgerSet {
         StoredLedger.Scan scan = ledger.scanEvents(eventConsumer);
         readerByVenue.add(scan.reader());
         droppedEpochDays.addAll(ledger.readDroppedEpochDays());
-        if (scan.problem() != null) {
+        if (scan.problem() != null && acceptsEmptiedLedgers) {
+          // This throws for any other problem.
+          ledger.readEvents(event -> {});
+        } else if (scan.problem() != null) {
           reportIncomplete(venue, scan.problem());
         }
       } catch (IOException e) {
@@ -72,9 +81,6 @@ public final class LedgerSet {
   }
 
   long getMaxWatermark(int shard) {
-    return readerByVenue.stream()
-        .mapToLong(reader -> reader.getNextSequence(shard))
-        .max()
-        .orElse(0);
+    return readerByVenue.stream().mapToLong(reader -> reader.getWatermark(shard)).max().orElse(0);
   }
 }
