@@ -198,11 +198,13 @@ public final class GroupJson {
     writeLegs(out, group, outcome == null ? List.of() : outcome.fills(), markets);
   }
 
-  /** Advances to the value of the next field. A field whose value is null counts as absent. */
+  /**
+   * Advances to the value of the next field. Null is invalid, since JavaScript writes NaN as null.
+   */
   private static @Nullable String readFieldName(JsonParser parser) throws IOException {
     String field = parser.nextFieldName();
-    while (field != null && parser.nextToken() == JsonToken.VALUE_NULL) {
-      field = parser.nextFieldName();
+    if (field != null) {
+      parser.nextToken();
     }
     return field;
   }

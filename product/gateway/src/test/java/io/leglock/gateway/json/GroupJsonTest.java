@@ -60,7 +60,12 @@ class GroupJsonTest {
           40              | 18446744073709551617    | legs[1].quantity 18446744073709551617 is outside
           40              | 1e999999999             | legs[1].quantity 1E+999999999 is outside
           40              | "4o"                    | legs[1].quantity is "4o"
-          40              | null                    | legs[1].quantity is missing
+          40              | null                    | legs[1].quantity is null
+          "quantity": 40, | ''                      | legs[1].quantity is missing
+          40              | 40, "stopPrice": null   | legs[1].stopPrice is an unknown field
+          1000            | null                    | timeoutMs is null
+          1000            | 1, "maxNetCost": null   | maxNetCost is null
+          1000            | 1, "tradeDate": null    | tradeDate is null
           40              | 40, "quantity": 4       | Duplicate field
           "99.75"         | 99.750000000000000001   | legs[1].limitPrice 99.750000000000000001 is not
           "99.75"         | "99,75"                 | legs[1].limitPrice is "99,75"
