@@ -117,11 +117,28 @@ final class MultilegOrder extends OrderMessage {
     if (!body.hasTag(OrderQty.FIELD)) {
       throw body.createError(OrderQty.FIELD, "the number of units that each cost Price(44)");
     }
+    BigDecimal unitCount = readQuantity(body, OrderQty.FIELD);
+    if (unitCount.compareTo(BigDecimal.ONE) > 0) {
+      requireWholeRatios(unitCount);
+    }
     BigDecimal amount =
         Decimals.normalize("Price(44)", body.readDecimal(Price.FIELD))
-            .multiply(readQuantity(body, OrderQty.FIELD))
+            .multiply(unitCount)
             .multiply(multiplier);
     return isSale() ? amount.negate() : amount;
+  }
+
+  /** With ratios in LegQty(687), one unit could cost {@code unitCount} times Price(44). */
+  private void requireWholeRatios(BigDecimal unitCount) {
+    for (int index = 0; index < legs.size(); index++) {
+      FixFields leg = legs.get(index);
+      if (!leg.hasTag(LegRatioQty.FIELD)
+          && readQuantity(leg, LegQty.FIELD).remainder(unitCount).signum() != 0) {
+        throw leg.createError(
+                LegQty.FIELD, "a multiple of OrderQty(38): a ratio goes in LegRatioQty(623)")
+            .withLegIndex(index);
+      }
+    }
   }
 
   /** Returns null if the legs differ in multiplier or currency, and so have no net price. */

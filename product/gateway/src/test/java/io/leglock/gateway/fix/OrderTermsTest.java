@@ -166,6 +166,8 @@ class OrderTermsTest extends FixGatewayFixture {
   @CsvSource({
     "'623=1(.*)\\|38=10', '687=10$1', OrderQty(38) is missing",
     "'623=1(.*)687=20', '687=1$1687=2', a ratio goes in LegRatioQty(623)",
+    "'623=1(.*)687=20(.*)38=10', '687=1$1687=2$238=2', legs[0].LegQty(687) is 1",
+    "'623=1(.*)687=20(.*)38=10', '687=2$1687=3$238=2', legs[1].LegQty(687) is 3",
     "'\\|566=99(.*)\\|44=-2', $1, legs[1].LegPrice(566) is missing",
     "'54=B(.*)624=2', '54=2$1624=5', legs[1].LegSide(624) is 5",
     "54=B, 54=C, Side(54) is C",
