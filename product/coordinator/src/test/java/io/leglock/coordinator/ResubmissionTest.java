@@ -4,15 +4,27 @@ import static io.leglock.coordinator.ScriptedShard.CLIENT;
 import static io.leglock.coordinator.ScriptedShard.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.group.Group;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Rejection;
+import java.util.List;
 import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 
 /** A refusal claims a lookup only if no earlier submission of its ID can have begun. */
 class ResubmissionTest {
   private final ScriptedShard script = new ScriptedShard();
+
+  @Test
+  void refusalClaimsNoLookupWhileTheIdIsStartingWithOtherLegs() {
+    script.electLeader();
+    Group first = createGroup(0, "a");
+    script.submitGroup(first);
+    script.submitGroup(new Group(first.id(), List.of(first.legs().get(1), first.legs().get(0))));
+
+    assertRefusal(ErrorCode.OVERLOADED, false);
+  }
 
   @Test
   void refusalWaitsUntilAQuorumConfirmsTheLeader() {

@@ -96,7 +96,8 @@ final class Admission {
       requester.sendConflict(known.group.id());
     } else {
       String detail = "id \"" + known.group.id().text() + "\" is being started with different legs";
-      refuseRequest(requester, known.group, new Refusal(ErrorCode.OVERLOADED, detail));
+      // The earlier submission may still trade, so this refusal claims no lookup.
+      refuseWithoutLookup(requester, new Refusal(ErrorCode.OVERLOADED, detail));
     }
   }
 
@@ -210,13 +211,18 @@ final class Admission {
   }
 
   private void refuseRequest(Requester requester, Group group, Refusal refusal) {
-    metrics.countRefusal(refusal);
     if (refusal.code() != ErrorCode.TRADE_DATE_DROPPED
         && rollbackDetector.hasVerifiedVenue(group)) {
+      metrics.countRefusal(refusal);
       refusalSender.sendAfterQuorumCheck(requester, refusal);
     } else {
-      requester.sendError(refusal.code(), refusal.detail());
+      refuseWithoutLookup(requester, refusal);
     }
+  }
+
+  private void refuseWithoutLookup(Requester requester, Refusal refusal) {
+    metrics.countRefusal(refusal);
+    requester.sendError(refusal.code(), refusal.detail());
   }
 
   /** Ends admission with the leadership. */
