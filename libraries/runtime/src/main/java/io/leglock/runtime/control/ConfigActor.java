@@ -70,6 +70,8 @@ final class ConfigActor implements Actor {
     try {
       if (received.kind() == ConfigMessage.Kind.POLL && log != null) {
         follower.answerPoll(sender, ConfigPoll.decode(in));
+      } else if (received.kind() == ConfigMessage.Kind.POLL && isFromNode) {
+        follower.reportVersion(sender.index(), nowNs);
       } else if (received.kind() == ConfigMessage.Kind.POLL_REPLY && isFromNode) {
         follower.onReply(sender.index(), ConfigPoll.Reply.decode(in), nowNs);
       } else if (received.kind() == ConfigMessage.Kind.TABLE_REQUEST && log != null) {

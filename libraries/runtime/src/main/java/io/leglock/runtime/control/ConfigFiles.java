@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,8 +53,8 @@ final class ConfigFiles {
 
   /** Returns the config with which the process starts. */
   ConfigRecord selectRecord(Map<String, ConfigRecord> copies) {
-    ConfigRecord stored = copies.get(formatSource(RecordFile.ofDirectory(dataPath)));
-    ConfigRecord hostCopy = copies.get(formatSource(RecordFile.ofHost(directory)));
+    ConfigRecord stored = findUsableCopy(copies, RecordFile.ofDirectory(dataPath));
+    ConfigRecord hostCopy = findUsableCopy(copies, RecordFile.ofHost(directory));
     if (hostCopy != null && (stored == null || hostCopy.isDescendantOf(stored))) {
       stored = hostCopy;
     }
@@ -61,11 +62,27 @@ final class ConfigFiles {
     if (stored == null
         || stored.config().listProcesses().stream()
             .noneMatch(process -> process.name().equals(self.name()))) {
-      return ConfigRecord.ofFile(fileConfig);
+      ConfigRecord uncommitted = ConfigRecord.ofFile(fileConfig);
+      if (!isUsable(uncommitted)) {
+        throw new IllegalArgumentException(
+            "%s has no tokens, like a venue's copy: %s needs the file of a coordinator's or an operator's host"
+                .formatted(directory.configFile(), self.name()));
+      }
+      return uncommitted;
     }
     return fileConfig.revision() < stored.config().revision()
         ? stored
         : stored.withConfig(mergeFileSettings(stored.config()));
+  }
+
+  private @Nullable ConfigRecord findUsableCopy(Map<String, ConfigRecord> copies, RecordFile file) {
+    ConfigRecord copy = copies.get(formatSource(file));
+    return copy != null && isUsable(copy) ? copy : null;
+  }
+
+  /** To a node, a venue's copy is only evidence that its revision exists. */
+  private boolean isUsable(ConfigRecord copy) {
+    return copy.hasPolicy() || !self.isCoordinator();
   }
 
   private String formatSource(RecordFile file) {

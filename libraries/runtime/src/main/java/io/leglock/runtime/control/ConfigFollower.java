@@ -51,6 +51,7 @@ final class ConfigFollower {
   private @Nullable ConfigVersion textVersion;
   private long lastRoundNs;
   private boolean isAwaitingVenues;
+  private long nextVenuePollNs;
   private long nextFetchNs;
   private long nextTableFetchNs;
 
@@ -77,7 +78,7 @@ final class ConfigFollower {
   }
 
   OptionalInt findUnverifiedVenue() {
-    return venueReports.findUnverifiedVenue(store.getTopology().catalog());
+    return venueReports.listUnverifiedVenues(store.getTopology().catalog()).findFirst();
   }
 
   /** Returns whether a majority of {@code nodes} have reported this process's config. */
@@ -93,16 +94,32 @@ final class ConfigFollower {
     isAwaitingVenues =
         isAwaitingVenues && venueReports.isWaiting(store.getTopology().catalog(), nowNs);
     if (nowNs >= getNextRoundNs()) {
+      if (isAwaitingVenues && nowNs >= nextVenuePollNs) {
+        pollUnverifiedVenues(nowNs);
+      }
       for (int node : selectTargets()) {
         if (Address.ofCoordinator(node, 0).equals(self)) {
           recordReply(node, nowNs, isCaughtUp());
         } else {
-          sendPoll(node, false, nowNs);
+          sendPoll(Address.ofCoordinator(node, 0), false, nowNs);
         }
       }
       lastRoundNs = nowNs;
     }
     return getNextRoundNs();
+  }
+
+  /** A venue's own next poll may be late, or go to a node that this one cannot reach. */
+  private void pollUnverifiedVenues(long nowNs) {
+    nextVenuePollNs = nowNs + VENUE_RETRY_INTERVAL_NS;
+    venueReports
+        .listUnverifiedVenues(store.getTopology().catalog())
+        .forEach(venue -> sendPoll(Address.ofVenue(venue), false, nowNs));
+  }
+
+  /** A venue answers a node's poll with one of its own, whose reply also renews its lease. */
+  void reportVersion(int node, long nowNs) {
+    sendPoll(Address.ofCoordinator(node, 0), false, nowNs);
   }
 
   void answerPoll(Address sender, ConfigPoll poll) {
@@ -186,7 +203,7 @@ final class ConfigFollower {
       }
     } else if (nowNs >= nextFetchNs) {
       nextFetchNs = nowNs + FETCH_TIMEOUT_NS;
-      sendPoll(node, true, nowNs);
+      sendPoll(Address.ofCoordinator(node, 0), true, nowNs);
     }
     if (nowNs >= nextTableFetchNs) {
       // The node that answers first may lack the table too.
@@ -257,9 +274,9 @@ final class ConfigFollower {
     return values.get(random.nextInt(values.size()));
   }
 
-  private void sendPoll(int node, boolean requestsText, long nowNs) {
+  private void sendPoll(Address receiver, boolean requestsText, long nowNs) {
     network.send(
-        Address.ofCoordinator(node, 0),
+        receiver,
         new ConfigMessage(
             ConfigMessage.Kind.POLL,
             new ConfigPoll(nonce, nowNs, requestsText, token, createEvidence())));

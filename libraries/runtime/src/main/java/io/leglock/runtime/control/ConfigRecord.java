@@ -92,6 +92,14 @@ public record ConfigRecord(
         history.stream().map(ConfigChange::withoutDetails).toList());
   }
 
+  /**
+   * Returns false for a result of {@link #withoutPolicy}, which has the version of its original.
+   * Every other config has an admin token.
+   */
+  public boolean hasPolicy() {
+    return !config.tokens().isEmpty();
+  }
+
   /** A cluster from before the config log may have drained its shards' initial nodes. */
   List<Integer> findInitialLogNodes() {
     return isCommitted() ? initialLogNodes : listHostNodes(config);

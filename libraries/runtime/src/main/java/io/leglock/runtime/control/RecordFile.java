@@ -87,7 +87,12 @@ public record RecordFile(Path path) {
 
   /** Keeps a newer or different record, which is evidence of a rollback. */
   public void writeIfNewer(ConfigRecord next) {
-    if (findValidRecord(next.config().clusterId()).map(next::isDescendantOf).orElse(true)) {
+    ConfigRecord stored = findValidRecord(next.config().clusterId()).orElse(null);
+    if (stored == null
+        || next.isDescendantOf(stored)
+        || (next.toVersion().equals(stored.toVersion())
+            && next.hasPolicy()
+            && !stored.hasPolicy())) {
       AtomicFiles.writeSecret(path, next.formatText());
     }
   }

@@ -3,7 +3,6 @@ package io.leglock.runtime.control;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.market.TradingStatus;
 import java.util.BitSet;
-import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /**
@@ -31,15 +30,14 @@ final class VenueReports {
     return verifiedVenues;
   }
 
-  OptionalInt findUnverifiedVenue(Catalog catalog) {
+  IntStream listUnverifiedVenues(Catalog catalog) {
     return IntStream.range(0, catalog.venueCount())
         .filter(venue -> !verifiedVenues.get(venue))
-        .filter(venue -> catalog.manifest().getVenue(venue).status() != TradingStatus.RETIRED)
-        .findFirst();
+        .filter(venue -> catalog.manifest().getVenue(venue).status() != TradingStatus.RETIRED);
   }
 
   /** Returns whether an unverified venue may still take locks under a lease of earlier nodes. */
   boolean isWaiting(Catalog catalog, long nowNs) {
-    return nowNs < deadlineNs && findUnverifiedVenue(catalog).isPresent();
+    return nowNs < deadlineNs && listUnverifiedVenues(catalog).findAny().isPresent();
   }
 }

@@ -90,8 +90,7 @@ class ConfigReplicationTest {
         .extracting(Node::hasLease)
         .containsExactly(false, false, true, true, true);
     IntStream.of(2, 3, 4).forEach(node -> cluster.startNode(node, cluster.nodes[node].copyDisk()));
-    // The restarted nodes wait for the venue's report, or for the end of its lease.
-    cluster.advanceTime((int) ConfigLease.EXPIRY_WAIT.toMillis() + 200);
+    cluster.advanceTime(200);
     assertThat(cluster.nodes)
         .extracting(Node::hasLease)
         .containsExactly(false, false, true, true, true);

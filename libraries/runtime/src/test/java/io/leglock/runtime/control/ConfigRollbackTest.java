@@ -49,6 +49,20 @@ class ConfigRollbackTest {
   }
 
   @Test
+  void venueStopsRolledBackNodesThatItDoesNotPoll() {
+    cluster.commitChange(this::incrementRevision);
+    // The venue polls shard 0, whose nodes keep renewing its lease.
+    cluster.sides[3] = 1;
+    cluster.sides[4] = 1;
+    cluster.advanceTime(1_000);
+    cluster.startNode(3, oldDisks.get(3));
+    cluster.startNode(4, oldDisks.get(4));
+    cluster.advanceTime(200);
+    assertThat(cluster.nodes[4].store.findRollbackReason().orElseThrow())
+        .contains("V00 has revision 6");
+  }
+
+  @Test
   void venueAndNodesWithDifferentConfigsOfOneRevisionNeverBothHaveLeases() {
     cluster.commitChange(config -> addAccount(config, "zoe"));
     cluster.isVenueReachable = false;

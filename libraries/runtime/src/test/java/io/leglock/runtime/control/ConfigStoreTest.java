@@ -3,6 +3,7 @@ package io.leglock.runtime.control;
 import static io.leglock.runtime.TestConfigs.TEXT;
 import static io.leglock.runtime.TestConfigs.parseConfig;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
@@ -93,6 +94,38 @@ class ConfigStoreTest {
     store.adoptIfNewer(next);
     store.extendLease(Long.MAX_VALUE);
     assertThat(store.findWaitReason()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data/C0/config", "config.committed"})
+  void treatsAVenueCopyOnlyAsEvidenceAndReplacesIt(String fileName) throws IOException {
+    ConfigRecord previous = openStore(NEXT_TEXT).getRecord();
+    ConfigRecord next =
+        previous.createSuccessor(previous.config().withRevision(7), "admin", "", Instant.EPOCH);
+    Path file = directory.root().resolve(fileName);
+    Files.writeString(file, next.withoutPolicy().formatText());
+
+    ConfigStore store = openStore(NEXT_TEXT);
+    store.saveRecord();
+    store.extendLease(Long.MAX_VALUE);
+    assertThat(store.getRecord()).isEqualTo(previous);
+    assertThat(directory.readConfig()).isEqualTo(previous.config());
+    assertThat(store.findWaitReason().orElseThrow()).contains(fileName + " has revision 7");
+
+    store.adoptIfNewer(next);
+    store.extendLease(Long.MAX_VALUE);
+    assertThat(store.findWaitReason()).isEmpty();
+    assertThat(file).hasContent(next.formatText());
+  }
+
+  @Test
+  void refusesToStartAnEmptyNodeFromTheFileOfAVenue() throws IOException {
+    Files.delete(directory.root().resolve("data/C0/config"));
+    Files.delete(RecordFile.ofHost(directory).path());
+    directory.writeConfig(parseConfig(NEXT_TEXT).withoutPolicy());
+    assertThatThrownBy(() -> ConfigStore.open(directory, "C0"))
+        .hasMessageContaining("cluster.yaml has no tokens");
+    assertThat(ConfigStore.open(directory, "V00").getConfig().revision()).isEqualTo(6);
   }
 
   @Test

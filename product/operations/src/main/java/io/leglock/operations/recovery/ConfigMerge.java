@@ -22,9 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class ConfigMerge {
   /** A committed config, and where it was found. */
   record Input(String source, ConfigRecord stored) {
-    /** A venue's copy and a stamp have no token, and every other config has an admin token. */
     boolean hasPolicy() {
-      return !stored.config().tokens().isEmpty();
+      return stored.hasPolicy();
     }
 
     long getRevision() {
