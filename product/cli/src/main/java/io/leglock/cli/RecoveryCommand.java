@@ -156,17 +156,23 @@ abstract class RecoveryCommand implements Callable<Integer> {
     }
 
     @Override
-    int runOnShards(ClusterConfig config, Markets markets, List<ShardClient> shards) {
+    int runOnShards(ClusterConfig config, Markets markets, List<ShardClient> shards)
+        throws IOException {
       requireProcessStates(config);
+      ClusterDirectory directory = cluster.getDirectory();
+      LedgerSet ledgerSet =
+          ledgers.createLedgerSet(directory, config, parseIncompleteVenues(config));
       new ClusterRecovery(
               shards,
               markets,
               backupDirectory == null ? null : new Backup(backupDirectory, config.clusterId()),
-              ledgers.createLedgerSet(
-                  cluster.getDirectory(), config, parseIncompleteVenues(config)),
+              ledgerSet,
               (id, finding) -> printFinding(markets, id, finding),
               System.err::println)
-          .recoverShards();
+          .recoverShards(
+              config.venues().stream()
+                  .map(venue -> directory.getDataDirectory(venue).resolve("ledger"))
+                  .toList());
       System.err.println(
           "Recovered every shard, with the kill switch on. Start the venues, and run `leglock reconcile`.");
       return 0;

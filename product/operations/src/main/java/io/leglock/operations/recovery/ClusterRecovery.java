@@ -9,6 +9,8 @@ import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.ShardControls;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,10 +36,21 @@ public record ClusterRecovery(
     LedgerSet ledgers,
     BiConsumer<GroupId, String> reporter,
     Consumer<String> progress) {
-  /** Returns once every shard serves, with its kill switch on. */
-  public void recoverShards() {
+  /**
+   * Returns once every shard serves, with its kill switch on.
+   *
+   * @param originalByVenue the directory of each venue's own ledger, which this host may lack
+   */
+  public void recoverShards(List<Path> originalByVenue) throws IOException {
     shards.forEach(ShardClient::stopShard);
     progress.accept("Every shard is stopped until this command succeeds.");
+    for (int venue = 0; venue < originalByVenue.size(); venue++) {
+      if (!ledgers.compareWithOriginal(venue, originalByVenue.get(venue))) {
+        progress.accept(
+            "Warning: %s has no readable event, so nothing proves that its copy is current."
+                .formatted(originalByVenue.get(venue)));
+      }
+    }
 
     List<SequenceOwners> owners = shards.stream().map(shard -> new SequenceOwners()).toList();
     ledgers.readEvents(

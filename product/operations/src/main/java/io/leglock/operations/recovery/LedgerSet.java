@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -34,6 +35,44 @@ public final class LedgerSet {
   /** For a comparison with intact shards, which have replayed their trades to such a ledger. */
   public void acceptEmptiedLedgers() {
     acceptsEmptiedLedgers = true;
+  }
+
+  /**
+   * Throws if the ledger of {@code venue} has fewer events than its original. No other ledger shows
+   * that a copy lacks a one-venue group, or the only execution of a group.
+   *
+   * @return false if {@code originalDirectory} has no readable event to compare
+   */
+  public boolean compareWithOriginal(int venue, Path originalDirectory) throws IOException {
+    StoredLedger copy = new StoredLedger(directoryByVenue.get(venue), clusterId, venue);
+    if (copy.directory().equals(originalDirectory)) {
+      return true;
+    }
+    Set<Integer> skippedEpochDays = copy.readDroppedEpochDays();
+    long copyEventCount = countEvents(copy, skippedEpochDays);
+    long originalEventCount;
+    try {
+      originalEventCount =
+          countEvents(new StoredLedger(originalDirectory, clusterId, venue), skippedEpochDays);
+    } catch (IOException e) {
+      return false;
+    }
+    if (copyEventCount < originalEventCount) {
+      reportIncomplete(
+          venue,
+          "it has %d events, but %s has %d"
+              .formatted(copyEventCount, originalDirectory, originalEventCount));
+    }
+    return originalEventCount > 0;
+  }
+
+  private static long countEvents(StoredLedger ledger, Set<Integer> skippedEpochDays)
+      throws IOException {
+    AtomicLong eventCount = new AtomicLong();
+    ledger.scanEvents(
+        event ->
+            eventCount.addAndGet(skippedEpochDays.contains(event.order().id().epochDay()) ? 0 : 1));
+    return eventCount.get();
   }
 
   /** Reads every ledger. The getters describe the last call. */

@@ -1,0 +1,24 @@
+# Seeded sequences of an operator's mistakes
+
+Each list of recovery cases missed the next case. `OperatorSequence` therefore runs 12 seeded steps on real processes:
+trade, change the config, copy, back up, replace a node, damage or roll back disks, and recover. After each step the
+cluster must serve every reported outcome, or be stopped and name the cause. A seed takes about 3 minutes.
+
+On 8d38d42 it fails at seeds 2, 4, 8, 10, 11 and 12. On b722b1c, seeds 17 to 47 gave 29 passes and two failures:
+
+- **Seed 47.** A node adopted a venue's redacted config, so the admin token got 401.
+- **Seed 39, not fixed.** After `recover` on emptied nodes, one node got back its data directory from before the recovery.
+  The recovered shard had restarted its Raft terms and indexes, so the old log won the election, and the shard stopped
+  with `DATA_LOST`. One old disk is within the tolerance. The options were compared on paper only:
+
+| Option | Assessment |
+|---|---|
+| Start a recovered shard at a higher term | The old log loses the election, but its committed entries contradict the leader's. Its archive skips each record index that it has, which would mix the histories. |
+| Store a recovery generation with the data, and send it in the restart probe | An older node quarantines its logs, archive and config log, and rejoins as an empty disk. This is the one to build. |
+
+## Stale copies of ledgers
+
+No ledger shows that another's copy lacks a one-venue group or a group's only execution, and copies of one age agree. So
+`recover --ledgers` also compares each copy's event count with the venue's own ledger. A stopped venue on another host
+cannot be asked, so that case gets only a warning. The check between ledgers uses the highest watermark, not the next
+sequence number: above the watermark, a number that no ledger has can be a RESERVE that was in flight at the crash.
