@@ -4,6 +4,7 @@ import io.leglock.operations.Provisioner;
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockTerms;
+import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
@@ -11,6 +12,8 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.log.FileLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,9 +45,11 @@ public final class GenerateRun {
     private final LedgerWriter writer;
     private long nowMicros;
 
-    VenueLedger(int venue, Path root) throws IOException {
+    VenueLedger(int venue, Path root, String clusterId) throws IOException {
       this.venue = venue;
-      log = FileLog.open(root.resolve("data/V%02d/ledger".formatted(venue)), () -> {});
+      Path directory = root.resolve("data/V%02d/ledger".formatted(venue));
+      FileLabel label = new StoredLedger(directory, clusterId, venue).getLabel();
+      log = FileLog.open(directory, label, () -> {}, new DiskFaults());
       writer = new LedgerWriter(venue, log, () -> nowMicros, () -> nowMicros);
       writer.appendCheckpoint(() -> {});
       writer.flush();
@@ -84,10 +89,12 @@ public final class GenerateRun {
     long groupCount = Long.parseLong(arguments[1]);
     Path historyDirectory = Files.createDirectories(root.resolve("history"));
     ClusterSpec spec = new ClusterSpec().setVenueCount(VENUE_COUNT).setShardCount(SHARD_COUNT);
-    Provisioner.provisionLocal(new ClusterDirectory(root), spec);
+    ClusterDirectory directory = new ClusterDirectory(root);
+    Provisioner.provisionLocal(directory, spec);
+    String clusterId = directory.readConfig().clusterId();
     List<VenueLedger> ledgers = new ArrayList<>();
     for (int venue = 0; venue < VENUE_COUNT; venue++) {
-      ledgers.add(new VenueLedger(venue, root));
+      ledgers.add(new VenueLedger(venue, root, clusterId));
     }
     List<HistoryRecorder> histories = new ArrayList<>();
     for (int client = 0; client < CLIENT_COUNT; client++) {

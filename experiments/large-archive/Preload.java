@@ -16,8 +16,11 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.ShardArchive;
+import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.log.FileLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,8 +34,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /**
- * Writes the data of a coordinator node that has aborted many groups, with one shard per lane.
- * Arguments: the data directory, the shard count and the outcome count.
+ * Writes the archive of C0 and the logs of C0 to C2 after many aborted groups, with one shard per
+ * lane. A log is labelled with its node, so only the archive can be copied to the others.
+ * Arguments: the cluster directory, the shard count and the outcome count.
  */
 public final class Preload {
   private static final int TERM = 1;
@@ -46,18 +50,24 @@ public final class Preload {
   private Preload() {}
 
   public static void main(String[] arguments) throws Exception {
-    Path dataDirectory = Path.of(arguments[0]);
+    Path root = Path.of(arguments[0]);
+    Path dataDirectory = root.resolve("data");
+    FileLabel clusterLabel = FileLabel.ofCluster(new ClusterDirectory(root).readConfig().clusterId());
     int shardCount = Integer.parseInt(arguments[1]);
     long outcomeCount = Long.parseLong(arguments[2]);
     ExecutorService threads = Executors.newFixedThreadPool(shardCount);
-    try (ArchiveStore store = ArchiveStore.open(dataDirectory.resolve("archive"))) {
+    try (ArchiveStore store = ArchiveStore.open(dataDirectory.resolve("C0/archive"), clusterLabel, new DiskFaults())) {
       List<Callable<Void>> tasks = new ArrayList<>();
       for (int index = 0; index < shardCount; index++) {
         int shard = index;
         ShardArchive archive = store.openArchive(shard);
         tasks.add(() -> {
           byte[] snapshot = fillArchive(archive, shard, shardCount, outcomeCount / shardCount);
-          writeLog(dataDirectory.resolve("log-" + shard), shard, snapshot);
+          String logName = "log-" + shard;
+          for (String node : List.of("C0", "C1", "C2")) {
+            FileLabel label = clusterLabel.resolve(node).resolve(logName);
+            writeLog(dataDirectory.resolve(node).resolve(logName), label, shard, snapshot);
+          }
           return null;
         });
       }
@@ -96,8 +106,8 @@ public final class Preload {
     return id;
   }
 
-  private static void writeLog(Path path, int shard, byte[] snapshot) throws IOException {
-    try (FileLog log = FileLog.open(path, () -> {})) {
+  private static void writeLog(Path path, FileLabel label, int shard, byte[] snapshot) throws IOException {
+    try (FileLog log = FileLog.open(path, label, () -> {}, new DiskFaults())) {
       ShardLog shardLog = new ShardLog(log, shard);
       shardLog.writeTerm(TERM, -1);
       shardLog.writeSnapshot(new SnapshotImage(new LogPosition(TERM, 100), Membership.createInitial(List.of(0, 1, 2)), snapshot));
