@@ -105,6 +105,7 @@ public class JavaDriver {
     Map<String, Object> reply = formatReply(result.status().name(), result.group(), result.outcome());
     if (result.errorCode() != null) {
       reply.put("code", result.errorCode());
+      reply.put("looked_up", result.lookedUp());
     }
     return reply;
   }

@@ -134,6 +134,8 @@ def check_monotonicity(group: GroupEvidence) -> Iterator[str]:
         if status == "NOT_FOUND" and operation.start_s > begun_s:
             yield "P4.not_found_after_begin"
         if status in ("REFUSED", "REJECTED") and operation.start_s > begun_s:
+            if operation.reply.looked_up:
+                yield "refusal.looked_up_after_begin"
             if (operation.kind, status) == ("resend", "REFUSED"):
                 yield "fix.resend_refused_after_begin"
             elif operation.reply.code in ADMISSION_CODES:

@@ -46,9 +46,10 @@ def parse_group(document: Json) -> Reply:
 def parse_response(http_code: int, document: Json) -> Reply:
     if http_code == 200:
         return parse_group(document)
+    status = STATUS_BY_HTTP_CODE.get(http_code, f"HTTP_{http_code}")
     if (http_code, document["code"]) == (403, "LIMIT_EXCEEDED"):
-        return Reply("REFUSED", "LIMIT_EXCEEDED")
-    return Reply(STATUS_BY_HTTP_CODE.get(http_code, f"HTTP_{http_code}"), document["code"])
+        status = "REFUSED"
+    return Reply(status, document["code"], looked_up=document.get("lookedUp"))
 
 
 async def read_response(reader: asyncio.StreamReader) -> tuple[int, bytes]:

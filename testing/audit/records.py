@@ -43,6 +43,7 @@ class Reply:
     """An answer in the Java client's terms. A field is None if the interface did not return it.
 
     `sent_s` is taken just after a submission was written to its socket, or passed to the Java library.
+    `looked_up` is the claim of a refusal that the group had not begun.
     """
 
     status: str
@@ -51,6 +52,7 @@ class Reply:
     fills: list[Fill] | None = None
     execution_ids: list[str] | None = None
     sent_s: float | None = None
+    looked_up: bool | None = None
 
 
 @dataclass

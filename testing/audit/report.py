@@ -15,7 +15,14 @@ from restriction_checks import CODE_BY_KIND
 from timeline import Timeline
 
 MAX_EXAMPLES_PER_RULE = 5
-REQUIRED_COUNTS = ("commitsAfterLastOutage", "gatewayProcessCommits", "mechanisms", "restrictionReplies", "netLimits")
+REQUIRED_COUNTS = (
+    "commitsAfterLastOutage",
+    "gatewayProcessCommits",
+    "mechanisms",
+    "restrictionReplies",
+    "lookedUpRefusals",
+    "netLimits",
+)
 
 
 def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
@@ -30,11 +37,14 @@ def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
     # FIX has no reply for a revoked token: the gateway ends the session.
     restriction_replies = {f"{name} {code}": 0 for name in commits_after_recovery for code in CODE_BY_KIND.values()}
     del restriction_replies["fix UNAUTHENTICATED"]
+    looked_up_refusals = dict.fromkeys(("java", "http"), 0)
     net_limits = {"committed": 0, "exceeded": 0}
     for group in groups:
         for operation in group.operations:
             if (name := f"{operation.interface} {operation.reply.code}") in restriction_replies:
                 restriction_replies[name] += 1
+            if operation.reply.looked_up:
+                looked_up_refusals[operation.interface] += 1
         if any(submission.net_limit_ticks is not None for submission in group.list_submissions()):
             net_limits["committed"] += bool(group.list_executions())
             net_limits["exceeded"] += any(entry.reply.code == "NET_LIMIT_EXCEEDED" for entry in group.operations)
@@ -65,6 +75,7 @@ def count_coverage(groups: list[GroupEvidence], timeline: Timeline) -> Json:
         "commitsAfterLastOutage": commits_after_recovery,
         "gatewayProcessCommits": gateway_commits,
         "restrictionReplies": restriction_replies,
+        "lookedUpRefusals": looked_up_refusals,
         "netLimits": net_limits,
         "replyCount": replies.total(),
         "replies": dict(sorted(replies.items())),
