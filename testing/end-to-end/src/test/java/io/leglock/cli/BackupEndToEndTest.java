@@ -66,8 +66,7 @@ class BackupEndToEndTest {
         assertThat(cluster.runCommand("cluster status")).containsIgnoringCase("kill switch");
         cluster.runCommand("kill-switch off");
         assertThat(submitJson(cluster, dated).toString()).contains("TRADE_DATE_DROPPED");
-        assertThat(submitGroup(cluster, "saved", "100.25").get("legs"))
-            .isEqualTo(saved.get("legs"));
+        assertThat(submitGroup(cluster, "saved", "100.25")).isEqualTo(saved);
         assertThat(submitGroup(cluster, "lost", "100.25").get("legs")).isEqualTo(lost.get("legs"));
         assertThat(submitGroup(cluster, "aborted", "1.00").toString()).contains("REASON_LOST");
         load.awaitCommits();

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leglock.operations.Polling;
 import io.leglock.operations.PortAllocator;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -113,7 +112,13 @@ class UpgradeEndToEndTest {
       outcomes.add(outcome);
     }
     String groupFile = root.resolve("expected/groups.jsonl").toString();
-    assertThat(parseLines(cluster.tryCommand("submit", groupFile).stdout()))
+    // desk/zoe traded at a tick size of 0.25, and submit prints the scale of the current one, 0.5.
+    String resubmitted =
+        cluster
+            .tryCommand("submit", groupFile)
+            .stdout()
+            .replaceAll("(desk/zoe.*\"limitPrice\":)\"6050\\.0\"", "$1\"6050.00\"");
+    assertThat(parseLines(resubmitted))
         .containsExactlyInAnyOrderElementsOf(parseLines(cluster.runCommand("feed")))
         .containsExactlyInAnyOrderElementsOf(outcomes);
     String afterCursor =
@@ -203,7 +208,7 @@ class UpgradeEndToEndTest {
     }
     JsonNode outcome =
         cluster.sendUntilAnswered("C0", cluster.directory.readAdminToken(), path, null).body();
-    normalizeOutcome(outcome);
+    removeDerivedFields(outcome);
     return outcome;
   }
 
@@ -228,21 +233,16 @@ class UpgradeEndToEndTest {
     try (MappingIterator<JsonNode> lines =
         CliCluster.JSON.readerFor(JsonNode.class).readValues(text)) {
       List<JsonNode> nodes = lines.readAll();
-      nodes.forEach(UpgradeEndToEndTest::normalizeOutcome);
+      nodes.forEach(UpgradeEndToEndTest::removeDerivedFields);
       return nodes;
     }
   }
 
   /** Removes the fields that are not stored, which release 0.1.0 did not print. */
-  private static void normalizeOutcome(JsonNode outcome) {
+  private static void removeDerivedFields(JsonNode outcome) {
     ((ObjectNode) outcome).remove("replayed");
     for (JsonNode leg : outcome.path("legs")) {
       ((ObjectNode) leg).remove(List.of("filledQuantity", "averagePrice"));
-      // A resubmission prints the limit price with the decimal places of the current tick size.
-      if (leg.has("limitPrice")) {
-        BigDecimal limitPrice = new BigDecimal(leg.get("limitPrice").asText());
-        ((ObjectNode) leg).put("limitPrice", limitPrice.stripTrailingZeros().toPlainString());
-      }
     }
   }
 

@@ -5,7 +5,6 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.archive.ArchiveStore;
-import io.leglock.storage.archive.RecordFormat;
 import io.leglock.storage.disk.FileLabel;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.zip.CRC32C;
 
 /** Every group that any replica of one shard has archived, and the bytes that store them. */
 public final class ArchiveHistory {
@@ -46,14 +46,13 @@ public final class ArchiveHistory {
 
   /** Returns whether {@code groupFile} has only a prefix of a partition after its header. */
   public boolean matchesFile(int shard, int epochDay, byte[] groupFile) {
-    RecordFormat format =
-        RecordFormat.of(
-            FileLabel.NO_CLUSTER.resolve(ArchiveStore.formatPartitionName(shard, epochDay)));
+    FileLabel label =
+        FileLabel.NO_CLUSTER.resolve(ArchiveStore.formatPartitionName(shard, epochDay));
+    long salt = (label.computeHash() >>> Integer.SIZE) | 1;
     Partition partition = getPartition(epochDay);
     Encoder records = partition.records;
     while (partition.encodedCount < partition.payloads.size()) {
-      byte[] payload = partition.payloads.get(partition.encodedCount++);
-      format.encodeRecord(new Encoder().writeRaw(payload, 0, payload.length), records);
+      encodeRecord(partition.payloads.get(partition.encodedCount++), salt, records);
     }
     int recordBytes = groupFile.length - HEADER_BYTES;
     return recordBytes >= 0
@@ -91,6 +90,20 @@ public final class ArchiveHistory {
     partition.payloads.remove(partition.payloads.size() - 1);
     partition.records = new Encoder();
     partition.encodedCount = 0;
+  }
+
+  /** Shares no code with the product's {@code RecordFormat}, so that it detects a defect there. */
+  private static void encodeRecord(byte[] payload, long salt, Encoder out) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(payload);
+    // The salt applies to each 7-bit group of the checksum's varint except the last.
+    long saltMask = 0;
+    for (long highBits = checksum.getValue() >>> 7; highBits != 0; highBits >>>= 7) {
+      saltMask = (saltMask << 7) | 0x7f;
+    }
+    out.writeInt(payload.length)
+        .writeRaw(payload, 0, payload.length)
+        .writeLong(checksum.getValue() ^ (salt & saltMask));
   }
 
   private Partition getPartition(int epochDay) {
