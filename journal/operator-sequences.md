@@ -7,14 +7,15 @@ cluster must serve every reported outcome, or be stopped and name the cause. A s
 On 8d38d42 it fails at seeds 2, 4, 8, 10, 11 and 12. On b722b1c, seeds 17 to 47 gave 29 passes and two failures:
 
 - **Seed 47.** A node adopted a venue's redacted config, so the admin token got 401.
-- **Seed 39, not fixed.** After `recover` on emptied nodes, one node got back its data directory from before the recovery.
+- **Seed 39.** After `recover` on emptied nodes, one node got back its data directory from before the recovery.
   The recovered shard had restarted its Raft terms and indexes, so the old log won the election, and the shard stopped
-  with `DATA_LOST`. One old disk is within the tolerance. The options were compared on paper only:
+  with `DATA_LOST`. One old disk is within the tolerance. The first two options were rejected on paper:
 
 | Option | Assessment |
 |---|---|
 | Start a recovered shard at a higher term | The old log loses the election, but its committed entries contradict the leader's. Its archive skips each record index that it has, which would mix the histories. |
-| Store a recovery generation with the data, and send it in the restart probe | An older node quarantines its logs, archive and config log, and rejoins as an empty disk. This is the one to build. |
+| Store a recovery generation with the data, and send it in the restart probe | Emptied nodes would count from 0 again, so an old directory could have the higher number. It also needs every Raft group to check it. |
+| Store the recovery's time, and compare it in the handshake (chosen) | One check covers all logs and the archive. The older node quarantines them and rejoins as an empty disk. Every node stores the time before any enforces it, so an interrupted command quarantines nothing. A clock that is set back past the old directory's creation defeats it. |
 
 ## Stale copies of ledgers
 

@@ -7,11 +7,15 @@ import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 
 /** Identifies one end of a connection. A client has an empty {@code clusterId} and index 0. */
-record Handshake(String clusterId, Address sender) implements Encodable {
+record Handshake(String clusterId, Address sender, RecoveryFence.Times times) implements Encodable {
   static final int VERSION = 5;
   static final int MAX_FRAME_BYTES = 1024;
 
   private static final Role[] ROLES = Role.values();
+
+  Handshake(String clusterId, Address sender) {
+    this(clusterId, sender, RecoveryFence.Times.NONE);
+  }
 
   @Override
   public void encode(Encoder out) {
@@ -19,7 +23,8 @@ record Handshake(String clusterId, Address sender) implements Encodable {
         .writeString(clusterId)
         .writeEnum(sender.role())
         .writeInt(sender.index())
-        .writeInt(sender.lane());
+        .writeInt(sender.lane())
+        .write(times);
   }
 
   static Handshake decode(Decoder in) {
@@ -29,6 +34,8 @@ record Handshake(String clusterId, Address sender) implements Encodable {
           LinkError.WRONG_VERSION, "wire version is " + version + ": expected " + VERSION);
     }
     return new Handshake(
-        in.readString(), new Address(in.readEnum(ROLES), in.readInt(), in.readInt()));
+        in.readString(),
+        new Address(in.readEnum(ROLES), in.readInt(), in.readInt()),
+        RecoveryFence.Times.decode(in));
   }
 }

@@ -21,7 +21,8 @@ public record HostSettings(
     @Nullable String bindHost,
     @Nullable TlsSettings tls,
     @Nullable LinkFaults linkFaults,
-    boolean usesUnixSockets) {
+    boolean usesUnixSockets,
+    @Nullable RecoveryFence recoveryFence) {
 
   /** Returns the settings of a coordinator lane or a venue, which listens on its endpoint. */
   public static HostSettings forNode(String clusterId, Address self, Topology topology) {
@@ -31,7 +32,7 @@ public record HostSettings(
               .formatted(clusterId, self));
     }
     return new HostSettings(
-        clusterId, self, topology, List.of(), null, null, null, /* usesUnixSockets= */ false);
+        clusterId, self, topology, List.of(), null, null, null, /* usesUnixSockets= */ false, null);
   }
 
   /** Returns the settings of a client, which has no listener. */
@@ -48,12 +49,21 @@ public record HostSettings(
         null,
         null,
 
-        /* usesUnixSockets= */ false);
+        /* usesUnixSockets= */ false,
+        null);
   }
 
   public HostSettings withBindHost(@Nullable String newBindHost) {
     return new HostSettings(
-        clusterId, self, topology, seeds, newBindHost, tls, linkFaults, usesUnixSockets);
+        clusterId,
+        self,
+        topology,
+        seeds,
+        newBindHost,
+        tls,
+        linkFaults,
+        usesUnixSockets,
+        recoveryFence);
   }
 
   /**
@@ -64,16 +74,37 @@ public record HostSettings(
    */
   public HostSettings withUnixSockets() {
     return new HostSettings(
-        clusterId, self, topology, seeds, bindHost, tls, linkFaults, tls == null);
+        clusterId, self, topology, seeds, bindHost, tls, linkFaults, tls == null, recoveryFence);
   }
 
   public HostSettings withTls(@Nullable TlsSettings newTls) {
     return new HostSettings(
-        clusterId, self, topology, seeds, bindHost, newTls, linkFaults, usesUnixSockets);
+        clusterId,
+        self,
+        topology,
+        seeds,
+        bindHost,
+        newTls,
+        linkFaults,
+        usesUnixSockets,
+        recoveryFence);
+  }
+
+  public HostSettings withRecoveryFence(@Nullable RecoveryFence newFence) {
+    return new HostSettings(
+        clusterId, self, topology, seeds, bindHost, tls, linkFaults, usesUnixSockets, newFence);
   }
 
   public HostSettings withLinkFaults(@Nullable LinkFaults newLinkFaults) {
     return new HostSettings(
-        clusterId, self, topology, seeds, bindHost, tls, newLinkFaults, usesUnixSockets);
+        clusterId,
+        self,
+        topology,
+        seeds,
+        bindHost,
+        tls,
+        newLinkFaults,
+        usesUnixSockets,
+        recoveryFence);
   }
 }

@@ -17,6 +17,7 @@ final class PeerDirectory {
 
   private final Address self;
   private final List<Endpoint> seeds;
+  private final @Nullable RecoveryFence fence;
   private volatile @Nullable Topology topology;
   private String clusterId;
   private int nextClientIndex;
@@ -24,6 +25,7 @@ final class PeerDirectory {
   PeerDirectory(HostSettings settings) {
     self = settings.self();
     seeds = settings.seeds();
+    fence = settings.recoveryFence();
     topology = settings.topology();
     clusterId = settings.clusterId();
   }
@@ -55,7 +57,10 @@ final class PeerDirectory {
   }
 
   Handshake createHandshake() {
-    return new Handshake(self.role() == Role.CLIENT ? "" : clusterId, self);
+    return new Handshake(
+        self.role() == Role.CLIENT ? "" : clusterId,
+        self,
+        fence == null ? RecoveryFence.Times.NONE : fence.getTimes());
   }
 
   /**
@@ -91,9 +96,23 @@ final class PeerDirectory {
               .formatted(
                   claimed, dialedAddress == null ? "a member of the topology" : dialedAddress));
     }
+    if (fence != null && claimed.role() == Role.COORDINATOR) {
+      requireSameRecovery(fence, handshake.times());
+    }
     // A client keeps its first cluster ID, so that it never retries a group on another cluster.
     clusterId = handshake.clusterId();
     return dialedAddress == null ? claimed : dialedAddress;
+  }
+
+  private static void requireSameRecovery(RecoveryFence fence, RecoveryFence.Times peerTimes) {
+    fence.recordRecovery(peerTimes.recoveredAtMs());
+    RecoveryFence.Times times = fence.getTimes();
+    if (peerTimes.predates(times) || times.predates(times)) {
+      throw new LinkException(
+          LinkError.OUTDATED_DATA,
+          "a data directory predates a recovery: the peer has %s, and this node %s"
+              .formatted(peerTimes, times));
+    }
   }
 
   private boolean isExpectedAddress(Address claimed, @Nullable Address dialedAddress) {

@@ -24,6 +24,7 @@ import io.leglock.runtime.monitor.ProcessMonitor;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.FileLabel;
+import io.leglock.storage.log.CorruptLogException;
 import io.leglock.storage.log.FileLog;
 import io.leglock.storage.log.LogScrubber;
 import io.leglock.storage.log.RetainedLog;
@@ -48,6 +49,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -81,6 +83,8 @@ public final class ServerContext implements AutoCloseable {
   private final @Nullable TlsSettings tls;
   private final Consumer<Throwable> fatalHandler;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  private @Nullable RecoveryMarkers recoveryMarkers;
 
   /** An actor and the host whose thread alone may change it. */
   public record HostedActor<A extends Actor>(ActorHost host, A actor) {
@@ -131,6 +135,17 @@ public final class ServerContext implements AutoCloseable {
         : List.of();
   }
 
+  /** A coordinator node calls this before it opens a host, a log or the archive. */
+  public void openRecoveryMarkers() throws IOException {
+    recoveryMarkers =
+        new RecoveryMarkers(
+            dataPath,
+            clusterLabel.resolve(self.name()),
+            System.currentTimeMillis(),
+            () ->
+                fatalHandler.accept(CorruptLogException.ofOutdatedLog(dataPath.resolve("log-0"))));
+  }
+
   public ActorHost createHost(Address address) {
     ClusterConfig config = configStore.getConfig();
     HostSettings settings =
@@ -138,6 +153,7 @@ public final class ServerContext implements AutoCloseable {
             .withBindHost(getBindHost())
             .withTls(tls)
             .withLinkFaults(linkFaults)
+            .withRecoveryFence(recoveryMarkers)
             .withUnixSockets();
     return new ActorHost(settings, metrics, fatalHandler);
   }
@@ -193,6 +209,10 @@ public final class ServerContext implements AutoCloseable {
     Map<String, NodeInfo.AdminHandler> commands = new HashMap<>(configRoutes);
     if (linkFaults != null) {
       commands.put(FaultRequest.PATH, createRoute(body -> injectFault(server, linkFaults, body)));
+    }
+    if (recoveryMarkers != null) {
+      commands.put(RecoveryMarkers.JOIN_PATH, createTimeRoute(recoveryMarkers::joinRecovery));
+      commands.put(RecoveryMarkers.COMPLETE_PATH, createTimeRoute(recoveryMarkers::recordRecovery));
     }
     return createNodeInfo(server::findWaitReason, commands);
   }
@@ -266,6 +286,11 @@ public final class ServerContext implements AutoCloseable {
                         directory.findStatusToken(process.name())))
             .toList(),
         config.shards().stream().map(ShardConfig::nodes).toList());
+  }
+
+  private static NodeInfo.AdminHandler createTimeRoute(LongConsumer handler) {
+    return createRoute(
+        body -> handler.accept(Long.parseLong(new String(body, StandardCharsets.UTF_8))));
   }
 
   private static NodeInfo.AdminHandler createRoute(Consumer<byte[]> handler) {

@@ -173,6 +173,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
               config.venues().stream()
                   .map(venue -> directory.getDataDirectory(venue).resolve("ledger"))
                   .toList());
+      new AdminClient(directory).recordRecovery(System.currentTimeMillis());
       System.err.println(
           "Recovered every shard, with the kill switch on. Start the venues, and run `leglock reconcile`.");
       return 0;

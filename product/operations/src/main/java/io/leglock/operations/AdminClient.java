@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.runtime.ClusterHttpClient;
 import io.leglock.runtime.HttpStatusException;
+import io.leglock.runtime.RecoveryMarkers;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
@@ -88,6 +89,17 @@ public final class AdminClient {
 
   public void injectFault(String name, FaultRequest request) throws IOException {
     sendCommand(name, FaultRequest.PATH, YamlFiles.formatValue(request));
+  }
+
+  /** Has the nodes refuse every data directory from before {@code timeMs}, except their own. */
+  public void recordRecovery(long timeMs) throws IOException {
+    for (String path : List.of(RecoveryMarkers.JOIN_PATH, RecoveryMarkers.COMPLETE_PATH)) {
+      for (ProcessConfig node : config.coordinators()) {
+        if (!node.drained()) {
+          sendCommand(node.name(), path, Long.toString(timeMs));
+        }
+      }
+    }
   }
 
   byte[] sendCommand(String name, String path, String body) throws IOException {

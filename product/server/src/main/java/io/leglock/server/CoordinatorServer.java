@@ -58,6 +58,7 @@ final class CoordinatorServer implements Server {
     node = context.self.getIndex();
     ClusterConfig config = context.configStore.getConfig();
     initialTopology = config.toTopology();
+    context.openRecoveryMarkers();
     ArchiveStore store = context.openArchiveStore();
     store.reportRunCount(context.metrics.getGauge("max_index_runs"));
     List<ActorHost> hosts =

@@ -1,0 +1,40 @@
+package io.leglock.transport;
+
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoder;
+
+/**
+ * Keeps a coordinator node whose data predates a recovery away from the other nodes. The Raft logs
+ * may have started again before that recovery, so that equal terms and indexes name other entries.
+ */
+public interface RecoveryFence {
+  /**
+   * What a node tells its peers, in Unix milliseconds.
+   *
+   * @param validSinceMs when its data directory was created, or last took part in a recovery
+   * @param recoveredAtMs the last recovery that it knows to be complete
+   */
+  record Times(long validSinceMs, long recoveredAtMs) implements Encodable {
+    static final Times NONE = new Times(0, 0);
+
+    /** Returns whether this node's data misses the recovery that {@code other} knows. */
+    public boolean predates(Times other) {
+      return validSinceMs < other.recoveredAtMs;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeLong(validSinceMs).writeLong(recoveredAtMs);
+    }
+
+    static Times decode(Decoder in) {
+      return new Times(in.readLong(), in.readLong());
+    }
+  }
+
+  Times getTimes();
+
+  /** Records a recovery that is complete. Any thread may call this. */
+  void recordRecovery(long recoveredAtMs);
+}

@@ -1,0 +1,90 @@
+package io.leglock.runtime;
+
+import io.leglock.storage.disk.DurableFiles;
+import io.leglock.storage.disk.FileLabel;
+import io.leglock.storage.disk.MarkerFile;
+import io.leglock.storage.disk.Quarantine;
+import io.leglock.transport.RecoveryFence;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.regex.Pattern;
+
+/** Stores a node's {@link RecoveryFence.Times}, and quarantines replicas that miss a recovery. */
+public final class RecoveryMarkers implements RecoveryFence {
+  /** A recovery posts its time here on every node, and only then to {@link #COMPLETE_PATH}. */
+  public static final String JOIN_PATH = "/v1/recovery/join";
+
+  public static final String COMPLETE_PATH = "/v1/recovery/complete";
+
+  private static final Pattern REPLICA_DIRECTORY =
+      Pattern.compile("log-\\d+|config-log|" + ServerContext.ARCHIVE_DIRECTORY);
+
+  private final MarkerFile validSince;
+  private final MarkerFile recoveredAt;
+  private final Runnable restarter;
+  private volatile Times times;
+
+  /**
+   * Call it before any replica opens.
+   *
+   * @param restarter closes the replicas and creates this object again
+   */
+  RecoveryMarkers(Path dataPath, FileLabel label, long nowMs, Runnable restarter)
+      throws IOException {
+    this.restarter = restarter;
+    validSince = new MarkerFile(dataPath.resolve("valid-since"), label);
+    recoveredAt = new MarkerFile(dataPath.resolve("recovered-at"), label);
+    times = new Times(readOrCreate(validSince, nowMs), readOrCreate(recoveredAt, 0));
+    if (times.predates(times)) {
+      for (Path entry : DurableFiles.listEntries(dataPath)) {
+        if (REPLICA_DIRECTORY.matcher(String.valueOf(entry.getFileName())).matches()) {
+          Quarantine.moveFile(
+              entry,
+              entry + " predates the recovery of " + Instant.ofEpochMilli(times.recoveredAtMs()));
+        }
+      }
+      joinRecovery(times.recoveredAtMs());
+    }
+  }
+
+  @Override
+  public Times getTimes() {
+    return times;
+  }
+
+  synchronized void joinRecovery(long timeMs) {
+    if (timeMs > times.validSinceMs()) {
+      writeMarker(validSince, timeMs);
+      times = new Times(timeMs, times.recoveredAtMs());
+    }
+  }
+
+  @Override
+  public synchronized void recordRecovery(long recoveredAtMs) {
+    if (recoveredAtMs > times.recoveredAtMs()) {
+      writeMarker(recoveredAt, recoveredAtMs);
+      times = new Times(times.validSinceMs(), recoveredAtMs);
+      if (times.predates(times)) {
+        restarter.run();
+      }
+    }
+  }
+
+  /** Damage to a marker must not cost intact replicas, so it counts as absent. */
+  private static long readOrCreate(MarkerFile marker, long defaultValue) throws IOException {
+    if (!marker.exists() || marker.readValue() == MarkerFile.INVALID) {
+      marker.writeValue(defaultValue);
+    }
+    return marker.readValue();
+  }
+
+  private static void writeMarker(MarkerFile marker, long value) {
+    try {
+      marker.writeValue(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + marker.path(), e);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.leglock.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.storage.disk.FileLabel;
+import io.leglock.storage.disk.Quarantine;
+import io.leglock.transport.RecoveryFence.Times;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecoveryMarkersTest {
+  private static final List<String> REPLICA_NAMES =
+      List.of("log-0", "log-1", "config-log", "archive");
+
+  @TempDir Path dataPath;
+  private int restartCount;
+
+  @BeforeEach
+  void createReplicas() throws IOException {
+    for (String name : REPLICA_NAMES) {
+      Files.createDirectory(dataPath.resolve(name));
+    }
+  }
+
+  @Test
+  void quarantinesReplicasThatMissedARecovery() throws IOException {
+    openMarkers(100).recordRecovery(200);
+    assertThat(restartCount).isEqualTo(1);
+
+    assertThat(openMarkers(300).getTimes()).isEqualTo(new Times(200, 200));
+    REPLICA_NAMES.forEach(name -> assertThat(dataPath.resolve(name)).doesNotExist());
+    assertThat(Quarantine.listDirectories(dataPath)).hasSameSizeAs(REPLICA_NAMES);
+  }
+
+  @Test
+  void keepsReplicasThatJoinedTheRecoveryEvenIfTheMarkerIsDamaged() throws IOException {
+    RecoveryMarkers markers = openMarkers(100);
+    markers.joinRecovery(200);
+    markers.recordRecovery(200);
+    Files.writeString(dataPath.resolve("valid-since"), "damaged");
+
+    assertThat(openMarkers(300).getTimes()).isEqualTo(new Times(300, 200));
+    assertThat(restartCount).isZero();
+    assertThat(Quarantine.listDirectories(dataPath)).isEmpty();
+  }
+
+  private RecoveryMarkers openMarkers(long nowMs) throws IOException {
+    return new RecoveryMarkers(dataPath, new FileLabel("test/C0"), nowMs, () -> restartCount++);
+  }
+}
