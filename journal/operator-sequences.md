@@ -19,7 +19,15 @@ On 8d38d42 it fails at seeds 2, 4, 8, 10, 11 and 12. On b722b1c, seeds 17 to 47 
 
 ## Stale copies of ledgers
 
-No ledger shows that another's copy lacks a one-venue group or a group's only execution, and copies of one age agree. So
-`recover --ledgers` also compares each copy's event count with the venue's own ledger. A stopped venue on another host
-cannot be asked, so that case gets only a warning. The check between ledgers uses the highest watermark, not the next
+No ledger shows that another's copy lacks a one-venue group or a group's only execution, and copies of one age agree. Only
+the venue's own disk can prove a copy current.
+
+| Option | Assessment |
+|---|---|
+| Compare event counts with the venue's ledger if it is on this host | Built first. A remote venue's copy got only a warning, and was trusted. |
+| Ask the running venue for its position | Rejected on paper. Recovery needs stopped venues, and one can still execute a lock between its answer and its stop. |
+| Have the venue mark its ledger when it stops | Rejected on paper. A copy from an earlier stop has the mark too, and a killed venue writes none. |
+| Serve a digest of the files from the venue's address, under the data directory's lock (chosen) | The answer cannot be stale. It costs one more command on each venue's host. A copy without that proof counts as incomplete. |
+
+The check between ledgers uses the highest watermark, not the next
 sequence number: above the watermark, a number that no ledger has can be a RESERVE that was in flight at the crash.

@@ -247,8 +247,14 @@ public final class ServerContext implements AutoCloseable {
   }
 
   public HttpSettings createHttpSettings(int port) throws IOException {
-    Endpoint endpoint = new Endpoint(getBindHost(), port);
-    if (tls == null) {
+    return createHttpSettings(directory, self, tls != null, port);
+  }
+
+  static HttpSettings createHttpSettings(
+      ClusterDirectory directory, ProcessConfig self, boolean usesTls, int port)
+      throws IOException {
+    Endpoint endpoint = new Endpoint(getBindHost(self.host()), port);
+    if (!usesTls) {
       return new HttpSettings(endpoint, null, null);
     }
     TlsIdentity identity =
@@ -266,9 +272,12 @@ public final class ServerContext implements AutoCloseable {
     return directory.readServiceToken(self.name());
   }
 
-  /** A machine often resolves its own DNS name to loopback, so a name binds every interface. */
   public String getBindHost() {
-    String host = self.host();
+    return getBindHost(self.host());
+  }
+
+  /** A machine often resolves its own DNS name to loopback, so a name binds every interface. */
+  private static String getBindHost(String host) {
     boolean isAddress = NetUtil.createByteArrayFromIpAddressString(host) != null;
     return isAddress || ProcessConfig.isLoopback(host) ? host : "0.0.0.0";
   }

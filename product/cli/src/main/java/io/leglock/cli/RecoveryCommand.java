@@ -162,6 +162,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
       ClusterDirectory directory = cluster.getDirectory();
       LedgerSet ledgerSet =
           ledgers.createLedgerSet(directory, config, parseIncompleteVenues(config));
+      AdminClient admin = new AdminClient(directory);
       new ClusterRecovery(
               shards,
               markets,
@@ -170,10 +171,8 @@ abstract class RecoveryCommand implements Callable<Integer> {
               (id, finding) -> printFinding(markets, id, finding),
               System.err::println)
           .recoverShards(
-              config.venues().stream()
-                  .map(venue -> directory.getDataDirectory(venue).resolve("ledger"))
-                  .toList());
-      new AdminClient(directory).recordRecovery(System.currentTimeMillis());
+              () -> config.venues().forEach(venue -> ledgerSet.requireCurrentLedger(venue, admin)));
+      admin.recordRecovery(System.currentTimeMillis());
       System.err.println(
           "Recovered every shard, with the kill switch on. Start the venues, and run `leglock reconcile`.");
       return 0;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.runtime.ClusterHttpClient;
 import io.leglock.runtime.HttpStatusException;
+import io.leglock.runtime.LedgerDigest;
 import io.leglock.runtime.RecoveryMarkers;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
@@ -12,7 +13,9 @@ import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.monitor.NodeStatus;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +102,34 @@ public final class AdminClient {
           sendCommand(node.name(), path, Long.toString(timeMs));
         }
       }
+    }
+  }
+
+  /**
+   * Returns whether {@code ledgerDirectory} has the bytes of the stopped venue's own ledger. Unless
+   * the venue is on loopback, a local data directory may be a copy too, so its host must answer.
+   */
+  public boolean isCurrentLedger(ProcessConfig venue, Path ledgerDirectory) throws IOException {
+    Path original = directory.getDataDirectory(venue).resolve("ledger");
+    boolean isLoopback = ProcessConfig.isLoopback(venue.host());
+    if (isLoopback && original.equals(ledgerDirectory)) {
+      return true;
+    }
+    String expectedDigest =
+        isLoopback && Files.exists(original)
+            ? LedgerDigest.computeHex(original)
+            : fetchLedgerDigest(venue);
+    return expectedDigest.equals(LedgerDigest.computeHex(ledgerDirectory));
+  }
+
+  private String fetchLedgerDigest(ProcessConfig venue) throws IOException {
+    try {
+      return new String(http.sendQuery(venue, LedgerDigest.PATH), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new IOException(
+          "%s. Run `leglock ledger serve-digest` on the host of %s"
+              .formatted(e.getMessage(), venue.name()),
+          e);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.leglock.runtime.http;
 
+import io.leglock.protocol.access.PolicySource;
+import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.tcp.InputDelay;
 import io.leglock.runtime.tcp.TcpServer;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -63,12 +65,17 @@ public final class HttpServer implements AutoCloseable {
   }
 
   public void bindPort(HttpSettings settings, NodeInfo node, List<Route> routes) {
-    RequestRouter router = new RequestRouter(routes, node.accessPolicy(), node.metrics());
+    bindPort(settings, node.accessPolicy(), node.metrics(), routes);
+  }
+
+  public void bindPort(
+      HttpSettings settings, PolicySource accessPolicy, Metrics metrics, List<Route> routes) {
+    RequestRouter router = new RequestRouter(routes, accessPolicy, metrics);
     server.bindPort(
         settings.listen(),
         settings.serverTls(),
         MAX_CONNECTIONS,
-        node.metrics(),
+        metrics,
         (channel, usage) -> {
           channel.config().setAllowHalfClosure(true);
           RequestDecoder decoder = new RequestDecoder();
@@ -78,7 +85,7 @@ public final class HttpServer implements AutoCloseable {
                   decoder,
                   new HttpResponseEncoder(),
                   new HttpConnection(
-                      channel, decoder, usage, router, node.metrics(), settings.idleTimeout()));
+                      channel, decoder, usage, router, metrics, settings.idleTimeout()));
         });
   }
 }

@@ -9,8 +9,6 @@ import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.ShardControls;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +18,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,18 +38,12 @@ public record ClusterRecovery(
   /**
    * Returns once every shard serves, with its kill switch on.
    *
-   * @param originalByVenue the directory of each venue's own ledger, which this host may lack
+   * @param ledgerCheck throws unless every ledger is current, or accepted as incomplete
    */
-  public void recoverShards(List<Path> originalByVenue) throws IOException {
+  public void recoverShards(Runnable ledgerCheck) {
     shards.forEach(ShardClient::stopShard);
     progress.accept("Every shard is stopped until this command succeeds.");
-    for (int venue = 0; venue < originalByVenue.size(); venue++) {
-      if (!ledgers.compareWithOriginal(venue, originalByVenue.get(venue))) {
-        progress.accept(
-            "Warning: %s has no readable event, so nothing proves that its copy is current."
-                .formatted(originalByVenue.get(venue)));
-      }
-    }
+    ledgerCheck.run();
 
     List<SequenceOwners> owners = shards.stream().map(shard -> new SequenceOwners()).toList();
     ledgers.readEvents(
@@ -218,15 +211,15 @@ public record ClusterRecovery(
   }
 
   private String describeRebuiltGroup(GroupEvidence evidence, FinalGroup group) {
-    List<Integer> missingVenues = evidence.listMissingVenues();
+    boolean mayLackExecution =
+        Stream.concat(evidence.listMissingVenues().stream(), evidence.listLockedVenues().stream())
+            .anyMatch(ledgers::isIncomplete);
     return "rebuilt as "
         + formatStatus(group)
         + "; unknown: submitter, maxNetCost"
         + (group.outcome().isCommitted() ? "" : ", reason")
         + (evidence.hasEveryLeg() ? "" : ", some legs")
-        + (evidence.isUndecided() && missingVenues.stream().anyMatch(ledgers::isIncomplete)
-            ? ", whether they executed"
-            : "");
+        + (evidence.isUndecided() && mayLackExecution ? ", whether they executed" : "");
   }
 
   private static String formatStatus(FinalGroup group) {

@@ -1,10 +1,12 @@
 package io.leglock.operations.recovery;
 
+import io.leglock.operations.AdminClient;
 import io.leglock.operations.ClusterException;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -12,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -38,41 +39,18 @@ public final class LedgerSet {
   }
 
   /**
-   * Throws if the ledger of {@code venue} has fewer events than its original. No other ledger shows
-   * that a copy lacks a one-venue group, or the only execution of a group.
-   *
-   * @return false if {@code originalDirectory} has no readable event to compare
+   * Treats the ledger of {@code venue} as incomplete unless it equals the venue's own. No other
+   * ledger shows that a copy lacks a one-venue group, or the only execution of a group.
    */
-  public boolean compareWithOriginal(int venue, Path originalDirectory) throws IOException {
-    StoredLedger copy = new StoredLedger(directoryByVenue.get(venue), clusterId, venue);
-    if (copy.directory().equals(originalDirectory)) {
-      return true;
-    }
-    Set<Integer> skippedEpochDays = copy.readDroppedEpochDays();
-    long copyEventCount = countEvents(copy, skippedEpochDays);
-    long originalEventCount;
+  public void requireCurrentLedger(ProcessConfig venue, AdminClient admin) {
+    int index = venue.getIndex();
     try {
-      originalEventCount =
-          countEvents(new StoredLedger(originalDirectory, clusterId, venue), skippedEpochDays);
+      if (!admin.isCurrentLedger(venue, directoryByVenue.get(index))) {
+        reportIncomplete(index, "it differs from the venue's own ledger");
+      }
     } catch (IOException e) {
-      return false;
+      reportIncomplete(index, "nothing proves that it is current: " + e.getMessage());
     }
-    if (copyEventCount < originalEventCount) {
-      reportIncomplete(
-          venue,
-          "it has %d events, but %s has %d"
-              .formatted(copyEventCount, originalDirectory, originalEventCount));
-    }
-    return originalEventCount > 0;
-  }
-
-  private static long countEvents(StoredLedger ledger, Set<Integer> skippedEpochDays)
-      throws IOException {
-    AtomicLong eventCount = new AtomicLong();
-    ledger.scanEvents(
-        event ->
-            eventCount.addAndGet(skippedEpochDays.contains(event.order().id().epochDay()) ? 0 : 1));
-    return eventCount.get();
   }
 
   /** Reads every ledger. The getters describe the last call. */

@@ -13,6 +13,9 @@ import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.LedgerDigestServer;
+import io.leglock.runtime.ServerRunner;
+import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -33,7 +36,7 @@ import picocli.CommandLine.Spec;
 /** Reads the venues' ledgers from disk. */
 @Command(
     name = "ledger",
-    description = "Exports the ledgers of the venues, and drops trade dates from them.")
+    description = "Exports and hashes the ledgers of the venues, and drops trade dates from them.")
 public final class LedgerCommand {
   @Spec private @Nullable CommandSpec spec;
 
@@ -87,6 +90,25 @@ public final class LedgerCommand {
                         new OutputStreamWriter(out, StandardCharsets.UTF_8)));
       }
       LedgerRetention.dropTradeDate(ledger, date);
+    }
+  }
+
+  @Command(
+      name = "serve-digest",
+      description =
+          "Lets `recover` verify copies of the ledgers of this host's stopped venues. Runs until Ctrl-C.")
+  void serveDigests(@Mixin ClusterOption cluster) throws IOException, InterruptedException {
+    ServerRunner.installHaltHandlers();
+    ClusterDirectory directory = cluster.getDirectory();
+    ClusterConfig config = directory.readConfig();
+    try (LedgerDigestServer server = new LedgerDigestServer()) {
+      List<String> names =
+          listLocalLedgers(directory).stream().map(StoredLedger::getVenueName).toList();
+      for (String name : names) {
+        server.addVenue(directory, config.getProcess(name), config.usesTls());
+      }
+      System.out.println("Serving the ledger digests of " + String.join(", ", names) + ".");
+      Thread.currentThread().join();
     }
   }
 
