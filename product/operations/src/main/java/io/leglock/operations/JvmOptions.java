@@ -1,6 +1,7 @@
 package io.leglock.operations;
 
 import io.leglock.runtime.config.ProcessConfig;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,10 @@ public final class JvmOptions {
           "-Dio.netty.leakDetection.level=disabled",
           "-Dio.netty.jfr.enabled=false");
 
+  /** A {@link ClassArchive} is valid only with the layout that it was created with. */
+  static final List<String> OBJECT_LAYOUT =
+      Runtime.version().feature() >= 25 ? List.of("-XX:+UseCompactObjectHeaders") : List.of();
+
   private static final String SERVER_LOGGING = "-Dorg.slf4j.simpleLogger.log.io.leglock=info";
 
   /** On a virtual machine, a collection that touches fresh pages pauses for over 100 ms. */
@@ -43,6 +48,14 @@ public final class JvmOptions {
           "-XX:-UseTypeSpeculation",
           "-XX:TypeProfileLevel=0",
           "-XX:-OmitStackTraceInFastThrow");
+
+  /** About three times the defaults, so C2 skips most start-up code; see journal/start-up.md. */
+  private static final List<String> SERVER_C2_THRESHOLDS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=15000",
+          "-XX:Tier4MinInvocationThreshold=2000",
+          "-XX:Tier4CompileThreshold=40000",
+          "-XX:Tier4BackEdgeThreshold=120000");
 
   private static final Set<String> LATENCY_SENSITIVE_COMMANDS =
       Set.of("coordinator", "gateway", "venue", "run", "load", "benchmark");
@@ -145,6 +158,9 @@ public final class JvmOptions {
     if (LATENCY_SENSITIVE_COMMANDS.contains(command)) {
       options.addAll(0, NO_SPECULATION);
     }
+    if (command.equals("coordinator") || command.equals("venue")) {
+      options.addAll(0, SERVER_C2_THRESHOLDS);
+    }
     return options;
   }
 
@@ -184,9 +200,7 @@ public final class JvmOptions {
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }
-    if (Runtime.version().feature() >= 25) {
-      options.add("-XX:+UseCompactObjectHeaders");
-    }
+    options.addAll(OBJECT_LAYOUT);
     if (Runtime.version().feature() >= 23) {
       options.add("--sun-misc-unsafe-memory-access=allow");
     }
@@ -194,6 +208,7 @@ public final class JvmOptions {
     String home = System.getProperty("leglock.home");
     if (home != null) {
       options.add("-Dleglock.home=".concat(home));
+      options.addAll(ClassArchive.listOptions(Path.of(home)));
     }
     JvmOverrides.fitHeapToContainer(options);
     // The JVM reads these variables itself, but the command line would override them.

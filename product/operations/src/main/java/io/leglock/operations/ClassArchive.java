@@ -1,0 +1,113 @@
+package io.leglock.operations;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.agrona.IoUtil;
+
+/**
+ * The class data sharing (CDS) archive of one installation and JDK. A process that maps it does not
+ * parse or verify the servers' classes; see journal/start-up.md.
+ */
+public final class ClassArchive {
+  private ClassArchive() {}
+
+  /**
+   * Creates the archive of the home directory {@code arguments[0]}, unless it exists. The launcher
+   * script's environment has each server write its classes to {@code ROLE.classlist}.
+   */
+  public static void main(String[] arguments) throws InterruptedException {
+    Path home = Path.of(arguments[0]);
+    Path archiveFile = getArchiveFile(home);
+    try {
+      if (!Files.exists(archiveFile)) {
+        createArchive(home, archiveFile);
+      }
+    } catch (IOException | RuntimeException e) {
+      System.err.println("leglock: cannot create the class archive " + archiveFile + ": " + e);
+      System.exit(2);
+    }
+  }
+
+  /** Returns no option without a current archive, so that the JVM keeps the JDK's own archive. */
+  static List<String> listOptions(Path home) {
+    Path archiveFile = getArchiveFile(home);
+    // With the checksum verified, the JVM ignores a corrupt archive.
+    return Files.isReadable(archiveFile)
+        ? List.of(
+            "-XX:SharedArchiveFile=".concat(archiveFile.toString()), "-XX:+VerifySharedSpaces")
+        : List.of();
+  }
+
+  /** The name hashes what the JVM validates: its build, and each JAR's path, size and time. */
+  static Path getArchiveFile(Path home) {
+    int hash = Objects.hash(System.getProperty("java.home"), System.getProperty("java.vm.version"));
+    for (File file :
+        Objects.requireNonNullElse(home.resolve("lib").toFile().listFiles(), new File[0])) {
+      if (file.isFile()) {
+        hash ^= Objects.hash(file.getPath(), file.length(), file.lastModified());
+      }
+    }
+    return home.resolve("cache").resolve(Integer.toHexString(hash).concat(".jsa"));
+  }
+
+  private static void createArchive(Path home, Path archiveFile)
+      throws IOException, InterruptedException {
+    Path workDirectory =
+        Files.createTempDirectory(Files.createDirectories(archiveFile.getParent()), "training");
+    try {
+      System.err.println("leglock: creating the class archive");
+      Path classList = workDirectory.resolve("classlist");
+      Files.write(classList, recordClasses(workDirectory.resolve("cluster")));
+      Path dumpFile = workDirectory.resolve("dump.jsa");
+      dumpClasses(home, classList, dumpFile);
+      Files.move(dumpFile, archiveFile, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      IoUtil.delete(workDirectory.toFile(), true);
+    }
+  }
+
+  /** Returns the classes and lambdas that a loopback cluster loads until it is ready. */
+  private static Set<String> recordClasses(Path root) throws IOException {
+    ClusterSpec spec = new ClusterSpec().setNodeCount(1).setVenueCount(1).setTls(true);
+    try (LocalCluster cluster = LocalCluster.create(root, spec)) {
+      cluster.startAll();
+      cluster.stopAll();
+    }
+    Set<String> lines = new LinkedHashSet<>();
+    for (String role : List.of("coordinator", "venue")) {
+      for (String line : Files.readAllLines(root.resolve(role + ".classlist"))) {
+        // Class IDs are unique only within one list.
+        lines.add(line.replaceFirst(" id: .*", ""));
+      }
+    }
+    return lines;
+  }
+
+  /** The archive serves every class path that starts with the JAR files of {@code home}/lib. */
+  private static void dumpClasses(Path home, Path classList, Path dumpFile)
+      throws IOException, InterruptedException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xshare:dump",
+                "-Xmx512m",
+                "-XX:SharedClassListFile=" + classList,
+                "-XX:SharedArchiveFile=" + dumpFile,
+                "-cp",
+                home + "/lib/*")
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder.command().addAll(JvmOptions.OBJECT_LAYOUT);
+    int exitCode = builder.start().waitFor();
+    if (exitCode != 0) {
+      throw new IOException("java -Xshare:dump exited with code " + exitCode);
+    }
+  }
+}
