@@ -17,6 +17,12 @@ On 8d38d42 it fails at seeds 2, 4, 8, 10, 11 and 12. On b722b1c, seeds 17 to 47 
 | Store a recovery generation with the data, and send it in the restart probe | Emptied nodes would count from 0 again, so an old directory could have the higher number. It also needs every Raft group to check it. |
 | Store the recovery's time, and compare it in the handshake (chosen) | One check covers all logs and the archive. The older node quarantines them and rejoins as an empty disk. Every node stores the time before any enforces it, so an interrupted command quarantines nothing. A clock that is set back past the old directory's creation defeats it. |
 
+On eb8b1b84, 196 of seeds 1 to 200 passed. All four failures were faults of the product:
+
+- **127 and 179.** A group rebuilt from an incomplete ledger answered a resubmission with `filledQuantity` 0 for a leg that had traded.
+- **63.** `recover` named one incomplete ledger per attempt, so the operator accepted a loss without seeing all of it.
+- **136.** With foreign ledgers and an old config, it suggested accepting the config's loss before it noticed the foreign input.
+
 ## Stale copies of ledgers
 
 No ledger shows that another's copy lacks a one-venue group or a group's only execution, and copies of one age agree. Only

@@ -143,6 +143,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
       ClusterConfig config = cluster.getDirectory().readConfig();
       requireProcessStates(config);
+      ledgers.createLedgerSet(cluster.getDirectory(), config, Set.of()).requireOwnLedgers();
       // Nodes with a rolled-back config pass no request to a shard, so the config comes first.
       ConfigRecovery recovery = createConfigRecovery();
       ConfigRecovery.Plan plan =

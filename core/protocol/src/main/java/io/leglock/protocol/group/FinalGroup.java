@@ -14,8 +14,7 @@ public record FinalGroup(long sequence, Group group, Outcome outcome) implements
 
   /** Release 0.2.0 did not mark lost legs, but a rebuilt abort often has some. */
   public boolean mayLackLegs() {
-    Provenance provenance = outcome.provenance();
-    return (provenance != null && provenance.submitter().equals(Submitter.UNKNOWN_WITH_LOST_LEGS))
+    return outcome.hasLostLegs()
         || group.legs().size() < Group.MIN_LEG_COUNT
         || AbortReason.of(AbortCode.REASON_LOST).equals(outcome.abortReason());
   }

@@ -31,6 +31,11 @@ public record Outcome(
     return abortReason == null;
   }
 
+  /** Returns whether a recovery rebuilt this outcome without the fills of some venues. */
+  public boolean hasLostLegs() {
+    return provenance != null && provenance.submitter().equals(Submitter.UNKNOWN_WITH_LOST_LEGS);
+  }
+
   /** Returns the filled quantity and the average price of one leg. */
   public FillTotal sumLegFills(int legIndex) {
     return FillTotal.sumLegFills(fills, legIndex);

@@ -18,6 +18,9 @@ final class ReplyTexts {
   }
 
   static String describeOutcome(@Nullable Outcome outcome, Markets markets) {
+    if (outcome != null && outcome.isCommitted() && outcome.hasLostLegs()) {
+      return "COMMITTED: every leg traded, but a recovery lost some fills, so totals are too low";
+    }
     if (outcome == null) {
       return "PENDING";
     }

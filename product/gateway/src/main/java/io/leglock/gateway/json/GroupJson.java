@@ -293,6 +293,12 @@ public final class GroupJson {
     }
     out.writeArrayFieldStart("legs");
     for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {
+      if (fills != null
+          && !fills.isEmpty()
+          && FillTotal.sumLegFills(fills, legIndex).fillCount() == 0) {
+        // A recovery lost this leg of a committed group, and a quantity of 0 would deny its trade.
+        continue;
+      }
       Leg leg = group.legs().get(legIndex);
       out.writeStartObject();
       out.writeStringField("venue", markets.formatVenue(leg.venue()));

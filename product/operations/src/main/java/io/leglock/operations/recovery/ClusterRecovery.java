@@ -53,6 +53,7 @@ public record ClusterRecovery(
       requireLedgerEnds(shard, owners.get(shard.index()), backupEnds.get(shard.index()));
     }
 
+    ledgers.requireWholeLedgers();
     for (ShardClient shard : shards) {
       loadBackup(shard, owners.get(shard.index()), backupEnds.get(shard.index()));
     }
@@ -63,6 +64,7 @@ public record ClusterRecovery(
       reconciler.listEvidence(shard).forEach(this::requireLedgerEvents);
     }
 
+    ledgers.requireWholeLedgers();
     SortedSet<Integer> lackingVenues = new TreeSet<>();
     shards.forEach(shard -> loadLedgers(shard, reconciler.listEvidence(shard), lackingVenues));
     for (int venue : lackingVenues) {

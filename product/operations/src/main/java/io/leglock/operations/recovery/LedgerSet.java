@@ -12,7 +12,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
@@ -25,6 +27,7 @@ public final class LedgerSet {
   private final Set<Integer> incompleteVenues;
   private final List<LedgerReader> readerByVenue = new ArrayList<>();
   private final Set<Integer> droppedEpochDays = new TreeSet<>();
+  private final Map<Integer, String> problemByVenue = new TreeMap<>();
   private boolean acceptsEmptiedLedgers;
 
   public LedgerSet(List<Path> directoryByVenue, String clusterId, Set<Integer> incompleteVenues) {
@@ -74,13 +77,29 @@ public final class LedgerSet {
     }
   }
 
-  /** Throws unless the operator has accepted that the ledger of {@code venue} is incomplete. */
+  /** Throws if a ledger belongs to another cluster or venue. */
+  public void requireOwnLedgers() {
+    readEvents(event -> {});
+  }
+
   void reportIncomplete(int venue, String reason) {
     if (!isIncomplete(venue)) {
+      problemByVenue.putIfAbsent(
+          venue, "the ledger %s is incomplete: %s".formatted(directoryByVenue.get(venue), reason));
+    }
+  }
+
+  /** Throws for all reported ledgers at once, so that the operator sees the whole loss. */
+  void requireWholeLedgers() {
+    if (!problemByVenue.isEmpty()) {
+      Set<Integer> venues = new TreeSet<>(incompleteVenues);
+      venues.addAll(problemByVenue.keySet());
       throw new ClusterException(
-          ("the ledger %s is incomplete: %s. Give a whole, current copy with --ledgers. If none exists,"
+          ("%s. Give a whole, current copy with --ledgers. If none exists,"
                   + " `recover --accept-incomplete %s` goes on, and IDs that only it had can trade again")
-              .formatted(directoryByVenue.get(venue), reason, NameFormat.VENUE.format(venue)));
+              .formatted(
+                  String.join("; ", problemByVenue.values()),
+                  String.join(",", venues.stream().map(NameFormat.VENUE::format).toList())));
     }
   }
 
