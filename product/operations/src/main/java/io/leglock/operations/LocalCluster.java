@@ -3,6 +3,8 @@ package io.leglock.operations;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -14,7 +16,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -169,6 +174,38 @@ public final class LocalCluster implements AutoCloseable {
 
   public void pause(String name) {
     findPid(name).ifPresent(pid -> watchdog.sendSignal("STOP", pid));
+  }
+
+  /** Pauses the processes together, and returns once Linux shows all their threads as stopped. */
+  public void pauseAll(List<String> names) {
+    names.forEach(this::pause);
+    for (String name : names) {
+      findPid(name).ifPresent(LocalCluster::waitUntilStopped);
+    }
+  }
+
+  /** A signal takes effect only once a thread of its target gets a core. */
+  private static void waitUntilStopped(long pid) {
+    long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+    while (hasRunningThread(pid) && System.nanoTime() < deadlineNs) {
+      LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(100));
+    }
+  }
+
+  private static boolean hasRunningThread(long pid) {
+    Path tasks = Path.of("/proc", Long.toString(pid), "task");
+    try (Stream<Path> threads = Files.list(tasks)) {
+      for (Path thread : threads.toList()) {
+        String status = Files.readString(thread.resolve("stat"));
+        // A thread in a disk wait stops before it runs any more of the program.
+        if ("TDZ".indexOf(status.charAt(status.lastIndexOf(')') + 2)) < 0) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      return Files.exists(tasks);
+    }
   }
 
   public void resume(String name) {

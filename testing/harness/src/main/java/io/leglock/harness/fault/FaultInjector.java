@@ -158,7 +158,7 @@ final class FaultInjector {
     FaultSpec spec = fault.spec();
     switch (fault.action()) {
       case KILL -> cluster.killAll(fault.targets());
-      case PAUSE -> fault.targets().forEach(cluster::pause);
+      case PAUSE -> cluster.pauseAll(fault.targets());
       case PARTITION ->
           sendRequest(
               fault,
