@@ -23,6 +23,9 @@ On eb8b1b84, 196 of seeds 1 to 200 passed. All four failures were faults of the 
 - **63.** `recover` named one incomplete ledger per attempt, so the operator accepted a loss without seeing all of it.
 - **136.** With foreign ledgers and an old config, it suggested accepting the config's loss before it noticed the foreign input.
 
+On a903007a, 199 passed. Seed 127 went further: a rebuilt group renumbered its remaining legs, and a later replay wrote the wrong
+`legIndex` to a venue's new ledger. The group now keeps the mask of its submitted indexes.
+
 ## Stale copies of ledgers
 
 No ledger shows that another's copy lacks a one-venue group or a group's only execution, and copies of one age agree. Only

@@ -43,7 +43,7 @@ class RecoveryServiceTest {
       createStoredGroup(
           new Group(GROUP.id(), List.of(GROUP.legs().get(1))),
           Outcome.ofCommit(List.of(new Fill(0, 20, 10_000))),
-          Submitter.UNKNOWN_WITH_LOST_LEGS);
+          Submitter.ofPartialGroup(1));
 
   private final ScriptedShard script = new ScriptedShard().electLeader();
 

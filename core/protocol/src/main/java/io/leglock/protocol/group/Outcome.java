@@ -33,7 +33,7 @@ public record Outcome(
 
   /** Returns whether a recovery rebuilt this outcome without the fills of some venues. */
   public boolean hasLostLegs() {
-    return provenance != null && provenance.submitter().equals(Submitter.UNKNOWN_WITH_LOST_LEGS);
+    return provenance != null && provenance.submitter().hasLostLegs();
   }
 
   /** Returns the filled quantity and the average price of one leg. */

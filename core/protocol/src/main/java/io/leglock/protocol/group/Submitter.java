@@ -14,13 +14,31 @@ public record Submitter(String tokenName, int callId) implements Encodable {
   /** The submitter of a group that release 0.1.0 began, or that was rebuilt from ledgers. */
   public static final Submitter UNKNOWN = new Submitter("", 0);
 
-  /** Marks a group that was rebuilt without the legs of some of its venues. */
-  public static final Submitter UNKNOWN_WITH_LOST_LEGS = new Submitter("", 1);
-
   public static final int MAX_NAME_LENGTH = 64;
 
   /** The largest {@code callId}, which takes four bytes. */
   public static final int MAX_CALL_ID = (1 << 28) - 1;
+
+  /** Marks a group that was rebuilt with only the legs whose indexes are in {@code legMask}. */
+  public static Submitter ofPartialGroup(int legMask) {
+    return new Submitter("", legMask);
+  }
+
+  boolean hasLostLegs() {
+    return tokenName.isEmpty() && callId != 0;
+  }
+
+  /** Returns the index that a stored leg had in the submission, by which its venue knows it. */
+  public int toSubmittedLegIndex(int storedIndex) {
+    if (!hasLostLegs()) {
+      return storedIndex;
+    }
+    int legMask = callId;
+    for (int index = 0; index < storedIndex; index++) {
+      legMask &= legMask - 1;
+    }
+    return Integer.numberOfTrailingZeros(legMask);
+  }
 
   @Override
   public void encode(Encoder out) {

@@ -24,15 +24,13 @@ final class ReplayResponder {
   private final ShardContext context;
   private final CommandLog log;
   private final Attempts attempts;
-  private final Settlement settlement;
   private final Int2ObjectHashMap<PageRequest> latestRequestByVenue = new Int2ObjectHashMap<>();
   private final AtomicLong scannedGroupCounter;
 
-  ReplayResponder(ShardContext context, CommandLog log, Attempts attempts, Settlement settlement) {
+  ReplayResponder(ShardContext context, CommandLog log, Attempts attempts) {
     this.context = context;
     this.log = log;
     this.attempts = attempts;
-    this.settlement = settlement;
     this.scannedGroupCounter = context.lane().getMetrics().getCounter("replay_scanned_groups");
   }
 
@@ -110,9 +108,7 @@ final class ReplayResponder {
     if (archived.sequence() >= watermark
         && archived.outcome().isCommitted()
         && archived.group().listVenues().contains(venue)) {
-      executions.add(
-          settlement.createExecution(
-              archived.sequence(), archived.group(), archived.outcome().fills(), venue));
+      executions.add(Execution.of(context.shard(), archived, venue));
     }
   }
 

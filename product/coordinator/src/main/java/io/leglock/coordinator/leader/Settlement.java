@@ -10,14 +10,13 @@ import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.Fill;
-import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Resolved;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The second phase: CONFIRM, the outcome, and resending until every venue has acknowledged. */
@@ -90,14 +89,13 @@ final class Settlement {
     link.sendPaced(
         route,
         open.getPhase() == OpenGroup.Phase.COMMITTED
-            ? createExecution(open.getSequence(), open.getGroup(), open.getFills(), link.getVenue())
+            ? createExecution(open, link.getVenue())
             : new Confirm(shard, open.getSequence()));
   }
 
-  Execution createExecution(long sequence, Group group, List<Fill> fills, int venue) {
-    List<Fill> venueFills = new ArrayList<>(fills);
-    venueFills.removeIf(fill -> group.legs().get(fill.legIndex()).venue() != venue);
-    return new Execution(shard, sequence, group.toVenueOrder(venue), venueFills);
+  private Execution createExecution(OpenGroup open, int venue) {
+    Outcome outcome = new Outcome(null, open.getFills(), new Provenance(0, open.getSubmitter()));
+    return Execution.of(shard, new FinalGroup(open.getSequence(), open.getGroup(), outcome), venue);
   }
 
   void addOpenGroups(Watermarks watermarks) {

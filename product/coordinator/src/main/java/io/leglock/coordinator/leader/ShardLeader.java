@@ -95,7 +95,7 @@ public final class ShardLeader implements GroupListener {
     this.settlement = new Settlement(context, log, attempts);
     this.recovery =
         new RecoveryResponder(context, log, attempts, voting, settlement, rollbackDetector);
-    this.replay = new ReplayResponder(context, log, attempts, settlement);
+    this.replay = new ReplayResponder(context, log, attempts);
     this.handover = new LeadershipHandover(context, log, attempts, admission, announcer);
     this.statusReader = new StatusReader(context, attempts, rollbackDetector);
     context.state().listOpenGroups().forEach(this::inheritGroup);

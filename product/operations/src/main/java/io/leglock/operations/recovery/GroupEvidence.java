@@ -97,6 +97,7 @@ public final class GroupEvidence {
         listExecutions().isEmpty()
             ? Outcome.ofAbort(AbortReason.of(AbortCode.REASON_LOST))
             : Outcome.ofCommit(fills);
+    int legMask = legByIndex.keySet().stream().mapToInt(index -> 1 << index).sum();
     LedgerEvent last =
         Collections.min(listLastEvents(), Comparator.comparingLong(LedgerEvent::hostMicros));
     return new FinalGroup(
@@ -105,7 +106,7 @@ public final class GroupEvidence {
         outcome.withProvenance(
             new Provenance(
                 last.hostMicros() / 1_000,
-                hasEveryLeg() ? Submitter.UNKNOWN : Submitter.UNKNOWN_WITH_LOST_LEGS)));
+                hasEveryLeg() ? Submitter.UNKNOWN : Submitter.ofPartialGroup(legMask))));
   }
 
   private List<Reconciler.VenueExecution> listExecutions() {

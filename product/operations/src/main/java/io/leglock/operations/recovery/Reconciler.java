@@ -8,6 +8,7 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Units;
 import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.message.commit.Execution;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -143,9 +144,8 @@ public final class Reconciler {
     return stored.outcome().isCommitted()
         ? stored.group().listVenues().stream()
             .sorted()
-            .map(
-                venue ->
-                    VenueExecution.of(stored.group().toVenueOrder(venue), stored.outcome().fills()))
+            .map(venue -> Execution.of(/* shard= */ 0, stored, venue))
+            .map(execution -> VenueExecution.of(execution.order(), execution.fills()))
             .toList()
         : List.of();
   }
