@@ -6,20 +6,27 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
-/** Serializes short critical sections across processes. */
+/** Serializes critical sections across threads and processes. */
 public final class FileLocks {
+  /** Within one JVM, a file lock throws instead of waiting, so each file also has a monitor. */
+  private static final Map<Path, Object> MONITORS = new ConcurrentHashMap<>();
+
   private FileLocks() {}
 
-  /** It is synchronized because a file lock throws, instead of waiting, within one JVM. */
-  public static synchronized <T> T callLocked(Path lockFile, Supplier<T> action) {
+  public static <T> T callLocked(Path lockFile, Supplier<T> action) {
     try {
       DurableFiles.createDirectories(lockFile.resolveSibling(""));
-      try (FileChannel channel =
-          FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-        channel.lock();
-        return action.get();
+      Path realPath = lockFile.resolveSibling("").toRealPath().resolve(lockFile.getFileName());
+      synchronized (MONITORS.computeIfAbsent(realPath, unused -> new Object())) {
+        try (FileChannel channel =
+            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+          channel.lock();
+          return action.get();
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
