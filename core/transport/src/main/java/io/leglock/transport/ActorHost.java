@@ -144,7 +144,8 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
    */
   void offloadVenues(ActorHost socketHost, Actor dispatcher) {
     venueOutput =
-        new Mailbox(socketHost, (peer, message, sentNs) -> socketHost.send(peer, message), metrics);
+        Mailbox.createForwarding(
+            socketHost, (peer, message, sentNs) -> socketHost.send(peer, message), metrics);
     venueHost = socketHost;
     router.venueDispatcher = dispatcher;
   }

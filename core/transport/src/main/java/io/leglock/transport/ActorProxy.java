@@ -3,6 +3,8 @@ package io.leglock.transport;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageBuffer;
+import io.leglock.protocol.message.MessageReader;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.concurrent.Executor;
 
@@ -11,16 +13,12 @@ final class ActorProxy implements Actor {
   private final Executor executor;
   private final Actor target;
   private final Mailbox mailbox;
-
-  /** Read once per batch on the target's thread, so that the target's time never goes back. */
-  private long batchStartNs;
-
-  private long batchSentNs;
+  private final MessageReader reader = new MessageReader();
 
   ActorProxy(Executor executor, Actor target, Metrics metrics) {
     this.executor = executor;
     this.target = target;
-    this.mailbox = new Mailbox(executor, this::deliverMessage, metrics);
+    this.mailbox = new Mailbox(executor, this::deliverBatch, metrics);
   }
 
   @Override
@@ -40,12 +38,11 @@ final class ActorProxy implements Actor {
     return NO_DEADLINE;
   }
 
-  private void deliverMessage(Address sender, Message message, long sentNs) {
-    if (sentNs != batchSentNs) {
-      batchSentNs = sentNs;
-      batchStartNs = ActorHost.getNowNs();
-      target.onInputDelay(batchStartNs - sentNs, batchStartNs);
+  private void deliverBatch(MessageBuffer batch, long sentNs) {
+    long nowNs = ActorHost.getNowNs();
+    target.onInputDelay(nowNs - sentNs, nowNs);
+    for (int index = 0; index < batch.getMessageCount(); index++) {
+      target.onMessage(batch.getPeer(index), batch.readMessage(index, reader), nowNs);
     }
-    target.onMessage(sender, message, batchStartNs);
   }
 }

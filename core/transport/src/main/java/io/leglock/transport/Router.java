@@ -7,7 +7,7 @@ import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
-import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.MessageReader;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.netty.channel.EventLoop;
@@ -51,6 +51,7 @@ final class Router {
   final ClientBudget clientBudget = new ClientBudget();
   final FrameReader frameReader = new FrameReader();
 
+  private final MessageReader messageReader = new MessageReader();
   private final LinkTimeouts timeouts;
   private final @Nullable LinkFaults faults;
   private final Map<Address, Peer> peers = new HashMap<>();
@@ -184,7 +185,7 @@ final class Router {
     long nowNs = ActorHost.getNowNs() - inputAgeNs;
     boolean hasBudget = true;
     while (hasBudget && payload.hasRemaining()) {
-      Message message = MessageType.decodeMessage(payload);
+      Message message = messageReader.readMessage(payload);
       if (message instanceof ConfigMessage configMessage) {
         configReceiver.accept(sender, configMessage);
         continue;

@@ -14,7 +14,7 @@ class MailboxTest {
   private final Metrics metrics = new Metrics();
   private int deliveredCount;
   private final Mailbox mailbox =
-      new Mailbox(tasks::add, (peer, message, sentNs) -> deliveredCount++, metrics);
+      Mailbox.createForwarding(tasks::add, (peer, message, sentNs) -> deliveredCount++, metrics);
 
   @Test
   void dropsMessagesOnlyWhileTheReceiverIsBehind() {

@@ -94,7 +94,11 @@ public final class VenueHost implements Server {
             .filterFactory()
             .createFilter(
                 host, engineHost.createProxy(), createSetup(engineHost, ActorHost.getNowNs()));
-    Mailbox output = new Mailbox(host, linkFilter::sendMessage, context.metrics);
+    Mailbox output =
+        Mailbox.createForwarding(
+            host,
+            (peer, message, sentNs) -> linkFilter.sendMessage(peer, message.toRecord(), sentNs),
+            context.metrics);
     engineHost.setBatchEndTask(
         () -> {
           output.flush();

@@ -4,7 +4,7 @@ import io.leglock.protocol.message.Message;
 
 /** An actor's outbound link. Messages may be lost, delayed, duplicated and reordered. */
 public interface Network {
-  /** Queues {@code message} without blocking, connecting to {@code receiver} if necessary. */
+  /** Copies {@code message} without blocking, connecting to {@code receiver} if necessary. */
   void send(Address receiver, Message message);
 
   /** Charges what the connection of {@code client} costs to the token {@code tokenName}. */

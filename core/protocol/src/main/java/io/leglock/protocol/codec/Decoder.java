@@ -22,8 +22,8 @@ public final class Decoder {
   static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final byte[] buffer;
-  private final int limit;
+  private byte[] buffer;
+  private int limit;
   private int position;
 
   public Decoder(byte[] buffer) {
@@ -31,9 +31,24 @@ public final class Decoder {
   }
 
   public Decoder(byte[] buffer, int offset, int length) {
+    wrap(buffer, offset, length);
+  }
+
+  /** Points this decoder at other bytes. */
+  public Decoder wrap(byte[] buffer, int offset, int length) {
     this.buffer = buffer;
     this.position = Objects.checkFromIndexSize(offset, length, buffer.length);
     this.limit = offset + length;
+    return this;
+  }
+
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  /** Returns the offset in {@link #getBuffer} of the next byte. */
+  public int getPosition() {
+    return position;
   }
 
   public long readLong() {

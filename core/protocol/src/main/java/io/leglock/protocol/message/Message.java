@@ -4,9 +4,17 @@ import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.message.commit.GroupMessage;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable value that actors exchange. {@link MessageType} lists every kind. */
+/**
+ * A value that actors exchange. {@link MessageType} lists every kind. A message that is passed to
+ * an actor or a network may be a reused view, so it is valid only during that call.
+ */
 public interface Message extends Encodable {
   MessageType getType();
+
+  /** Returns an immutable message with the same fields, which the caller may retain. */
+  default Message toRecord() {
+    return this;
+  }
 
   /**
    * Returns this message if it is a {@link ShardMessage}. Hot paths use it instead of {@code

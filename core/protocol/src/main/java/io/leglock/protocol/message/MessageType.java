@@ -115,19 +115,17 @@ public enum MessageType {
     out.writeEnum(message.getType()).write(message);
   }
 
+  /** Returns an immutable record. {@link MessageReader} decodes for actors. */
   public static Message decodeMessage(Decoder in) {
-    return in.readEnum(VALUES).decoder.decode(in);
+    return decode(in).decodeRecord(in);
   }
 
-  /** Decodes the body of an envelope of this type. Nesting is limited to one of each envelope. */
-  public ShardMessage decodeBody(Decoder in) {
-    MessageType bodyType = in.readEnum(VALUES);
-    ShardMessage body =
-        bodyType == this || bodyType == RELAY ? null : bodyType.decoder.decode(in).asShardMessage();
-    if (body == null) {
-      throw createBodyError(bodyType);
-    }
-    return body;
+  static MessageType decode(Decoder in) {
+    return in.readEnum(VALUES);
+  }
+
+  Message decodeRecord(Decoder in) {
+    return decoder.decode(in);
   }
 
   public MalformedDataException createBodyError(MessageType bodyType) {

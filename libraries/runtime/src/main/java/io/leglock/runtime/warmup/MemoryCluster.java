@@ -3,10 +3,8 @@ package io.leglock.runtime.warmup;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
-import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.actor.WireDelivery;
 import io.leglock.protocol.message.Message;
-import io.leglock.protocol.message.MessageType;
 import io.leglock.storage.log.DurableLog;
 import io.leglock.storage.log.MemoryLog;
 import java.util.ArrayDeque;
@@ -29,7 +27,7 @@ public final class MemoryCluster {
   private final Map<Address, Actor> actors = new LinkedHashMap<>();
   private final List<MemoryLog> logs = new ArrayList<>();
   private final Deque<Runnable> deliveries = new ArrayDeque<>();
-  private final Encoder encoder = new Encoder();
+  private final WireDelivery wireDelivery = new WireDelivery();
   private @Nullable Address isolatedAddress;
   private long nowNs = TimeUnit.HOURS.toNanos(1);
 
@@ -91,9 +89,10 @@ public final class MemoryCluster {
     if (sender.equals(isolatedAddress) || receiver.equals(isolatedAddress)) {
       return;
     }
-    MessageType.encodeMessage(message, encoder.clear());
-    Message decoded = MessageType.decodeMessage(new Decoder(encoder.toByteArray()));
+    Message copy = message.toRecord();
     deliveries.add(
-        () -> Objects.requireNonNull(actors.get(receiver)).onMessage(sender, decoded, nowNs));
+        () ->
+            wireDelivery.deliverMessage(
+                Objects.requireNonNull(actors.get(receiver)), sender, copy, nowNs));
   }
 }

@@ -5,6 +5,7 @@ import static io.leglock.simulation.runtime.Scheduler.MICROSECOND_NS;
 import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.actor.WireDelivery;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.Message;
@@ -43,6 +44,7 @@ public final class SimulatedNetwork {
   private final Map<Connection, Address> openConnections = new LinkedHashMap<>();
 
   private final Encoder wireBuffer = new Encoder();
+  private final WireDelivery wireDelivery = new WireDelivery();
 
   public SimulatedNetwork(RunContext context) {
     this.context = context;
@@ -179,7 +181,7 @@ public final class SimulatedNetwork {
                         ? Address.ofVenue(relay.venue())
                         : sender;
                 observers.forEach(observer -> observer.onDelivery(origin, receiver, body, nowNs));
-                loop.actor.onMessage(senderAlias, message, nowNs);
+                wireDelivery.deliverMessage(loop.actor, senderAlias, message, nowNs);
               }
             };
     MessageFault fault = faults.drawFault(source, target, body.getType());

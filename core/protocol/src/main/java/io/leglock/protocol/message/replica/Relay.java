@@ -2,6 +2,7 @@ package io.leglock.protocol.message.replica;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.message.MessageReader;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 
@@ -22,7 +23,16 @@ public record Relay(int venue, boolean toVenue, ShardMessage body) implements Sh
     MessageType.encodeMessage(body, out.writeInt(venue).writeBoolean(toVenue));
   }
 
+  @Override
+  public Relay toRecord() {
+    return new Relay(venue, toVenue, (ShardMessage) body.toRecord());
+  }
+
   public static Relay decode(Decoder in) {
-    return new Relay(in.readInt(), in.readBoolean(), MessageType.RELAY.decodeBody(in));
+    return decode(in, MessageReader.RECORDS);
+  }
+
+  public static Relay decode(Decoder in, MessageReader reader) {
+    return new Relay(in.readInt(), in.readBoolean(), reader.readBody(MessageType.RELAY, in));
   }
 }

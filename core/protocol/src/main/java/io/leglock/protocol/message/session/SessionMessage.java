@@ -2,6 +2,7 @@ package io.leglock.protocol.message.session;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.message.MessageReader;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.commit.GroupMessage;
@@ -23,10 +24,19 @@ public record SessionMessage(int term, int session, GroupMessage body) implement
     MessageType.encodeMessage(body, out.writeInt(term).writeInt(session));
   }
 
+  @Override
+  public SessionMessage toRecord() {
+    return new SessionMessage(term, session, (GroupMessage) body.toRecord());
+  }
+
   public static SessionMessage decode(Decoder in) {
+    return decode(in, MessageReader.RECORDS);
+  }
+
+  public static SessionMessage decode(Decoder in, MessageReader reader) {
     int term = in.readInt();
     int session = in.readInt();
-    ShardMessage decoded = MessageType.SESSION_MESSAGE.decodeBody(in);
+    ShardMessage decoded = reader.readBody(MessageType.SESSION_MESSAGE, in);
     GroupMessage body = decoded.asGroupMessage();
     if (body == null) {
       throw MessageType.SESSION_MESSAGE.createBodyError(decoded.getType());

@@ -1,0 +1,59 @@
+package io.leglock.protocol.message;
+
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable message whose fields are already encoded. A sender passes it to a network; an actor
+ * never receives one.
+ */
+public final class EncodedMessage implements ShardMessage {
+  /** The shard of a message that is not a {@link ShardMessage}. */
+  public static final int NO_SHARD = -1;
+
+  private MessageType type = MessageType.RESERVE;
+  private int shard = NO_SHARD;
+  private byte[] buffer = new byte[0];
+  private int offset;
+  private int length;
+
+  /** Points this message at all of {@code fields}, which excludes the type code. */
+  public EncodedMessage wrap(MessageType type, int shard, Encoder fields) {
+    return wrap(type, shard, fields.getBuffer(), 0, fields.getLength());
+  }
+
+  public EncodedMessage wrap(MessageType type, int shard, byte[] buffer, int offset, int length) {
+    this.type = type;
+    this.shard = shard;
+    this.buffer = buffer;
+    this.offset = offset;
+    this.length = length;
+    return this;
+  }
+
+  @Override
+  public MessageType getType() {
+    return type;
+  }
+
+  @Override
+  public int shard() {
+    return shard;
+  }
+
+  @Override
+  public @Nullable ShardMessage asShardMessage() {
+    return shard == NO_SHARD ? null : this;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.writeRaw(buffer, offset, length);
+  }
+
+  @Override
+  public Message toRecord() {
+    return type.decodeRecord(new Decoder(buffer, offset, length));
+  }
+}

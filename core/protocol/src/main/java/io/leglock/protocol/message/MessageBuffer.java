@@ -1,0 +1,81 @@
+package io.leglock.protocol.message;
+
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoder;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * A reusable list of encoded messages, each with its peer. A message that it returns is valid until
+ * the next call that returns a message or changes the list.
+ */
+public final class MessageBuffer {
+  private static final int INITIAL_CAPACITY = 16;
+
+  /** A burst's memory is released by {@link #clear}, so that an idle buffer stays small. */
+  private static final int MAX_RETAINED_BYTES = 256 * 1024;
+
+  private final Decoder decoder = new Decoder(new byte[0]);
+  private final EncodedMessage encodedMessage = new EncodedMessage();
+  private Encoder bytes = new Encoder();
+  private Address[] peers = new Address[INITIAL_CAPACITY];
+  private int[] shards = new int[INITIAL_CAPACITY];
+  private int[] offsets = new int[INITIAL_CAPACITY + 1];
+  private int messageCount;
+
+  public void addMessage(Address peer, Message message) {
+    if (messageCount == peers.length) {
+      setCapacity(messageCount * 2);
+    }
+    ShardMessage shardMessage = message.asShardMessage();
+    MessageType.encodeMessage(message, bytes);
+    peers[messageCount] = peer;
+    shards[messageCount] = shardMessage == null ? EncodedMessage.NO_SHARD : shardMessage.shard();
+    offsets[++messageCount] = bytes.getLength();
+  }
+
+  public int getMessageCount() {
+    return messageCount;
+  }
+
+  public boolean isEmpty() {
+    return messageCount == 0;
+  }
+
+  public Address getPeer(int index) {
+    return peers[Objects.checkIndex(index, messageCount)];
+  }
+
+  /** Decodes a message for an actor. */
+  public Message readMessage(int index, MessageReader reader) {
+    return reader.readMessage(seekMessage(index));
+  }
+
+  /** Returns a message for a network or another buffer, without decoding its fields. */
+  public EncodedMessage getEncodedMessage(int index) {
+    MessageType type = MessageType.decode(seekMessage(index));
+    int offset = decoder.getPosition();
+    return encodedMessage.wrap(
+        type, shards[index], bytes.getBuffer(), offset, offsets[index + 1] - offset);
+  }
+
+  public void clear() {
+    messageCount = 0;
+    if (bytes.clear().getBuffer().length > MAX_RETAINED_BYTES) {
+      bytes = new Encoder();
+      setCapacity(INITIAL_CAPACITY);
+    }
+  }
+
+  private Decoder seekMessage(int index) {
+    int offset = offsets[Objects.checkIndex(index, messageCount)];
+    return decoder.wrap(bytes.getBuffer(), offset, offsets[index + 1] - offset);
+  }
+
+  private void setCapacity(int capacity) {
+    peers = Arrays.copyOf(peers, capacity);
+    shards = Arrays.copyOf(shards, capacity);
+    offsets = Arrays.copyOf(offsets, capacity + 1);
+  }
+}
