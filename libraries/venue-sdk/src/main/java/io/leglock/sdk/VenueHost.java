@@ -65,10 +65,7 @@ public final class VenueHost implements Server {
 
   private Stages startOnOneThread(ActorHost host) throws IOException {
     FileLog ledger = context.openLog("ledger", host);
-    if (options.tickNs() > 0) {
-      host.setMaxInputDelay(options.tickNs());
-      host.setBatchEndTask(ledger.enableCallerSync(options.tickNs()));
-    }
+    options.loopConfigurer().configureLoop(context.configStore.getConfig(), host, ledger);
     FilteredEngine venue =
         host.start(
             nowNs ->

@@ -1,9 +1,12 @@
 package io.leglock.venue;
 
 import io.leglock.runtime.ServerContext;
+import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.sdk.HostOptions;
 import io.leglock.sdk.VenueHost;
+import io.leglock.storage.log.FileLog;
+import io.leglock.transport.ActorHost;
 import io.leglock.venue.book.Market;
 import io.leglock.venue.link.LatencyInjector;
 import io.leglock.venue.warmup.VenueWarmUp;
@@ -27,12 +30,21 @@ public final class VenueServer {
         configFile, name, Market::open, VenueServer::selectOptions, VenueWarmUp::warmUpVenue);
   }
 
-  /** A quiet venue wakes once per tick, so that dozens can share a machine. */
   private static HostOptions selectOptions(ProcessConfig process) {
     boolean isBusy =
         process.getVenueSettings().books().expectsHeavyLoad()
             && ServerContext.hasCoresForSecondThread();
     int tickNs = isBusy ? BUSY_TICK_NS : SimulatedVenue.TICK_NS;
-    return new HostOptions(isBusy, tickNs, LatencyInjector.createFactory(tickNs));
+    return new HostOptions(
+        isBusy, VenueServer::configureLoop, LatencyInjector.createFactory(tickNs));
+  }
+
+  /** The venue reads, syncs and writes once per tick, so that dozens can share a machine. */
+  private static void configureLoop(ClusterConfig config, ActorHost host, FileLog ledger) {
+    host.setMaxInputDelay(SimulatedVenue.TICK_NS);
+    host.setBatchEndTask(
+        config.isLoopback()
+            ? new SyncPacer(SimulatedVenue.TICK_NS, System.nanoTime()).enablePacedSync(ledger)
+            : ledger.enableCallerSync());
   }
 }

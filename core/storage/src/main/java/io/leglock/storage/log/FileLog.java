@@ -76,13 +76,15 @@ public final class FileLog extends SegmentedLog {
    * <p>This saves two thread wake-ups per sync. It is off by default because the actor's thread
    * then blocks. Use it for an actor that can answer nothing before its sync anyway; see
    * journal/wake-ups.md.
-   *
-   * @param tickNs the interval between the batches of the actor
    */
-  public LongSupplier enableCallerSync(long tickNs) {
+  public LongSupplier enableCallerSync() {
     maxCallerSyncBytes = MAX_CALLER_SYNC_BYTES;
-    SyncPacer pacer = new SyncPacer(tickNs, System.nanoTime());
-    return () -> syncOnCaller(pacer);
+    return this::syncOnCaller;
+  }
+
+  /** Returns whether the task of {@link #enableCallerSync} has anything to sync. */
+  public boolean needsCallerSync() {
+    return isCallerSyncDue && hasPendingSync();
   }
 
   /** Waits until the flushed records are synced, and unlocks the directory. */
@@ -118,18 +120,12 @@ public final class FileLog extends SegmentedLog {
     }
   }
 
-  private long syncOnCaller(SyncPacer pacer) {
-    if (!hasPendingSync() || !isCallerSyncDue) {
+  private long syncOnCaller() {
+    if (!needsCallerSync()) {
       return Long.MAX_VALUE;
     }
-
-    long startNs = System.nanoTime();
-    long delayNs = pacer.getDelayNs(startNs);
-    if (delayNs == 0) {
-      syncPendingWrites();
-      pacer.recordSync(startNs, lastSyncDurationNs);
-    }
-    return delayNs;
+    syncPendingWrites();
+    return 0;
   }
 
   private void runWriter() {

@@ -20,7 +20,7 @@ class CallerSyncTest {
     try (FileLog log =
         FileLog.open(directory, FileLabel.NO_CLUSTER, wakeUps::release, new DiskFaults())) {
       synchronized (log) {
-        LongSupplier callerSync = log.enableCallerSync(0);
+        LongSupplier callerSync = log.enableCallerSync();
         log.append(out -> out.writeRaw(new byte[100_000], 0, 100_000));
         log.flush();
         assertThat(callerSync.getAsLong()).isEqualTo(Long.MAX_VALUE);
@@ -35,7 +35,7 @@ class CallerSyncTest {
   void reportsAFailedWrite(@TempDir Path directory) throws Exception {
     DiskFaults faults = new DiskFaults();
     try (FileLog log = FileLog.open(directory, FileLabel.NO_CLUSTER, () -> {}, faults)) {
-      LongSupplier callerSync = log.enableCallerSync(0);
+      LongSupplier callerSync = log.enableCallerSync();
       faults.setWriteFailing(true);
       log.append(out -> out.writeInt(1));
       log.flush();
@@ -49,7 +49,7 @@ class CallerSyncTest {
     DiskFaults faults = new DiskFaults();
     Semaphore wakeUps = new Semaphore(0);
     try (FileLog log = FileLog.open(directory, FileLabel.NO_CLUSTER, wakeUps::release, faults)) {
-      LongSupplier callerSync = log.enableCallerSync(0);
+      LongSupplier callerSync = log.enableCallerSync();
       faults.setSyncDelay(Duration.ofMillis(30));
       log.append(out -> out.writeInt(1));
       log.flush();

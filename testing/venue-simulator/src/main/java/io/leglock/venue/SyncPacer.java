@@ -1,8 +1,14 @@
-package io.leglock.storage.log;
+package io.leglock.venue;
 
+import io.leglock.protocol.actor.Actor;
+import io.leglock.storage.log.FileLog;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
-/** Spaces the syncs that an actor runs on its own thread, so that many logs can share a disk. */
+/**
+ * Spaces the syncs that a venue runs on its own thread, so that a whole cluster can share a disk.
+ * It delays each vote, so a cluster on several machines does without; see journal/sync-pacing.md.
+ */
 final class SyncPacer {
   /** The actor spends about one part in this many syncing. */
   private static final int PACING_FACTOR = 4;
@@ -19,6 +25,12 @@ final class SyncPacer {
     nextSyncNs = nowNs;
   }
 
+  /** Returns the task of {@link FileLog#enableCallerSync}, paced. */
+  LongSupplier enablePacedSync(FileLog ledger) {
+    LongSupplier sync = ledger.enableCallerSync();
+    return () -> ledger.needsCallerSync() ? syncIfDue(sync) : Actor.NO_DEADLINE;
+  }
+
   /**
    * Returns 0 if a sync may start now, and otherwise the longest wait for a later batch. The
    * nearest batch triggers the sync, since one between two batches would delay both.
@@ -31,5 +43,15 @@ final class SyncPacer {
   void recordSync(long startNs, long durationNs) {
     meanSyncNs += (Math.min(durationNs, MAX_INTERVAL_NS) - meanSyncNs) / 8;
     nextSyncNs = startNs + Math.min(MAX_INTERVAL_NS, PACING_FACTOR * meanSyncNs);
+  }
+
+  private long syncIfDue(LongSupplier sync) {
+    long startNs = System.nanoTime();
+    long delayNs = getDelayNs(startNs);
+    if (delayNs == 0) {
+      delayNs = sync.getAsLong();
+      recordSync(startNs, System.nanoTime() - startNs);
+    }
+    return delayNs;
   }
 }

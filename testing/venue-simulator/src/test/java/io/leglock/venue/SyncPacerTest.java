@@ -1,4 +1,4 @@
-package io.leglock.storage.log;
+package io.leglock.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
