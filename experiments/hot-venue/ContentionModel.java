@@ -20,7 +20,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.venue.settings.VenueSettings;
 import io.leglock.sdk.VenueEngine;
 import io.leglock.sdk.VenueSetup;
 import io.leglock.storage.archive.ArchiveStore;
@@ -169,7 +169,7 @@ public final class ContentionModel {
                       (output, engineMetrics) ->
                           new VenueEngine(
                               new VenueSetup(
-                                  venue, topology, settings, random, engineMetrics, Runnable::run, nowNs),
+                                  venue, topology, settings.toConfig(), random, engineMetrics, Runnable::run, nowNs),
                               Market::open,
                               ParticipantSettings.DEFAULT,
                               output,

@@ -5,7 +5,7 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.venue.settings.VenueSettings;
 import io.leglock.sdk.VenueEngine;
 import io.leglock.venue.link.LatencyInjector;
 import java.util.ArrayDeque;

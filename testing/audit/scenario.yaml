@@ -6,4 +6,4 @@ venues:
   throttle: {hotSessionCount: 16}
   overrides:
     # Above 50,000 legs/s a venue runs on two threads. demandMs keeps the books at their default depth.
-    V00: {books: {expectedLegsPerSecond: 75000, demandMs: 2}}
+    V00: {highLoad: true, books: {expectedLegsPerSecond: 75000, demandMs: 2}}

@@ -4,7 +4,7 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import java.util.function.BiFunction;
 
 /** A {@link VenueEngine} behind a {@link LinkFilter}, on one thread. */
@@ -40,7 +40,7 @@ public class FilteredEngine implements Actor {
   }
 
   /** Applies all of {@code settings}, or throws and applies none. Poll the venue afterwards. */
-  public void updateSettings(VenueSettings settings) {
+  public void updateSettings(VenueConfig settings) {
     engine.updateSettings(settings);
     filter.updateSettings(settings);
   }

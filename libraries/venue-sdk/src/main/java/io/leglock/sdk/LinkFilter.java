@@ -4,7 +4,7 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 
 /**
  * A stage between the sockets and the engine, on the sockets' thread. As an {@link Actor} it gets
@@ -19,5 +19,5 @@ public interface LinkFilter extends Actor {
   /** Takes a message that the engine sent at {@code sentNs}. */
   void sendMessage(Address receiver, Message message, long sentNs);
 
-  default void updateSettings(VenueSettings settings) {}
+  default void updateSettings(VenueConfig settings) {}
 }

@@ -3,7 +3,7 @@ package io.leglock.sdk;
 import io.leglock.participant.Liquidity;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.market.MarketTable;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 
 /**
  * What a venue implements: its order books. {@link VenueHost} runs everything else, and calls every
@@ -16,7 +16,7 @@ public interface Venue extends Liquidity {
   }
 
   /** Receives the venue's settings, at the start and after each change. */
-  default void updateSettings(VenueSettings settings, long nowNs) {}
+  default void updateSettings(VenueConfig settings, long nowNs) {}
 
   /** Runs after each batch of calls, and returns the latest time at which it must run again. */
   default long poll(long nowNs) {

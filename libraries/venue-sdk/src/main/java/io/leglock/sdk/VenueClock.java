@@ -1,7 +1,7 @@
 package io.leglock.sdk;
 
 import io.leglock.protocol.actor.Actor;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 
 /**
  * A venue's faulty clock, as a function of the host's monotonic clock.
@@ -11,7 +11,7 @@ import io.leglock.runtime.config.VenueSettings;
  * because an {@link Actor}'s time is monotonic.
  */
 final class VenueClock {
-  private VenueSettings.Clock settings;
+  private VenueConfig.Clock settings;
   private long settingsHostNs;
 
   /** The drift that accumulated before {@code settingsHostNs}. */
@@ -20,13 +20,13 @@ final class VenueClock {
   private long forwardStepsNs;
   private long allStepsNs;
 
-  VenueClock(VenueSettings.Clock settings, long hostNs) {
+  VenueClock(VenueConfig.Clock settings, long hostNs) {
     this.settings = settings;
     this.settingsHostNs = hostNs;
   }
 
   /** A change of drift is continuous, and a change of offset is a step. */
-  void updateSettings(VenueSettings.Clock newSettings, long hostNs) {
+  void updateSettings(VenueConfig.Clock newSettings, long hostNs) {
     long previousOffsetNs = getOffsetNs();
     earlierDriftNs = getDriftNs(hostNs);
     settingsHostNs = hostNs;

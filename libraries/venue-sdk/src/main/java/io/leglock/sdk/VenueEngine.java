@@ -10,7 +10,7 @@ import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import io.leglock.sdk.session.SessionLayer;
 import io.leglock.storage.log.DurableLog;
 import java.util.BitSet;
@@ -40,7 +40,7 @@ public final class VenueEngine implements Actor {
       DurableLog log,
       LongSupplier hostMicros) {
     Topology topology = setup.topology();
-    VenueSettings settings = setup.settings();
+    VenueConfig settings = setup.settings();
     Metrics metrics = setup.metrics();
     long nowNs = setup.nowNs();
     int shardCount = topology.shards().size();
@@ -105,7 +105,7 @@ public final class VenueEngine implements Actor {
   }
 
   /** Applies all of {@code settings}, or throws and applies none. */
-  public void updateSettings(VenueSettings settings) {
+  public void updateSettings(VenueConfig settings) {
     sessions.updateSettings(settings.throttle());
     // Peers are assumed to have the same limit. A stricter peer rejects, and ballots retransmit.
     participant.setPeerWindowLimit(settings.throttle().windowLimit());

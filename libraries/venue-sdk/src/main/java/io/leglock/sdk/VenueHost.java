@@ -15,7 +15,7 @@ import io.leglock.runtime.ServerContext.HostedActor;
 import io.leglock.runtime.ServerRunner;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.http.HttpServer;
@@ -44,14 +44,14 @@ public final class VenueHost implements Server {
   private final HostOptions options;
   private final HostedActor<LinkFilter> filter;
   private final HostedActor<VenueEngine> engine;
-  private VenueSettings configuredSettings;
+  private VenueConfig configuredSettings;
 
   private VenueHost(ServerContext context, Venue.Factory factory, HostOptions options)
       throws IOException {
     this.factory = factory;
     this.options = options;
     this.context = context;
-    configuredSettings = context.self.getVenueSettings();
+    configuredSettings = context.self.getVenueConfig();
     ActorHost host = context.createHost(Address.ofVenue(context.self.getIndex()));
     host.setStandbyPeers(context.listStandbyVenues());
     Stages stages = options.hasEngineThread() ? startOnTwoThreads(host) : startOnOneThread(host);
@@ -131,7 +131,7 @@ public final class VenueHost implements Server {
    * JVM, because a restart is always safe.
    */
   public static void runVenue(Path configFile, String name, Venue.Factory factory) {
-    runVenue(configFile, name, factory, process -> HostOptions.DEFAULT, () -> true);
+    runVenue(configFile, name, factory, HostOptions::fromConfig, () -> true);
   }
 
   /**
@@ -193,7 +193,7 @@ public final class VenueHost implements Server {
     MarketTable instruments =
         context.configStore.getMarkets().getInstruments(context.self.getIndex());
     engine.runOnActor(actor -> actor.updateInstruments(instruments));
-    VenueSettings settings = config.getProcess(context.self.name()).getVenueSettings();
+    VenueConfig settings = config.getProcess(context.self.name()).getVenueConfig();
     if (!settings.equals(configuredSettings)) {
       configuredSettings = settings;
       applySettings(settings);
@@ -203,9 +203,9 @@ public final class VenueHost implements Server {
   @Override
   public synchronized void injectVenueFault(FaultRequest request) {
     if (request.venueSettings() != null) {
-      VenueSettings settings =
+      VenueConfig settings =
           YamlFiles.applyOverrides(
-              "venueSettings", configuredSettings, request.venueSettings(), VenueSettings.class);
+              "venueSettings", configuredSettings, request.venueSettings(), VenueConfig.class);
       settings.throttle().validateShardCount(context.configStore.getConfig().shards().size());
       applySettings(settings);
     }
@@ -217,7 +217,7 @@ public final class VenueHost implements Server {
     }
   }
 
-  private void applySettings(VenueSettings settings) {
+  private void applySettings(VenueConfig settings) {
     engine.runOnActor(actor -> actor.updateSettings(settings));
     filter.runOnActor(actor -> actor.updateSettings(settings));
   }

@@ -2,7 +2,7 @@ package io.leglock.sdk;
 
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import java.util.Random;
 import java.util.concurrent.Executor;
 
@@ -18,7 +18,7 @@ import java.util.concurrent.Executor;
 public record VenueSetup(
     int venue,
     Topology topology,
-    VenueSettings settings,
+    VenueConfig settings,
     Random random,
     Metrics metrics,
     Executor executor,

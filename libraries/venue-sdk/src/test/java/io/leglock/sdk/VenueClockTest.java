@@ -2,13 +2,13 @@ package io.leglock.sdk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import org.junit.jupiter.api.Test;
 
 class VenueClockTest {
   private static final long SECOND_NS = 1_000_000_000;
 
-  private final VenueClock clock = new VenueClock(new VenueSettings.Clock(-5_000, 500), SECOND_NS);
+  private final VenueClock clock = new VenueClock(new VenueConfig.Clock(-5_000, 500), SECOND_NS);
 
   @Test
   void driftAffectsBothClocksAndOffsetOnlyTheWallClock() {
@@ -27,7 +27,7 @@ class VenueClockTest {
   @Test
   void changeOfDriftIsContinuousAndRescalesDeadlines() {
     long timerNs = clock.getTimerNs(3 * SECOND_NS);
-    clock.updateSettings(new VenueSettings.Clock(-5_000, -500_000), 3 * SECOND_NS);
+    clock.updateSettings(new VenueConfig.Clock(-5_000, -500_000), 3 * SECOND_NS);
     assertThat(clock.getTimerNs(3 * SECOND_NS)).isEqualTo(timerNs);
     assertThat(clock.toHostDeadlineNs(timerNs + SECOND_NS, 3 * SECOND_NS)).isEqualTo(5 * SECOND_NS);
   }

@@ -7,7 +7,7 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ShardConfig;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 import java.util.function.IntFunction;
@@ -30,7 +30,7 @@ public final class ClusterSpec {
   @Nullable Markets markets;
   private int replicaCount;
   private int shardCount;
-  private IntFunction<VenueSettings> venueSettings = venue -> createDefaultSettings();
+  private IntFunction<VenueConfig> venueSettings = venue -> createDefaultSettings();
 
   public ClusterSpec setVenueCount(int count) {
     requireRange("venue count", count, 1, ClusterConfig.MAX_PROCESS_COUNT);
@@ -105,7 +105,7 @@ public final class ClusterSpec {
     return this;
   }
 
-  public ClusterSpec setVenueSettings(IntFunction<VenueSettings> settingsByVenue) {
+  public ClusterSpec setVenueConfigs(IntFunction<VenueConfig> settingsByVenue) {
     venueSettings = settingsByVenue;
     return this;
   }
@@ -139,14 +139,12 @@ public final class ClusterSpec {
     return shardCount == 0 ? nodeCount * laneCount : shardCount;
   }
 
-  VenueSettings getVenueSettings(int venue) {
+  VenueConfig getVenueConfig(int venue) {
     return venueSettings.apply(venue);
   }
 
-  private VenueSettings createDefaultSettings() {
-    VenueSettings.Throttle throttle = VenueSettings.DEFAULT.throttle();
-    int sessionCount = Math.max(throttle.sessionCount(), getShardCount());
-    return VenueSettings.DEFAULT.withThrottle(
-        new VenueSettings.Throttle(sessionCount, throttle.windowLimit(), throttle.overflow()));
+  private VenueConfig createDefaultSettings() {
+    int defaultCount = VenueConfig.DEFAULT.throttle().sessionCount();
+    return VenueConfig.DEFAULT.withSessionCount(Math.max(defaultCount, getShardCount()));
   }
 }

@@ -178,8 +178,7 @@ public final class JvmOptions {
   }
 
   static List<String> listProcessOptions(ProcessConfig process) {
-    boolean isBusyVenue =
-        !process.isCoordinator() && process.getVenueSettings().books().expectsHeavyLoad();
+    boolean isBusyVenue = !process.isCoordinator() && process.getVenueConfig().highLoad();
     return listOptions(process.getRole(), isBusyVenue ? BUSY_VENUE : QUIET_VENUE);
   }
 

@@ -7,7 +7,7 @@ import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.TokenConfig;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import io.leglock.runtime.config.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +48,7 @@ public final class Provisioner {
     }
     List<ProcessConfig> venues = new ArrayList<>();
     for (Host host : assignVenues(hosts, spec.venueCount)) {
-      venues.add(createVenue(venues.size(), host, ports, spec.getVenueSettings(venues.size())));
+      venues.add(createVenue(venues.size(), host, ports, spec.getVenueConfig(venues.size())));
     }
     List<ShardConfig> shards =
         PlacementPlanner.planNewCluster(
@@ -231,9 +231,9 @@ public final class Provisioner {
   }
 
   private static ProcessConfig createVenue(
-      int venue, Host host, PortAllocator ports, VenueSettings settings) {
+      int venue, Host host, PortAllocator ports, VenueConfig settings) {
     int port = ports.allocatePorts(host.name(), 2);
-    Map<String, Object> overrides = YamlFiles.findOverrides(VenueSettings.DEFAULT, settings);
+    Map<String, Object> overrides = YamlFiles.findOverrides(VenueConfig.DEFAULT, settings);
     String name = NameFormat.VENUE.format(venue);
     return new ProcessConfig(
         name, host.name(), port, port + 1, 0, host.zone(), false, null, overrides);

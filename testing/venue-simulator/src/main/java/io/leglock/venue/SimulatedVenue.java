@@ -4,13 +4,13 @@ import io.leglock.participant.ParticipantSettings;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.config.VenueSettings;
 import io.leglock.sdk.FilteredEngine;
 import io.leglock.sdk.VenueEngine;
 import io.leglock.sdk.VenueSetup;
 import io.leglock.storage.log.DurableLog;
 import io.leglock.venue.book.Market;
 import io.leglock.venue.link.LatencyInjector;
+import io.leglock.venue.settings.VenueSettings;
 import java.util.Random;
 import java.util.function.LongSupplier;
 
@@ -63,7 +63,7 @@ public final class SimulatedVenue extends FilteredEngine {
       LongSupplier hostMicros,
       long nowNs) {
     super(
-        new VenueSetup(venue, topology, settings, random, metrics, Runnable::run, nowNs),
+        new VenueSetup(venue, topology, settings.toConfig(), random, metrics, Runnable::run, nowNs),
         LatencyInjector.createFactory(TICK_NS),
         network,
         (setup, output) ->

@@ -1,6 +1,5 @@
 package io.leglock.venue;
 
-import io.leglock.runtime.ServerContext;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.sdk.HostOptions;
@@ -31,9 +30,7 @@ public final class VenueServer {
   }
 
   private static HostOptions selectOptions(ProcessConfig process) {
-    boolean isBusy =
-        process.getVenueSettings().books().expectsHeavyLoad()
-            && ServerContext.hasCoresForSecondThread();
+    boolean isBusy = HostOptions.fromConfig(process).hasEngineThread();
     int tickNs = isBusy ? BUSY_TICK_NS : SimulatedVenue.TICK_NS;
     return new HostOptions(
         isBusy, VenueServer::configureLoop, LatencyInjector.createFactory(tickNs));

@@ -28,8 +28,8 @@ import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Ballot;
-import io.leglock.runtime.config.VenueSettings;
 import io.leglock.storage.log.MemoryLog;
+import io.leglock.venue.settings.VenueSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -92,7 +92,7 @@ class SimulatedVenueTest {
   @Test
   void delaysPeerTrafficOnlyOnArrival() {
     reserveLots();
-    venue.updateSettings(SETTINGS.withLatency(new VenueSettings.Latency(4, 4, 4)));
+    venue.updateSettings(SETTINGS.withLatency(new VenueSettings.Latency(4, 4, 4)).toConfig());
     long startNs = nowNs;
     venue.onMessage(Address.ofVenue(1), new Prepare(0, 0, new Ballot(1, 1, 1)), nowNs);
     runUntilSent(BallotReply.class);

@@ -300,7 +300,7 @@ public record ClusterConfig(
 
   private static void validateSessionCount(ProcessConfig venue, int shardCount) {
     try {
-      venue.getVenueSettings().throttle().validateShardCount(shardCount);
+      venue.getVenueConfig().throttle().validateShardCount(shardCount);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("settings of " + venue.name() + ": " + e.getMessage(), e);
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param zone the failure domain of {@code host}
  * @param drained whether the placement keeps replicas off this coordinator node
  * @param dataDirectory overrides {@code data/NAME}; relative to the config file
- * @param settings the fields in which a venue differs from the default {@code VenueSettings}
+ * @param settings the fields in which a venue differs from the default {@code VenueConfig}
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record ProcessConfig(
@@ -92,13 +92,12 @@ public record ProcessConfig(
     return new Endpoint(host, port);
   }
 
-  public VenueSettings getVenueSettings() {
-    return settings.isEmpty() ? VenueSettings.DEFAULT : parseSettings(settings);
+  public VenueConfig getVenueConfig() {
+    return settings.isEmpty() ? VenueConfig.DEFAULT : parseSettings(settings);
   }
 
-  private static VenueSettings parseSettings(Map<String, Object> settings) {
-    return YamlFiles.applyOverrides(
-        "settings", VenueSettings.DEFAULT, settings, VenueSettings.class);
+  private static VenueConfig parseSettings(Map<String, Object> settings) {
+    return YamlFiles.applyOverrides("settings", VenueConfig.DEFAULT, settings, VenueConfig.class);
   }
 
   public ProcessConfig markDrained() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param blockOutbound the processes, or {@link #CLIENTS}, to which messages are dropped
  * @param blockInbound the processes, or {@link #CLIENTS}, from which messages are dropped
  * @param clockStepMs moves a venue's clock once, forward or backward
- * @param venueSettings fields of {@code VenueSettings} that override the configured ones
+ * @param venueSettings fields of {@code VenueConfig} that override the configured ones
  */
 public record FaultRequest(
     @Nullable List<String> blockOutbound,

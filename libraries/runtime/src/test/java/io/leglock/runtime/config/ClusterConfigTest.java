@@ -33,8 +33,15 @@ class ClusterConfigTest {
 
   @Test
   void mergesVenueSettingsIntoDefaults() {
-    assertThat(config.getProcess("V00").getVenueSettings())
-        .isEqualTo(VenueSettings.DEFAULT.withLatency(new VenueSettings.Latency(1, 7, 40)));
+    String text = TEXT.replace("latency:", "throttle: {sessionCount: 9}, latency:");
+    assertThat(parseConfig(text).getProcess("V00").getVenueConfig())
+        .isEqualTo(
+            new VenueConfig(
+                new VenueConfig.Throttle(9, 500, VenueConfig.Overflow.REJECT),
+                new VenueConfig.Clock(0, 0),
+                false,
+                Map.of("medianMs", 7),
+                Map.of()));
   }
 
   @Test
@@ -94,8 +101,8 @@ class ClusterConfigTest {
       , nodes: [C1] | , nodes: [C9] | shards[1] names the node "C9"
       , nodes: [C1] | , nodes: [C1, C1] | shards[1]: nodes entry C1 appears more than once
       , nodes: [C1] | , nodes: [null] | shards[1].nodes[0]: the value is missing
-      medianMs: 7 | medianMs: 70 | latency.medianMs 70 is outside 1 to 40
-      medianMs: 7 | median: 7 | latency.median: unknown field
+      latency: {medianMs: 7} | highLoad: 7 | highLoad: "7" is not true or false
+      latency: | throtle: | throtle: unknown field
       latency: {medianMs: 7} | throttle: {sessionCount: 1} | V00: throttle.sessionCount 1 is less
       A0007 | A3000 | accounts "A3000" is outside A0000 to A2999
       A0007 | A0009-A0007 | accounts "A0009-A0007" is an empty range

@@ -13,7 +13,7 @@ import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,7 +50,7 @@ public final class SessionLayer {
    */
   public SessionLayer(
       int shardCount,
-      VenueSettings.Throttle settings,
+      VenueConfig.Throttle settings,
       BiConsumer<Address, Message> receiver,
       IntPredicate isAccepting,
       Function<Logon, ShardProgress> progressSource,
@@ -71,7 +71,7 @@ public final class SessionLayer {
   }
 
   /** Sessions that remain keep their windows. Leaders learn the change from their next logon. */
-  public void updateSettings(VenueSettings.Throttle settings) {
+  public void updateSettings(VenueConfig.Throttle settings) {
     int shardCount = termsByShard.length;
     settings.validateShardCount(shardCount);
     throttle.updateSettings(settings);

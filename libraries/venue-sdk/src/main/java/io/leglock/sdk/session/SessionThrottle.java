@@ -7,8 +7,8 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.config.VenueSettings;
-import io.leglock.runtime.config.VenueSettings.Overflow;
+import io.leglock.runtime.config.VenueConfig;
+import io.leglock.runtime.config.VenueConfig.Overflow;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Queue;
@@ -29,10 +29,10 @@ final class SessionThrottle {
   private final Metrics metrics;
   private final AtomicLong coordinatorRejects;
   private final AtomicLong peerRejects;
-  private VenueSettings.Throttle settings;
+  private VenueConfig.Throttle settings;
 
   SessionThrottle(
-      VenueSettings.Throttle settings,
+      VenueConfig.Throttle settings,
       BiConsumer<Address, Message> receiver,
       Network network,
       Metrics metrics) {
@@ -44,11 +44,11 @@ final class SessionThrottle {
     this.peerRejects = metrics.getCounter("throttle_rejects", "sender", "peer");
   }
 
-  VenueSettings.Throttle getSettings() {
+  VenueConfig.Throttle getSettings() {
     return settings;
   }
 
-  void updateSettings(VenueSettings.Throttle newSettings) {
+  void updateSettings(VenueConfig.Throttle newSettings) {
     settings = newSettings;
   }
 

@@ -2,7 +2,7 @@ package io.leglock.harness.load;
 
 import io.leglock.harness.scenario.Scenario;
 import io.leglock.protocol.group.Leg;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.venue.settings.VenueSettings;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;

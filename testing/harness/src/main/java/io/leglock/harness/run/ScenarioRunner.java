@@ -12,8 +12,8 @@ import io.leglock.operations.ClusterSpec;
 import io.leglock.operations.CpuAffinity;
 import io.leglock.operations.LocalCluster;
 import io.leglock.protocol.access.AccessPolicy;
-import io.leglock.runtime.config.VenueSettings;
 import io.leglock.runtime.config.YamlFiles;
+import io.leglock.venue.settings.VenueSettings;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -159,7 +159,7 @@ public final class ScenarioRunner {
             .setSymbolCount(scenario.workload().symbolCount())
             .setAccountCount(scenario.workload().accountCount())
             .setFaultControl(!scenario.faults().isEmpty() || scenario.chaos() != null)
-            .setVenueSettings(venues::get);
+            .setVenueConfigs(venue -> venues.get(venue).toConfig());
     if (scenario.markets() != null) {
       spec.setMarkets(scenario.createMarkets());
     }

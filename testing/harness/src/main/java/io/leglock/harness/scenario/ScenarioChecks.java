@@ -3,9 +3,9 @@ package io.leglock.harness.scenario;
 import static io.leglock.protocol.validation.FieldChecks.requireRange;
 
 import io.leglock.protocol.group.NameFormat;
-import io.leglock.runtime.config.VenueSettings;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.fault.FaultRequest;
+import io.leglock.venue.settings.VenueSettings;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

@@ -4,8 +4,9 @@ import static io.leglock.harness.scenario.ScenarioChecks.parseName;
 import static io.leglock.protocol.validation.FieldChecks.requireRange;
 
 import io.leglock.protocol.group.NameFormat;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import io.leglock.runtime.config.YamlFiles;
+import io.leglock.venue.settings.VenueSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,8 @@ public record VenueProfile(
     Books books,
     Clock clock,
     Map<String, Map<String, Object>> overrides) {
+  private static final double HIGH_LOAD_LEGS_PER_SECOND = 50_000;
+
   public VenueProfile {
     if (provisionedRate != null) {
       requireRange("provisionedRate", provisionedRate, 0.1, Workload.MAX_RATE);
@@ -48,7 +51,7 @@ public record VenueProfile(
       int coldSessionCount,
       double referenceRate,
       int windowLimit,
-      VenueSettings.Overflow overflow) {
+      VenueConfig.Overflow overflow) {
     public Throttle {
       requireRange("referenceRate", referenceRate, 0.1, Workload.MAX_RATE);
     }
@@ -99,15 +102,16 @@ public record VenueProfile(
         (int) Math.floor(sessionCount * Math.max(1, rate / throttle.referenceRate()));
     return new VenueSettings(
         new VenueSettings.Latency(latency.minMs(), medianMs, latency.maxMs(), latency.episodeMs()),
-        new VenueSettings.Throttle(scaledSessionCount, throttle.windowLimit(), throttle.overflow()),
+        new VenueConfig.Throttle(scaledSessionCount, throttle.windowLimit(), throttle.overflow()),
         new VenueSettings.Books(
             books.baseLots(),
             books.demandMs(),
             rate * legsPerGroup,
             books.replenishMs(),
             books.takerRatio()),
-        new VenueSettings.Clock(
+        new VenueConfig.Clock(
             clock.maxOffsetMs() * random.nextDouble(-1, 1),
-            clock.maxDriftPpm() * random.nextDouble(-1, 1)));
+            clock.maxDriftPpm() * random.nextDouble(-1, 1)),
+        rate * legsPerGroup > HIGH_LOAD_LEGS_PER_SECOND);
   }
 }

@@ -5,7 +5,6 @@ import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.NameFormat;
-import io.leglock.runtime.config.VenueSettings;
 import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.Scheduler;
@@ -15,6 +14,7 @@ import io.leglock.storage.log.CorruptLogException;
 import io.leglock.storage.log.LogReader;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.venue.SimulatedVenue;
+import io.leglock.venue.settings.VenueSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,7 +54,7 @@ public final class VenueProcess extends NodeProcess {
 
   public void updateSettings(VenueSettings newSettings) {
     settings = newSettings;
-    submitToVenue(running -> running.updateSettings(newSettings));
+    submitToVenue(running -> running.updateSettings(newSettings.toConfig()));
   }
 
   /** Steps the venue's wall clock in either direction. */

@@ -5,7 +5,7 @@ import static io.leglock.simulation.runtime.Scheduler.SECOND_NS;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.MessageType;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.CoordinatorProcess;
 import io.leglock.simulation.cluster.NodeProcess;
@@ -17,6 +17,7 @@ import io.leglock.simulation.runtime.RunContext;
 import io.leglock.simulation.runtime.SeededRandom;
 import io.leglock.simulation.runtime.SimulatedNetwork;
 import io.leglock.simulation.runtime.SimulatedProcess;
+import io.leglock.venue.settings.VenueSettings;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -180,12 +181,12 @@ public final class Faults {
             .getSettings()
             .withLatency(new VenueSettings.Latency(1, random.nextInt(2, 9), 40))
             .withClock(
-                new VenueSettings.Clock(random.nextInt(-5_000, 5_001), random.nextInt(-500, 501)))
+                new VenueConfig.Clock(random.nextInt(-5_000, 5_001), random.nextInt(-500, 501)))
             .withThrottle(
-                new VenueSettings.Throttle(
+                new VenueConfig.Throttle(
                     cluster.getShape().shardCount() * random.nextInt(1, 3),
                     (int) random.nextLogUniform(4, 500),
-                    random.pickElement(List.of(VenueSettings.Overflow.values())))));
+                    random.pickElement(List.of(VenueConfig.Overflow.values())))));
     context.trace().recordEvent(venue + " has " + venue.getSettings());
   }
 

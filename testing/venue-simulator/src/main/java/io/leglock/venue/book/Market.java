@@ -5,9 +5,10 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.market.MarketTable;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import io.leglock.sdk.Venue;
 import io.leglock.sdk.VenueSetup;
+import io.leglock.venue.settings.VenueSettings;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,7 +51,7 @@ public final class Market implements Venue {
     Market market =
         new Market(
             setup.topology().catalog().symbolCount(),
-            setup.settings().books(),
+            VenueSettings.fromConfig(setup.settings()).books(),
             new SplittableRandom(setup.random().nextLong()),
             setup.nowNs());
     market.lockedLotsGauge = setup.metrics().getGauge("locked_lots");
@@ -64,8 +65,8 @@ public final class Market implements Venue {
   }
 
   @Override
-  public void updateSettings(VenueSettings venueSettings, long nowNs) {
-    updateSettings(venueSettings.books(), nowNs);
+  public void updateSettings(VenueConfig config, long nowNs) {
+    updateSettings(VenueSettings.fromConfig(config).books(), nowNs);
   }
 
   /** Quotes each of {@code instruments} around its reference price. */

@@ -1,6 +1,6 @@
 package io.leglock.venue.link;
 
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.venue.settings.VenueSettings;
 import java.util.SplittableRandom;
 
 /** A shifted log-normal distribution, clamped at its 99.9th percentile. */

@@ -7,8 +7,9 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import io.leglock.sdk.LinkFilter;
+import io.leglock.venue.settings.VenueSettings;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -74,7 +75,7 @@ public final class LatencyInjector implements LinkFilter {
   public static LinkFilter.Factory createFactory(int tickNs) {
     return (network, engine, setup) ->
         new LatencyInjector(
-            setup.settings().latency(),
+            VenueSettings.fromConfig(setup.settings()).latency(),
             tickNs,
             network,
             engine,
@@ -129,7 +130,8 @@ public final class LatencyInjector implements LinkFilter {
 
   /** Applies to later messages. Those in flight keep their delay. */
   @Override
-  public void updateSettings(VenueSettings settings) {
-    delayLines.forEach(line -> line.updateSettings(settings.latency()));
+  public void updateSettings(VenueConfig config) {
+    VenueSettings.Latency latency = VenueSettings.fromConfig(config).latency();
+    delayLines.forEach(line -> line.updateSettings(latency));
   }
 }

@@ -19,7 +19,7 @@ import io.leglock.protocol.market.Instrument;
 import io.leglock.protocol.market.InstrumentField;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.TradingStatus;
-import io.leglock.runtime.config.VenueSettings.Books;
+import io.leglock.venue.settings.VenueSettings.Books;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -25,9 +25,10 @@ import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.config.VenueSettings;
+import io.leglock.runtime.config.VenueConfig;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.venue.SimulatedVenue;
+import io.leglock.venue.settings.VenueSettings;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -78,8 +79,8 @@ final class SimulatorBenchmark {
     VenueSettings settings =
         VenueSettings.DEFAULT
             .withThrottle(
-                new VenueSettings.Throttle(
-                    SHARD_COUNT * sessionsPerShard, 500, VenueSettings.Overflow.REJECT))
+                new VenueConfig.Throttle(
+                    SHARD_COUNT * sessionsPerShard, 500, VenueConfig.Overflow.REJECT))
             .withBooks(
                 new VenueSettings.Books(2_000, 30, groupsPerSecond * (isHot ? 2.5 : 1), 5, 0.1));
     venue =

@@ -1,18 +1,25 @@
-package io.leglock.runtime.config;
+package io.leglock.venue.settings;
 
+import static io.leglock.protocol.validation.FieldChecks.requirePresent;
 import static io.leglock.protocol.validation.FieldChecks.requireRange;
 
-import org.jspecify.annotations.Nullable;
+import io.leglock.runtime.config.VenueConfig;
+import io.leglock.runtime.config.VenueConfig.Clock;
+import io.leglock.runtime.config.VenueConfig.Throttle;
+import io.leglock.runtime.config.YamlFiles;
+import java.util.Map;
 
-/** The behavior of one simulated venue. Every setting can change while the venue runs. */
-public record VenueSettings(Latency latency, Throttle throttle, Books books, Clock clock) {
+/** A {@link VenueConfig} with the simulator's sections parsed. */
+public record VenueSettings(
+    Latency latency, Throttle throttle, Books books, Clock clock, boolean highLoad) {
   /** A venue of the reference workload, with a correct clock and books for light traffic. */
   public static final VenueSettings DEFAULT =
       new VenueSettings(
           new Latency(1, 4, 40),
-          new Throttle(16, 500, Overflow.REJECT),
+          VenueConfig.DEFAULT.throttle(),
           new Books(2_000, 30, 5_000, 5, 0.1),
-          new Clock(0, 0));
+          VenueConfig.DEFAULT.clock(),
+          VenueConfig.DEFAULT.highLoad());
 
   public VenueSettings {
     requirePresent("latency", latency);
@@ -21,20 +28,33 @@ public record VenueSettings(Latency latency, Throttle throttle, Books books, Clo
     requirePresent("clock", clock);
   }
 
+  public static VenueSettings fromConfig(VenueConfig config) {
+    return parseOverrides(YamlFiles.findOverrides(VenueConfig.DEFAULT, config));
+  }
+
+  static VenueSettings parseOverrides(Map<String, Object> overrides) {
+    return YamlFiles.applyOverrides("simulator", DEFAULT, overrides, VenueSettings.class);
+  }
+
+  public VenueConfig toConfig() {
+    return YamlFiles.applyOverrides(
+        "settings", VenueConfig.DEFAULT, YamlFiles.findOverrides(DEFAULT, this), VenueConfig.class);
+  }
+
   public VenueSettings withLatency(Latency newLatency) {
-    return new VenueSettings(newLatency, throttle, books, clock);
+    return new VenueSettings(newLatency, throttle, books, clock, highLoad);
   }
 
   public VenueSettings withThrottle(Throttle newThrottle) {
-    return new VenueSettings(latency, newThrottle, books, clock);
+    return new VenueSettings(latency, newThrottle, books, clock, highLoad);
   }
 
   public VenueSettings withBooks(Books newBooks) {
-    return new VenueSettings(latency, throttle, newBooks, clock);
+    return new VenueSettings(latency, throttle, newBooks, clock, highLoad);
   }
 
   public VenueSettings withClock(Clock newClock) {
-    return new VenueSettings(latency, throttle, books, newClock);
+    return new VenueSettings(latency, throttle, books, newClock, highLoad);
   }
 
   /**
@@ -59,39 +79,6 @@ public record VenueSettings(Latency latency, Throttle throttle, Books books, Clo
     }
   }
 
-  /** What a session does with a message beyond its limit. */
-  public enum Overflow {
-    /** Discards it and answers {@code Throttled}. */
-    REJECT,
-    /** Delivers it, in order, when the window has room. */
-    QUEUE,
-    /** Rejects it and closes the session, which discards all messages for one second. */
-    DISCONNECT
-  }
-
-  /**
-   * The inbound rate limit.
-   *
-   * @param sessionCount the coordinator sessions, which are split evenly over the shards
-   * @param windowLimit the messages that one session may deliver in any 100 ms
-   */
-  public record Throttle(int sessionCount, int windowLimit, Overflow overflow) {
-    public Throttle {
-      requireRange("throttle.sessionCount", sessionCount, 1, 100_000);
-      requireRange("throttle.windowLimit", windowLimit, 1, 1_000_000);
-      requirePresent("throttle.overflow", overflow);
-    }
-
-    /** Throws unless each of {@code shardCount} shards can have a session. */
-    public void validateShardCount(int shardCount) {
-      if (sessionCount < shardCount) {
-        throw new IllegalArgumentException(
-            "throttle.sessionCount %d is less than the shard count %d: each shard needs a session"
-                .formatted(sessionCount, shardCount));
-      }
-    }
-  }
-
   /**
    * The order books. Each side holds {@code baseLots} plus {@code demandMs} of its expected demand.
    *
@@ -111,25 +98,6 @@ public record VenueSettings(Latency latency, Throttle throttle, Books books, Clo
       requireRange("books.expectedLegsPerSecond", expectedLegsPerSecond, 0, 1e8);
       requireRange("books.replenishMs", replenishMs, 0, 60_000);
       requireRange("books.takerRatio", takerRatio, 0, 10);
-    }
-
-    /** Returns whether the venue needs a second thread and a larger heap from its start. */
-    public boolean expectsHeavyLoad() {
-      return expectedLegsPerSecond > 50_000;
-    }
-  }
-
-  /** The venue clock's error relative to the host clock. */
-  public record Clock(double offsetMs, double driftPpm) {
-    public Clock {
-      requireRange("clock.offsetMs", offsetMs, -86_400_000, 86_400_000);
-      requireRange("clock.driftPpm", driftPpm, -500_000, 1_000_000);
-    }
-  }
-
-  private static void requirePresent(String field, @Nullable Object value) {
-    if (value == null) {
-      throw new IllegalArgumentException(field + " is missing");
     }
   }
 }

@@ -1,0 +1,98 @@
+package io.leglock.runtime.config;
+
+import static io.leglock.protocol.validation.FieldChecks.requirePresent;
+import static io.leglock.protocol.validation.FieldChecks.requireRange;
+
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+
+/**
+ * The {@code settings} of one venue in {@code cluster.yaml}.
+ *
+ * @param highLoad whether the venue starts with an engine thread and a larger heap. It is off by
+ *     default because each batch then costs two hand-offs. Turn it on if one core is not enough;
+ *     see journal/threads.md.
+ * @param latency passed to the venue's implementation, uninterpreted
+ * @param books passed to the venue's implementation, uninterpreted
+ */
+public record VenueConfig(
+    Throttle throttle,
+    Clock clock,
+    boolean highLoad,
+    Map<String, Object> latency,
+    Map<String, Object> books) {
+  public static final VenueConfig DEFAULT =
+      new VenueConfig(
+          new Throttle(16, 500, Overflow.REJECT), new Clock(0, 0), false, Map.of(), Map.of());
+
+  public VenueConfig {
+    requirePresent("throttle", throttle);
+    requirePresent("clock", clock);
+    requirePresent("latency", latency);
+    requirePresent("books", books);
+    if (!latency.isEmpty() || !books.isEmpty()) {
+      Validators.INSTALLED.forEach(validator -> validator.validateSections(latency, books));
+    }
+  }
+
+  public VenueConfig withSessionCount(int sessionCount) {
+    Throttle newThrottle = new Throttle(sessionCount, throttle.windowLimit(), throttle.overflow());
+    return new VenueConfig(newThrottle, clock, highLoad, latency, books);
+  }
+
+  /** A service through which a venue's implementation on the class path checks its sections. */
+  public interface SectionValidator {
+    /** Throws an {@link IllegalArgumentException} that names an invalid field and its value. */
+    void validateSections(Map<String, Object> latency, Map<String, Object> books);
+  }
+
+  /** Defers the scan of the class path until a config has such a section. */
+  private static final class Validators {
+    static final List<SectionValidator> INSTALLED =
+        ServiceLoader.load(SectionValidator.class, SectionValidator.class.getClassLoader()).stream()
+            .map(ServiceLoader.Provider::get)
+            .toList();
+  }
+
+  /** What a session does with a message beyond its limit. */
+  public enum Overflow {
+    /** Discards it and answers {@code Throttled}. */
+    REJECT,
+    /** Delivers it, in order, when the window has room. */
+    QUEUE,
+    /** Rejects it and closes the session, which discards all messages for one second. */
+    DISCONNECT
+  }
+
+  /**
+   * The inbound rate limit.
+   *
+   * @param sessionCount the coordinator sessions, which are split evenly over the shards
+   * @param windowLimit the messages that one session may deliver in any 100 ms
+   */
+  public record Throttle(int sessionCount, int windowLimit, Overflow overflow) {
+    public Throttle {
+      requireRange("throttle.sessionCount", sessionCount, 1, 100_000);
+      requireRange("throttle.windowLimit", windowLimit, 1, 1_000_000);
+      requirePresent("throttle.overflow", overflow);
+    }
+
+    /** Throws unless each of {@code shardCount} shards can have a session. */
+    public void validateShardCount(int shardCount) {
+      if (sessionCount < shardCount) {
+        throw new IllegalArgumentException(
+            "throttle.sessionCount %d is less than the shard count %d: each shard needs a session"
+                .formatted(sessionCount, shardCount));
+      }
+    }
+  }
+
+  /** The venue clock's error relative to the host clock. */
+  public record Clock(double offsetMs, double driftPpm) {
+    public Clock {
+      requireRange("clock.offsetMs", offsetMs, -86_400_000, 86_400_000);
+      requireRange("clock.driftPpm", driftPpm, -500_000, 1_000_000);
+    }
+  }
+}
