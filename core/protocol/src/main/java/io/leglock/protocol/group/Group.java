@@ -20,7 +20,7 @@ public record Group(GroupId id, List<Leg> legs, @Nullable BigDecimal maxNetCost)
   public static final int MAX_LEG_COUNT = 6;
 
   /** Set in the encoded leg count if {@code maxNetCost} follows the legs. */
-  private static final int NET_COST_FLAG = 1 << 13;
+  static final int NET_COST_FLAG = 1 << 13;
 
   public Group {
     maxNetCost = maxNetCost == null ? null : Decimals.normalize("maxNetCost", maxNetCost);
@@ -99,9 +99,6 @@ public record Group(GroupId id, List<Leg> legs, @Nullable BigDecimal maxNetCost)
   }
 
   public static Group decode(Decoder in) {
-    GroupId id = GroupId.decode(in);
-    int header = in.readInt();
-    List<Leg> legs = in.readElements(header & ~NET_COST_FLAG, Leg::decode);
-    return new Group(id, legs, (header & NET_COST_FLAG) == 0 ? null : in.readDecimal());
+    return new GroupView().wrap(in).toGroup();
   }
 }
