@@ -51,7 +51,7 @@ final class TwoThreadVenue implements Actor {
         new Actor() {
           @Override
           public void onMessage(Address sender, Message message, long nowNs) {
-            input.add(new Item(sender, message, nowNs));
+            input.add(new Item(sender, message.toRecord(), nowNs));
           }
 
           @Override
@@ -62,7 +62,7 @@ final class TwoThreadVenue implements Actor {
             return NO_DEADLINE;
           }
         };
-    injector = new LatencyInjector(latency, TICK_NS, network, mailbox, seed, metrics);
+    injector = new LatencyInjector(latency, TICK_NS, network, mailbox, false, seed, metrics);
   }
 
   @Override
@@ -102,7 +102,7 @@ final class TwoThreadVenue implements Actor {
   }
 
   private void queueOutput(Address receiver, Message message) {
-    output.add(new Item(receiver, message, 0));
+    output.add(new Item(receiver, message.toRecord(), 0));
     chargeCpu(MESSAGE_CPU_NS);
   }
 

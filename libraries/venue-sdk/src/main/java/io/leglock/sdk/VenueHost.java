@@ -94,7 +94,7 @@ public final class VenueHost implements Server {
     Mailbox output =
         Mailbox.createForwarding(
             host,
-            (peer, message, sentNs) -> linkFilter.sendMessage(peer, message.toRecord(), sentNs),
+            linkFilter::sendMessage,
             context.metrics);
     engineHost.setBatchEndTask(
         () -> {

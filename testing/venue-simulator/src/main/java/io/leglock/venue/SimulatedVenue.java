@@ -64,7 +64,7 @@ public final class SimulatedVenue extends FilteredEngine {
       long nowNs) {
     super(
         new VenueSetup(venue, topology, settings.toConfig(), random, metrics, Runnable::run, nowNs),
-        LatencyInjector.createFactory(TICK_NS),
+        LatencyInjector.createFactory(TICK_NS, /* hasEngineThread= */ false),
         network,
         (setup, output) ->
             new VenueEngine(setup, Market::open, participantSettings, output, log, hostMicros));

@@ -33,7 +33,7 @@ public final class VenueServer {
     boolean isBusy = HostOptions.fromConfig(process).hasEngineThread();
     int tickNs = isBusy ? BUSY_TICK_NS : SimulatedVenue.TICK_NS;
     return new HostOptions(
-        isBusy, VenueServer::configureLoop, LatencyInjector.createFactory(tickNs));
+        isBusy, VenueServer::configureLoop, LatencyInjector.createFactory(tickNs, isBusy));
   }
 
   /** The venue reads, syncs and writes once per tick, so that dozens can share a machine. */

@@ -60,7 +60,7 @@ class SimulatedVenueTest {
             0,
             topology,
             SETTINGS,
-            (receiver, message) -> sentMessages.add(message),
+            (receiver, message) -> sentMessages.add(message.toRecord()),
             log,
             new Random(1),
             metrics,

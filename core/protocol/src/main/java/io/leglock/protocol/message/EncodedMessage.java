@@ -42,6 +42,13 @@ public final class EncodedMessage implements ShardMessage {
     return shard;
   }
 
+  /** Returns the sequence number of a vote or an acknowledgement, where it follows the shard. */
+  public long readSequence() {
+    Decoder in = new Decoder(buffer, offset, length);
+    in.readInt();
+    return in.readLong();
+  }
+
   @Override
   public @Nullable ShardMessage asShardMessage() {
     return shard == NO_SHARD ? null : this;

@@ -1,5 +1,7 @@
 package io.leglock.venue.link;
 
+import io.leglock.protocol.message.MessageBuffer;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.codec.Decoder;
@@ -22,26 +24,28 @@ import org.agrona.collections.Long2ObjectHashMap;
  * <p>Messages wait as bytes. They leave the cache meanwhile, and reading a buffer in order costs
  * far fewer misses than following the references of each message.
  */
-final class DelayLine<T> {
+final class DelayLine {
   /** Beyond this many messages in flight, the line drops new ones, as a full network queue does. */
   static final int CAPACITY = 1 << 20;
 
   private static final int MAX_FREE_BUFFER_COUNT = 32;
 
   /** The messages of one tick. Only buckets are sorted, so adding a message takes constant time. */
-  private record Bucket(long dueNs, List<Address> peers, Encoder messages) {}
+  private record Bucket(long dueNs, MessageBuffer messages) {}
 
-  /** Converts a message to bytes and back. */
-  record Codec<T>(BiConsumer<T, Encoder> encoder, Function<Decoder, T> decoder) {}
+  /** Returns a due message in the form that the receiver takes. */
+  interface MessageAccessor {
+    Message getMessage(MessageBuffer messages, int index);
+  }
 
   private final Long2ObjectHashMap<Bucket> bucketsByDueNs = new Long2ObjectHashMap<>();
   private final PriorityQueue<Bucket> buckets =
       new PriorityQueue<>(Comparator.comparingLong(Bucket::dueNs));
-  private final ArrayDeque<Encoder> freeBuffers = new ArrayDeque<>();
-  private final Codec<T> codec;
+  private final ArrayDeque<MessageBuffer> freeBuffers = new ArrayDeque<>();
+  private final MessageAccessor accessor;
   private final DeliverySchedule schedule;
   private final Metrics metrics;
-  private final BiConsumer<Address, T> receiver;
+  private final BiConsumer<Address, Message> receiver;
   private int messageCount;
 
   DelayLine(
@@ -49,10 +53,10 @@ final class DelayLine<T> {
       TickGrid ticks,
       SplittableRandom random,
       Metrics metrics,
-      Codec<T> codec,
-      BiConsumer<Address, T> receiver) {
+      MessageAccessor accessor,
+      BiConsumer<Address, Message> receiver) {
     this.schedule = new DeliverySchedule(settings, ticks, random);
-    this.codec = codec;
+    this.accessor = accessor;
     this.metrics = metrics;
     this.receiver = receiver;
   }
@@ -63,15 +67,14 @@ final class DelayLine<T> {
   }
 
   /** Returns the delay that {@code message} got. */
-  long addMessage(Address peer, T message, long nowNs) {
+  long addMessage(Address peer, Message message, long nowNs) {
     if (!schedule.hasDelay()) {
       receiver.accept(peer, message);
     } else if (messageCount == CAPACITY) {
       metrics.countEvent("delay_line_overflow");
     } else {
       Bucket bucket = getBucket(schedule.computeDueNs(nowNs));
-      bucket.peers().add(peer);
-      codec.encoder().accept(message, bucket.messages());
+      bucket.messages().addMessage(peer, message);
       messageCount++;
       return Math.max(0, bucket.dueNs() - nowNs);
     }
@@ -82,13 +85,14 @@ final class DelayLine<T> {
     while (getDeadlineNs() <= nowNs) {
       Bucket bucket = buckets.remove();
       bucketsByDueNs.remove(bucket.dueNs());
-      messageCount -= bucket.peers().size();
-      Decoder in = new Decoder(bucket.messages().getBuffer(), 0, bucket.messages().getLength());
-      for (Address peer : bucket.peers()) {
-        receiver.accept(peer, codec.decoder().apply(in));
+      MessageBuffer messages = bucket.messages();
+      messageCount -= messages.getMessageCount();
+      for (int index = 0; index < messages.getMessageCount(); index++) {
+        receiver.accept(messages.getPeer(index), accessor.getMessage(messages, index));
       }
       if (freeBuffers.size() < MAX_FREE_BUFFER_COUNT) {
-        freeBuffers.push(bucket.messages().clear());
+        messages.clear();
+        freeBuffers.push(messages);
       }
     }
   }
@@ -101,8 +105,8 @@ final class DelayLine<T> {
   private Bucket getBucket(long dueNs) {
     Bucket bucket = bucketsByDueNs.get(dueNs);
     if (bucket == null) {
-      Encoder buffer = freeBuffers.isEmpty() ? new Encoder() : freeBuffers.pop();
-      bucket = new Bucket(dueNs, new ArrayList<>(), buffer);
+      MessageBuffer buffer = freeBuffers.isEmpty() ? new MessageBuffer() : freeBuffers.pop();
+      bucket = new Bucket(dueNs, buffer);
       bucketsByDueNs.put(dueNs, bucket);
       buckets.add(bucket);
     }

@@ -1,5 +1,8 @@
 package io.leglock.venue.link;
 
+import io.leglock.protocol.message.MessageReader;
+import io.leglock.protocol.message.MessageBuffer;
+import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
@@ -18,68 +21,63 @@ import java.util.SplittableRandom;
  * delayed once, by its receiver.
  */
 public final class LatencyInjector implements LinkFilter {
-  /** News of a connection, which crosses the same slow link as a message. */
-  private enum LinkEvent {
-    DISCONNECTED
-  }
-
-  private static final DelayLine.Codec<Message> MESSAGE_CODEC =
-      new DelayLine.Codec<>(MessageType::encodeMessage, MessageType::decodeMessage);
-  private static final DelayLine.Codec<LinkEvent> EVENT_CODEC =
-      new DelayLine.Codec<>((event, out) -> {}, in -> LinkEvent.DISCONNECTED);
+  /** A disconnect crosses the same slow link as a message, as one with no fields. */
+  private static final Message DISCONNECT = new EncodedMessage();
 
   private final Network network;
   private final Actor engine;
   private final TickGrid ticks;
-  private final DelayLine<Message> inbound;
-  private final DelayLine<Message> outbound;
-  private final DelayLine<LinkEvent> disconnects;
-  private final List<DelayLine<?>> delayLines;
+  private final DelayLine inbound;
+  private final DelayLine outbound;
+  private final DelayLine disconnects;
+  private final List<DelayLine> delayLines;
   private final RoundTripTimer timer = new RoundTripTimer();
   private long deliveryNs;
 
-  /** Creates an injector that delivers messages and polls {@code engine} every {@code tickNs}. */
+  /** Creates an injector that delivers messages and polls {@code engine} every {@code tickNs}.
+   *
+   * @param hasEngineThread whether {@code engine} is a proxy, which passes encoded messages on
+   */
   public LatencyInjector(
       VenueSettings.Latency latency,
       int tickNs,
       Network network,
-      Actor engine,
-      long seed,
+      Actor engine, boolean hasEngineThread, long seed,
       Metrics metrics) {
     SplittableRandom seeds = new SplittableRandom(seed);
-    this.network = network;
+    MessageReader reader = new MessageReader();
+this.network = network;
     this.engine = engine;
     ticks = new TickGrid(tickNs, seeds.nextLong(tickNs));
     outbound =
-        new DelayLine<>(
-            latency, ticks, seeds.split(), metrics, MESSAGE_CODEC, this::deliverOutbound);
+        new DelayLine(
+            latency, ticks, seeds.split(), metrics, MessageBuffer::getEncodedMessage, this::deliverOutbound);
     inbound =
-        new DelayLine<>(
+        new DelayLine(
             latency,
             ticks,
             seeds.split(),
             metrics,
-            MESSAGE_CODEC,
+            hasEngineThread ? MessageBuffer::getEncodedMessage : (messages, index) -> messages.readMessage(index, reader),
             (sender, message) -> engine.onMessage(sender, message, deliveryNs));
     disconnects =
-        new DelayLine<>(
+        new DelayLine(
             latency,
             ticks,
             seeds.split(),
             metrics,
-            EVENT_CODEC,
+            MessageBuffer::getEncodedMessage,
             (peer, unused) -> engine.onDisconnect(peer, deliveryNs));
     delayLines = List.of(outbound, inbound, disconnects);
   }
 
-  public static LinkFilter.Factory createFactory(int tickNs) {
+  public static LinkFilter.Factory createFactory(int tickNs, boolean hasEngineThread) {
     return (network, engine, setup) ->
         new LatencyInjector(
             VenueSettings.fromConfig(setup.settings()).latency(),
             tickNs,
             network,
-            engine,
-            setup.random().nextLong(),
+            engine, hasEngineThread, setup.random().nextLong(),
             setup.metrics());
   }
 
@@ -93,15 +91,14 @@ public final class LatencyInjector implements LinkFilter {
   @Override
   public void onDisconnect(Address peer, long nowNs) {
     deliveryNs = nowNs;
-    disconnects.addMessage(peer, LinkEvent.DISCONNECTED, nowNs);
+    disconnects.addMessage(peer, DISCONNECT, nowNs);
   }
 
   @Override
   public void sendMessage(Address receiver, Message message, long sentNs) {
     if (receiver.role() == Address.Role.VENUE) {
       network.send(receiver, message);
-    } else if (message instanceof VenueTiming timing) {
-      timer.onTiming(timing);
+    } else if (message.getType() == MessageType.VENUE_TIMING) { timer.onTiming((VenueTiming) message.toRecord());
     } else {
       timer.onOutbound(message, sentNs, outbound.addMessage(receiver, message, sentNs));
     }
@@ -118,11 +115,11 @@ public final class LatencyInjector implements LinkFilter {
   @Override
   public long poll(long nowNs) {
     deliveryNs = nowNs;
-    for (DelayLine<?> line : delayLines) {
+    for (DelayLine line : delayLines) {
       line.deliverDueMessages(nowNs);
     }
     long deadlineNs = engine.poll(nowNs);
-    for (DelayLine<?> line : delayLines) {
+    for (DelayLine line : delayLines) {
       deadlineNs = Math.min(deadlineNs, line.getDeadlineNs());
     }
     return ticks.roundUp(deadlineNs);

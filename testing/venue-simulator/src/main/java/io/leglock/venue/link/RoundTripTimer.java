@@ -1,5 +1,8 @@
 package io.leglock.venue.link;
 
+import java.util.Objects;
+import io.leglock.protocol.message.EncodedMessage;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Reserve;
@@ -40,7 +43,7 @@ final class RoundTripTimer {
   void onInbound(Message message, long arrivalNs, long delayNs) {
     if (message instanceof SessionMessage envelope && Stage.isSampled(envelope.body().sequence())) {
       GroupMessage request = envelope.body();
-      Key key = new Key(request.shard(), request.sequence(), request instanceof Reserve);
+      Key key = new Key(request.shard(), request.sequence(), request.getType() == MessageType.RESERVE);
       roundTrips
           .computeIfAbsent(key, unused -> new RoundTrip())
           .inbound
@@ -79,9 +82,11 @@ final class RoundTripTimer {
   }
 
   private static @Nullable Key findKey(Message message) {
-    GroupMessage answer = VenueTiming.findSampledAnswer(message);
-    return answer == null
-        ? null
-        : new Key(answer.shard(), answer.sequence(), answer instanceof Vote);
+    MessageType type = message.getType();
+    if (type != MessageType.VOTE && type != MessageType.RESOLVED) {
+      return null;
+    }
+    long sequence = message instanceof EncodedMessage encoded ? encoded.readSequence() : Objects.requireNonNull(message.asGroupMessage()).sequence();
+    return Stage.isSampled(sequence) ? new Key(Objects.requireNonNull(message.asShardMessage()).shard(), sequence, type == MessageType.VOTE) : null;
   }
 }

@@ -1,5 +1,7 @@
 package io.leglock.venue.link;
 
+import io.leglock.protocol.message.MessageReader;
+import io.leglock.protocol.message.commit.Confirm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -47,10 +49,10 @@ class DelayLineTest {
   void roundingToTicksIsUnbiasedAndWithinOneTick(double medianMs) {
     Latency latency = new Latency(1, medianMs, 40);
     double[] sampledMs = sampleDelaysMs(latency);
-    DelayLine<Long> line = createLine(latency);
+    DelayLine line = createLine(latency);
     long sendIntervalNs = 7_919;
     for (long index = 0; index < SAMPLE_COUNT; index++) {
-      line.addMessage(PEER, index, index * sendIntervalNs);
+      line.addMessage(PEER, new Confirm(0, index), index * sendIntervalNs);
     }
     double[] delaysMs = deliverAllMessages(line, sendIntervalNs);
     double[] errorsMs = new double[SAMPLE_COUNT];
@@ -63,10 +65,10 @@ class DelayLineTest {
 
   @Test
   void episodesKeepTheOrderAndTheDistribution() {
-    DelayLine<Long> line = createLine(new Latency(1, 4, 40, 100));
+    DelayLine line = createLine(new Latency(1, 4, 40, 100));
     long sendIntervalNs = 3_000_017;
     for (long index = 0; index < SAMPLE_COUNT; index++) {
-      line.addMessage(PEER, index, index * sendIntervalNs);
+      line.addMessage(PEER, new Confirm(0, index), index * sendIntervalNs);
     }
     double[] delaysMs = deliverAllMessages(line, sendIntervalNs);
     assertThat(delivered).hasSize(SAMPLE_COUNT).isSorted();
@@ -79,10 +81,10 @@ class DelayLineTest {
 
   @Test
   void newSettingsApplyOnlyToLaterMessages() {
-    DelayLine<Long> line = createLine(new Latency(10, 10, 10));
-    line.addMessage(PEER, 1L, 0);
+    DelayLine line = createLine(new Latency(10, 10, 10));
+    line.addMessage(PEER, new Confirm(0, 1L), 0);
     line.updateSettings(Latency.NONE);
-    line.addMessage(PEER, 2L, 0);
+    line.addMessage(PEER, new Confirm(0, 2L), 0);
     line.deliverDueMessages(9_999_999);
     assertThat(delivered).containsExactly(2L);
     line.deliverDueMessages(10_000_000);
@@ -92,17 +94,17 @@ class DelayLineTest {
 
   @Test
   void dropsMessagesBeyondItsCapacity() {
-    DelayLine<Long> line = createLine(new Latency(2, 2, 2));
+    DelayLine line = createLine(new Latency(2, 2, 2));
     for (int index = 0; index <= DelayLine.CAPACITY; index++) {
-      line.addMessage(PEER, 0L, 0);
+      line.addMessage(PEER, new Confirm(0, 0L), 0);
     }
     line.deliverDueMessages(2_000_000);
     assertThat(delivered.size()).isEqualTo(DelayLine.CAPACITY);
     assertThat(metrics.getCounter("events", "event", "delay_line_overflow")).hasValue(1);
   }
 
-  /** Returns the delay in ms of each message, whose value is its index. */
-  private double[] deliverAllMessages(DelayLine<Long> line, long sendIntervalNs) {
+  /** Returns the delay in ms of each message, whose sequence number is its index. */
+  private double[] deliverAllMessages(DelayLine line, long sendIntervalNs) {
     double[] delaysMs = new double[SAMPLE_COUNT];
     while (line.getDeadlineNs() != Actor.NO_DEADLINE) {
       long nowNs = line.getDeadlineNs();
@@ -115,14 +117,14 @@ class DelayLineTest {
     return delaysMs;
   }
 
-  private DelayLine<Long> createLine(Latency latency) {
-    return new DelayLine<>(
+  private DelayLine createLine(Latency latency) {
+    return new DelayLine(
         latency,
         new TickGrid(SimulatedVenue.TICK_NS, 0),
         new SplittableRandom(1),
         metrics,
-        new DelayLine.Codec<>((value, out) -> out.writeLong(value), Decoder::readLong),
-        (peer, message) -> delivered.add(message));
+        (messages, index) -> messages.readMessage(index, MessageReader.RECORDS),
+        (peer, message) -> delivered.add(((Confirm) message).sequence()));
   }
 
   private static double[] sampleDelaysMs(Latency latency) {
