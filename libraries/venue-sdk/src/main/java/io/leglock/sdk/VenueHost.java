@@ -91,11 +91,7 @@ public final class VenueHost implements Server {
             .filterFactory()
             .createFilter(
                 host, engineHost.createProxy(), createSetup(engineHost, ActorHost.getNowNs()));
-    Mailbox output =
-        Mailbox.createForwarding(
-            host,
-            linkFilter::sendMessage,
-            context.metrics);
+    Mailbox output = Mailbox.createForwarding(host, linkFilter::sendMessage, context.metrics);
     engineHost.setBatchEndTask(
         () -> {
           output.flush();

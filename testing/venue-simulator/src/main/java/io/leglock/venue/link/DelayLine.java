@@ -1,21 +1,16 @@
 package io.leglock.venue.link;
 
-import io.leglock.protocol.message.MessageBuffer;
-import io.leglock.protocol.message.Message;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageBuffer;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.venue.settings.VenueSettings;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**

@@ -1,12 +1,12 @@
 package io.leglock.venue.link;
 
-import io.leglock.protocol.message.MessageReader;
-import io.leglock.protocol.message.MessageBuffer;
-import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageBuffer;
+import io.leglock.protocol.message.MessageReader;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Metrics;
@@ -34,7 +34,8 @@ public final class LatencyInjector implements LinkFilter {
   private final RoundTripTimer timer = new RoundTripTimer();
   private long deliveryNs;
 
-  /** Creates an injector that delivers messages and polls {@code engine} every {@code tickNs}.
+  /**
+   * Creates an injector that delivers messages and polls {@code engine} every {@code tickNs}.
    *
    * @param hasEngineThread whether {@code engine} is a proxy, which passes encoded messages on
    */
@@ -42,23 +43,32 @@ public final class LatencyInjector implements LinkFilter {
       VenueSettings.Latency latency,
       int tickNs,
       Network network,
-      Actor engine, boolean hasEngineThread, long seed,
+      Actor engine,
+      boolean hasEngineThread,
+      long seed,
       Metrics metrics) {
     SplittableRandom seeds = new SplittableRandom(seed);
     MessageReader reader = new MessageReader();
-this.network = network;
+    this.network = network;
     this.engine = engine;
     ticks = new TickGrid(tickNs, seeds.nextLong(tickNs));
     outbound =
         new DelayLine(
-            latency, ticks, seeds.split(), metrics, MessageBuffer::getEncodedMessage, this::deliverOutbound);
+            latency,
+            ticks,
+            seeds.split(),
+            metrics,
+            MessageBuffer::getEncodedMessage,
+            this::deliverOutbound);
     inbound =
         new DelayLine(
             latency,
             ticks,
             seeds.split(),
             metrics,
-            hasEngineThread ? MessageBuffer::getEncodedMessage : (messages, index) -> messages.readMessage(index, reader),
+            hasEngineThread
+                ? MessageBuffer::getEncodedMessage
+                : (messages, index) -> messages.readMessage(index, reader),
             (sender, message) -> engine.onMessage(sender, message, deliveryNs));
     disconnects =
         new DelayLine(
@@ -77,7 +87,9 @@ this.network = network;
             VenueSettings.fromConfig(setup.settings()).latency(),
             tickNs,
             network,
-            engine, hasEngineThread, setup.random().nextLong(),
+            engine,
+            hasEngineThread,
+            setup.random().nextLong(),
             setup.metrics());
   }
 
@@ -98,7 +110,8 @@ this.network = network;
   public void sendMessage(Address receiver, Message message, long sentNs) {
     if (receiver.role() == Address.Role.VENUE) {
       network.send(receiver, message);
-    } else if (message.getType() == MessageType.VENUE_TIMING) { timer.onTiming((VenueTiming) message.toRecord());
+    } else if (message.getType() == MessageType.VENUE_TIMING) {
+      timer.onTiming((VenueTiming) message.toRecord());
     } else {
       timer.onOutbound(message, sentNs, outbound.addMessage(receiver, message, sentNs));
     }

@@ -1,17 +1,15 @@
 package io.leglock.venue.link;
 
-import java.util.Objects;
 import io.leglock.protocol.message.EncodedMessage;
-import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.commit.GroupMessage;
-import io.leglock.protocol.message.commit.Reserve;
-import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Stage;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the injected delay and the wait for the engine to the participant's {@link VenueTiming}. */
@@ -43,7 +41,8 @@ final class RoundTripTimer {
   void onInbound(Message message, long arrivalNs, long delayNs) {
     if (message instanceof SessionMessage envelope && Stage.isSampled(envelope.body().sequence())) {
       GroupMessage request = envelope.body();
-      Key key = new Key(request.shard(), request.sequence(), request.getType() == MessageType.RESERVE);
+      Key key =
+          new Key(request.shard(), request.sequence(), request.getType() == MessageType.RESERVE);
       roundTrips
           .computeIfAbsent(key, unused -> new RoundTrip())
           .inbound
@@ -86,7 +85,15 @@ final class RoundTripTimer {
     if (type != MessageType.VOTE && type != MessageType.RESOLVED) {
       return null;
     }
-    long sequence = message instanceof EncodedMessage encoded ? encoded.readSequence() : Objects.requireNonNull(message.asGroupMessage()).sequence();
-    return Stage.isSampled(sequence) ? new Key(Objects.requireNonNull(message.asShardMessage()).shard(), sequence, type == MessageType.VOTE) : null;
+    long sequence =
+        message instanceof EncodedMessage encoded
+            ? encoded.readSequence()
+            : Objects.requireNonNull(message.asGroupMessage()).sequence();
+    return Stage.isSampled(sequence)
+        ? new Key(
+            Objects.requireNonNull(message.asShardMessage()).shard(),
+            sequence,
+            type == MessageType.VOTE)
+        : null;
   }
 }

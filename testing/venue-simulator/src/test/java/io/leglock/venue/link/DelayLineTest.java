@@ -1,13 +1,12 @@
 package io.leglock.venue.link;
 
-import io.leglock.protocol.message.MessageReader;
-import io.leglock.protocol.message.commit.Confirm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.message.MessageReader;
+import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.venue.SimulatedVenue;
 import io.leglock.venue.settings.VenueSettings.Latency;
