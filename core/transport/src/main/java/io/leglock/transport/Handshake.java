@@ -23,8 +23,8 @@ record Handshake(String clusterId, Address sender, RecoveryFence.Times times) im
         .writeString(clusterId)
         .writeEnum(sender.role())
         .writeInt(sender.index())
-        .writeInt(sender.lane())
-        .write(times);
+        .writeInt(sender.lane());
+    times.encode(out);
   }
 
   static Handshake decode(Decoder in) {

@@ -1,7 +1,6 @@
 package io.leglock.transport;
 
 import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 
 /**
@@ -15,7 +14,7 @@ public interface RecoveryFence {
    * @param validSinceMs when its data directory was created, or last took part in a recovery
    * @param recoveredAtMs the last recovery that it knows to be complete
    */
-  record Times(long validSinceMs, long recoveredAtMs) implements Encodable {
+  record Times(long validSinceMs, long recoveredAtMs) {
     static final Times NONE = new Times(0, 0);
 
     /** Returns whether this node's data misses the recovery that {@code other} knows. */
@@ -23,8 +22,7 @@ public interface RecoveryFence {
       return validSinceMs < other.recoveredAtMs;
     }
 
-    @Override
-    public void encode(Encoder out) {
+    void encode(Encoder out) {
       out.writeLong(validSinceMs).writeLong(recoveredAtMs);
     }
 
