@@ -6,8 +6,10 @@ import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.market.MarketTable;
+import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.MessageView;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
@@ -62,6 +64,10 @@ class ValueFixtureTest {
         .filteredOn(type -> !visitedTypes.contains(type))
         // This is the first byte of a SHARD_ENTRY, and no field of its value.
         .filteredOn(type -> !type.getSimpleName().equals("FormatVersion"))
+
+        // These two only carry the bytes of other messages, and have no format of their own.
+        .filteredOn(
+            type -> !List.<Object>of(EncodedMessage.class, MessageView.class).contains(type))
         .as("types without a line in values.txt")
         .isEmpty();
   }
