@@ -36,7 +36,9 @@ public final class RecoveryMarkers implements RecoveryFence {
     this.restarter = restarter;
     validSince = new MarkerFile(dataPath.resolve("valid-since"), label);
     recoveredAt = new MarkerFile(dataPath.resolve("recovered-at"), label);
-    times = new Times(readOrCreate(validSince, nowMs), readOrCreate(recoveredAt, 0));
+    long recoveredAtMs = readOrCreate(recoveredAt, 0);
+    // recoveredAtMs comes from another host's clock, and may be later than nowMs.
+    times = new Times(readOrCreate(validSince, Math.max(nowMs, recoveredAtMs)), recoveredAtMs);
     if (times.predates(times)) {
       for (Path entry : DurableFiles.listEntries(dataPath)) {
         if (REPLICA_DIRECTORY.matcher(String.valueOf(entry.getFileName())).matches()) {

@@ -49,6 +49,17 @@ class RecoveryMarkersTest {
     assertThat(Quarantine.listDirectories(dataPath)).isEmpty();
   }
 
+  @Test
+  void keepsReplicasIfTheMarkerIsDamagedAndTheClockIsBehindTheRecovery() throws IOException {
+    RecoveryMarkers markers = openMarkers(100);
+    markers.joinRecovery(200);
+    markers.recordRecovery(200);
+    Files.writeString(dataPath.resolve("valid-since"), "damaged");
+
+    assertThat(openMarkers(150).getTimes()).isEqualTo(new Times(200, 200));
+    assertThat(Quarantine.listDirectories(dataPath)).isEmpty();
+  }
+
   private RecoveryMarkers openMarkers(long nowMs) throws IOException {
     return new RecoveryMarkers(dataPath, new FileLabel("test/C0"), nowMs, () -> restartCount++);
   }

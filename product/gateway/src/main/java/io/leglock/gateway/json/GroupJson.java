@@ -39,6 +39,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,7 +193,7 @@ public final class GroupJson {
     if (outcome != null) {
       writeProvenance(out, outcome);
     }
-    if (group.maxNetCost() != null && outcome != null && outcome.isCommitted()) {
+    if (group.maxNetCost() != null && outcome != null && outcome.isCommitted() && !hasLostLeg(group, outcome.fills())) {
       out.writeStringField("netCost", group.computeNetCost(outcome.fills()).toPlainString());
     }
     writeLegs(out, group, outcome == null ? List.of() : outcome.fills(), markets);
@@ -293,10 +294,8 @@ public final class GroupJson {
     }
     out.writeArrayFieldStart("legs");
     for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {
-      if (fills != null
-          && !fills.isEmpty()
-          && FillTotal.sumLegFills(fills, legIndex).fillCount() == 0) {
-        // A recovery lost this leg of a committed group, and a quantity of 0 would deny its trade.
+      if (fills != null && isLostLeg(fills, legIndex)) {
+        // A filledQuantity of 0 would deny its trade.
         continue;
       }
       Leg leg = group.legs().get(legIndex);
@@ -312,6 +311,15 @@ public final class GroupJson {
       out.writeEndObject();
     }
     out.writeEndArray();
+  }
+
+  private static boolean hasLostLeg(Group group, List<Fill> fills) {
+    return IntStream.range(0, group.legs().size()).anyMatch(index -> isLostLeg(fills, index));
+  }
+
+  /** Returns whether a recovery lost the fills of this leg of a committed group. */
+  private static boolean isLostLeg(List<Fill> fills, int legIndex) {
+    return !fills.isEmpty() && FillTotal.sumLegFills(fills, legIndex).fillCount() == 0;
   }
 
   private static void writeFills(JsonGenerator out, int legIndex, List<Fill> fills)

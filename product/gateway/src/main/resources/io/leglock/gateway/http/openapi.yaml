@@ -242,7 +242,7 @@ components:
         decidedAt: {type: string, format: date-time}
         submittedBy: {type: string, description: The name of the token that started the group.}
         maxNetCost: {type: string}
-        netCost: {type: string, description: Present if a group with maxNetCost committed.}
+        netCost: {type: string, description: Present if a group with maxNetCost committed and no recovery lost a leg.}
         legs:
           type: array
           items:

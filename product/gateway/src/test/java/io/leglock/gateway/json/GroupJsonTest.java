@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.market.Markets;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,26 @@ class GroupJsonTest {
       GroupJson.writeRequest(out, request, Markets.NUMBERED);
     }
     assertThat(readRequest(json.toString())).isEqualTo(request);
+  }
+
+  @Test
+  void omitsALostLegAndTheNetCost() throws IOException {
+    Fill sellFill = new Fill(1, 40, 10_000);
+
+    assertThat(formatCommit(List.of(new Fill(0, 10, 10_000), sellFill)))
+        .contains("V00", "V03", "netCost");
+    assertThat(formatCommit(List.of(sellFill)))
+        .contains("COMMITTED", "V03", "\"filledQuantity\":40")
+        .doesNotContain("V00", "netCost");
+  }
+
+  private static String formatCommit(List<Fill> fills) throws IOException {
+    Group group = REQUEST.group().withMaxNetCost(BigDecimal.ZERO);
+    StringWriter json = new StringWriter();
+    try (JsonGenerator out = GroupJson.FACTORY.createGenerator(json)) {
+      GroupJson.writeStatus(out, group, Outcome.ofCommit(fills), Markets.NUMBERED);
+    }
+    return json.toString();
   }
 
   @ParameterizedTest

@@ -38,7 +38,7 @@ public record ClusterRecovery(
   /**
    * Returns once every shard serves, with its kill switch on.
    *
-   * @param ledgerCheck throws unless every ledger is current, or accepted as incomplete
+   * @param ledgerCheck reports to {@code ledgers} each ledger that is not current
    */
   public void recoverShards(Runnable ledgerCheck) {
     shards.forEach(ShardClient::stopShard);
