@@ -28,6 +28,7 @@ import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.protocol.message.client.SubmitReply;
+import io.leglock.protocol.message.commit.Execution;
 import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,7 @@ class RecoveryServiceTest {
       createStoredGroup(
           new Group(GROUP.id(), List.of(GROUP.legs().get(1))),
           Outcome.ofCommit(List.of(new Fill(0, 20, 10_000))),
-          Submitter.ofPartialGroup(1));
+          Submitter.ofPartialGroup(0b10));
 
   private final ScriptedShard script = new ScriptedShard().electLeader();
 
@@ -102,19 +103,36 @@ class RecoveryServiceTest {
     assertThat(resubmitGroup(GROUP)).isEqualTo(original.outcome());
   }
 
+  @Test
+  void sendsTheSubmittedLegIndexToAVenueThatStillHoldsTheLock() {
+    applyRecovery(PARTIAL_GROUP, List.of(PARTIAL_GROUP));
+    script.startNextTerm();
+    script.commitLog();
+    script.answerLogons();
+    script.commitLog();
+    script.advanceTime(100);
+
+    assertThat(script.takeVenueMessages(1))
+        .contains(new Execution(0, 5, GROUP.toVenueOrder(1), List.of(createFill(1))));
+  }
+
   private static FinalGroup createStoredGroup(Group group, Outcome outcome, Submitter submitter) {
     return new FinalGroup(5, group, outcome.withProvenance(new Provenance(1, submitter)));
   }
 
   private void recoverShard(FinalGroup group) {
+    applyRecovery(group, List.of());
+    script.electLeader().commitLog();
+    script.discardMessages();
+  }
+
+  private void applyRecovery(FinalGroup group, List<FinalGroup> unsettledGroups) {
     script.commitLog();
     sendRequest(new RecoveryRequest(1, 0, true, null, Long.MAX_VALUE, List.of()));
     assertThat(script.shard.getStop()).isEqualTo(ShardStop.RECOVERY);
     RecoveryChange change =
-        new RecoveryChange(ShardControls.NONE, List.of(group), List.of(), List.of(6L, 6L, 6L));
+        new RecoveryChange(ShardControls.NONE, List.of(group), unsettledGroups, List.of(6L, 6L, 6L));
     sendRequest(new RecoveryRequest(2, 0, false, change, Long.MAX_VALUE, List.of()));
-    script.electLeader().commitLog();
-    script.discardMessages();
   }
 
   private void sendRequest(RecoveryRequest request) {

@@ -178,8 +178,7 @@ public final class ShardState {
             ? open.getGroup()
             : lost.group();
     Provenance provenance =
-        Objects.requireNonNullElse(
-            lost.outcome().provenance(), new Provenance(0, Submitter.UNKNOWN));
+        getProvenance(lost);
     FinalGroup restored =
         new FinalGroup(sequence, group, lost.outcome().withProvenance(provenance));
     maxDecidedAtMs = Math.max(maxDecidedAtMs, provenance.decidedAtMs());
@@ -221,11 +220,15 @@ public final class ShardState {
     if (openGroups.get(committed.sequence()) == null) {
       OpenGroup open =
           new OpenGroup(
-              committed.sequence(), Encoded.of(committed.group()), OpenGroup.UNKNOWN_SUBMITTER, 0);
+              committed.sequence(), Encoded.of(committed.group()), Encoded.of(getProvenance(committed).submitter()), 0);
       open.phase = Phase.COMMITTED;
       open.commitOutcome = Encoded.of(Outcome.ofCommit(committed.outcome().fills()));
       openGroups.put(open.getSequence(), open);
     }
+  }
+
+  private static Provenance getProvenance(FinalGroup group) {
+    return Objects.requireNonNullElse(group.outcome().provenance(), new Provenance(0, Submitter.UNKNOWN));
   }
 
   void restoreTradeDate(TradeDateStatus date) {
