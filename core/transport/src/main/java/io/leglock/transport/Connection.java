@@ -63,11 +63,6 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
-  boolean isLocal() {
-    return !(channel.remoteAddress() instanceof InetSocketAddress remote)
-        || (!remote.isUnresolved() && remote.getAddress().isLoopbackAddress());
-  }
-
   boolean isDialed() {
     return dialedAddress != null;
   }

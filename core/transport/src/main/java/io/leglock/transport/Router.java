@@ -36,9 +36,6 @@ final class Router {
    */
   private static final long ROUND_NS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(75);
 
-  /** A write to this host costs CPU, but no network. */
-  private static final long ROUND_NS_PER_LOCAL_WRITE = TimeUnit.MICROSECONDS.toNanos(25);
-
   private static final long MAX_ROUND_NS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int PACKET_BYTES = 1_400;
 
@@ -115,8 +112,7 @@ final class Router {
         if (!awaitsRound(peer)) {
           connection.writeMessages(peer.output);
         } else if (isRoundDue) {
-          long writeNs = connection.isLocal() ? ROUND_NS_PER_LOCAL_WRITE : ROUND_NS_PER_WRITE;
-          nextRoundNs = Math.min(Math.max(nextRoundNs, nowNs) + writeNs, nowNs + MAX_ROUND_NS);
+          nextRoundNs = Math.min(Math.max(nextRoundNs, nowNs) + ROUND_NS_PER_WRITE, nowNs + MAX_ROUND_NS);
           connection.writeMessages(peer.output);
         } else {
           peersWithOutput.add(peer);
