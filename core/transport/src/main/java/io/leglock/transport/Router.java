@@ -112,7 +112,8 @@ final class Router {
         if (!awaitsRound(peer)) {
           connection.writeMessages(peer.output);
         } else if (isRoundDue) {
-          nextRoundNs = Math.min(Math.max(nextRoundNs, nowNs) + ROUND_NS_PER_WRITE, nowNs + MAX_ROUND_NS);
+          nextRoundNs =
+              Math.min(Math.max(nextRoundNs, nowNs) + ROUND_NS_PER_WRITE, nowNs + MAX_ROUND_NS);
           connection.writeMessages(peer.output);
         } else {
           peersWithOutput.add(peer);
