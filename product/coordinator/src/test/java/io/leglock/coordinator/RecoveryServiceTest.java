@@ -131,7 +131,8 @@ class RecoveryServiceTest {
     sendRequest(new RecoveryRequest(1, 0, true, null, Long.MAX_VALUE, List.of()));
     assertThat(script.shard.getStop()).isEqualTo(ShardStop.RECOVERY);
     RecoveryChange change =
-        new RecoveryChange(ShardControls.NONE, List.of(group), unsettledGroups, List.of(6L, 6L, 6L));
+        new RecoveryChange(
+            ShardControls.NONE, List.of(group), unsettledGroups, List.of(6L, 6L, 6L));
     sendRequest(new RecoveryRequest(2, 0, false, change, Long.MAX_VALUE, List.of()));
   }
 

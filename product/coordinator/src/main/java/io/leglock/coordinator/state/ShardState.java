@@ -177,8 +177,7 @@ public final class ShardState {
         open != null && open.getGroup().legs().equals(lost.group().legs())
             ? open.getGroup()
             : lost.group();
-    Provenance provenance =
-        getProvenance(lost);
+    Provenance provenance = getProvenance(lost);
     FinalGroup restored =
         new FinalGroup(sequence, group, lost.outcome().withProvenance(provenance));
     maxDecidedAtMs = Math.max(maxDecidedAtMs, provenance.decidedAtMs());
@@ -220,7 +219,10 @@ public final class ShardState {
     if (openGroups.get(committed.sequence()) == null) {
       OpenGroup open =
           new OpenGroup(
-              committed.sequence(), Encoded.of(committed.group()), Encoded.of(getProvenance(committed).submitter()), 0);
+              committed.sequence(),
+              Encoded.of(committed.group()),
+              Encoded.of(getProvenance(committed).submitter()),
+              0);
       open.phase = Phase.COMMITTED;
       open.commitOutcome = Encoded.of(Outcome.ofCommit(committed.outcome().fills()));
       openGroups.put(open.getSequence(), open);
@@ -228,7 +230,8 @@ public final class ShardState {
   }
 
   private static Provenance getProvenance(FinalGroup group) {
-    return Objects.requireNonNullElse(group.outcome().provenance(), new Provenance(0, Submitter.UNKNOWN));
+    return Objects.requireNonNullElse(
+        group.outcome().provenance(), new Provenance(0, Submitter.UNKNOWN));
   }
 
   void restoreTradeDate(TradeDateStatus date) {

@@ -193,7 +193,10 @@ public final class GroupJson {
     if (outcome != null) {
       writeProvenance(out, outcome);
     }
-    if (group.maxNetCost() != null && outcome != null && outcome.isCommitted() && !hasLostLeg(group, outcome.fills())) {
+    if (group.maxNetCost() != null
+        && outcome != null
+        && outcome.isCommitted()
+        && !hasLostLeg(group, outcome.fills())) {
       out.writeStringField("netCost", group.computeNetCost(outcome.fills()).toPlainString());
     }
     writeLegs(out, group, outcome == null ? List.of() : outcome.fills(), markets);
