@@ -18,6 +18,9 @@ public final class RecoveryMarkers implements RecoveryFence {
 
   public static final String COMPLETE_PATH = "/v1/recovery/complete";
 
+  /** Less than a recovery takes, so that the times of two recoveries are in order. */
+  private static final long MAX_CLOCK_SKEW_MS = 5_000;
+
   private static final Pattern REPLICA_DIRECTORY =
       Pattern.compile("log-\\d+|config-log|" + ServerContext.ARCHIVE_DIRECTORY);
 
@@ -47,7 +50,7 @@ public final class RecoveryMarkers implements RecoveryFence {
               entry + " predates the recovery of " + Instant.ofEpochMilli(times.recoveredAtMs()));
         }
       }
-      joinRecovery(times.recoveredAtMs());
+      advanceValidSince(times.recoveredAtMs());
     }
   }
 
@@ -56,7 +59,20 @@ public final class RecoveryMarkers implements RecoveryFence {
     return times;
   }
 
-  synchronized void joinRecovery(long timeMs) {
+  /**
+   * Refuses a time in this node's future. A copy of the directory would otherwise outrank a later
+   * recovery, whose nodes would quarantine their replicas.
+   */
+  void joinRecovery(long timeMs, long nowMs) {
+    if (timeMs - nowMs > MAX_CLOCK_SKEW_MS) {
+      throw new IllegalArgumentException(
+          "the recovery's time %s is ahead of this node's %s: correct the clocks, and repeat it"
+              .formatted(Instant.ofEpochMilli(timeMs), Instant.ofEpochMilli(nowMs)));
+    }
+    advanceValidSince(timeMs);
+  }
+
+  private synchronized void advanceValidSince(long timeMs) {
     if (timeMs > times.validSinceMs()) {
       writeMarker(validSince, timeMs);
       times = new Times(timeMs, times.recoveredAtMs());

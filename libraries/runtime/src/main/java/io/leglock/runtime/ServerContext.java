@@ -211,8 +211,11 @@ public final class ServerContext implements AutoCloseable {
       commands.put(FaultRequest.PATH, createRoute(body -> injectFault(server, linkFaults, body)));
     }
     if (recoveryMarkers != null) {
-      commands.put(RecoveryMarkers.JOIN_PATH, createTimeRoute(recoveryMarkers::joinRecovery));
-      commands.put(RecoveryMarkers.COMPLETE_PATH, createTimeRoute(recoveryMarkers::recordRecovery));
+      RecoveryMarkers markers = recoveryMarkers;
+      commands.put(
+          RecoveryMarkers.JOIN_PATH,
+          createTimeRoute(timeMs -> markers.joinRecovery(timeMs, System.currentTimeMillis())));
+      commands.put(RecoveryMarkers.COMPLETE_PATH, createTimeRoute(markers::recordRecovery));
     }
     return createNodeInfo(server::findWaitReason, commands);
   }

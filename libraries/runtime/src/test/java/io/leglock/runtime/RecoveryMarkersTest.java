@@ -1,6 +1,7 @@
 package io.leglock.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.Quarantine;
@@ -40,7 +41,7 @@ class RecoveryMarkersTest {
   @Test
   void keepsReplicasThatJoinedTheRecoveryEvenIfTheMarkerIsDamaged() throws IOException {
     RecoveryMarkers markers = openMarkers(100);
-    markers.joinRecovery(200);
+    markers.joinRecovery(200, 100);
     markers.recordRecovery(200);
     Files.writeString(dataPath.resolve("valid-since"), "damaged");
 
@@ -52,12 +53,21 @@ class RecoveryMarkersTest {
   @Test
   void keepsReplicasIfTheMarkerIsDamagedAndTheClockIsBehindTheRecovery() throws IOException {
     RecoveryMarkers markers = openMarkers(100);
-    markers.joinRecovery(200);
+    markers.joinRecovery(200, 100);
     markers.recordRecovery(200);
     Files.writeString(dataPath.resolve("valid-since"), "damaged");
 
     assertThat(openMarkers(150).getTimes()).isEqualTo(new Times(200, 200));
     assertThat(Quarantine.listDirectories(dataPath)).isEmpty();
+  }
+
+  @Test
+  void refusesARecoveryFromTheFuture() throws IOException {
+    RecoveryMarkers markers = openMarkers(100);
+
+    assertThatThrownBy(() -> markers.joinRecovery(60_000, 100))
+        .hasMessageContaining("1970-01-01T00:01:00Z is ahead of this node's");
+    assertThat(markers.getTimes()).isEqualTo(new Times(100, 0));
   }
 
   private RecoveryMarkers openMarkers(long nowMs) throws IOException {
