@@ -141,7 +141,7 @@ public final class Participant implements Actor {
     shards.forEach(shard -> shard.link.updateTopology(topology));
   }
 
-  /** Sets the messages that a peer accepts from this venue in any 100 ms. The default is 500. */
+  /** Sets the messages that this venue accepts from a peer in any 100 ms. The default is 500. */
   public void setPeerWindowLimit(int windowLimit) {
     peerPacer.setWindowLimit(windowLimit);
   }

@@ -107,7 +107,6 @@ public final class VenueEngine implements Actor {
   /** Applies all of {@code settings}, or throws and applies none. */
   public void updateSettings(VenueConfig settings) {
     sessions.updateSettings(settings.throttle());
-    // Peers are assumed to have the same limit. A stricter peer rejects, and ballots retransmit.
     participant.setPeerWindowLimit(settings.throttle().windowLimit());
     books.updateSettings(settings, timerNs);
     clock.updateSettings(settings.clock(), hostNs);

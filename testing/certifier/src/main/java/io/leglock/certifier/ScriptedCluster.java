@@ -74,7 +74,7 @@ final class ScriptedCluster implements AutoCloseable {
             directory.readConfig(),
             venue,
             timeout,
-            nowNs -> new PeerHeartbeat(nowNs, false));
+            nowNs -> new PeerHeartbeat(nowNs, false, 500));
   }
 
   private static HostSettings createSettings(

@@ -4,20 +4,22 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
-import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.metrics.Metrics;
-import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayQueue;
 
 /**
- * Keeps the traffic to each peer venue within its session throttle. Replies, ACCEPTs and outcomes
- * go before PREPAREs, because they finish ballots where a PREPARE starts one.
+ * Keeps the traffic to each peer venue within its session throttle, whose limit the peer states in
+ * its heartbeats. The messages that are closest to ending a lock go first: outcomes, then replies
+ * and ACCEPTs, then PREPAREs. A message that is already queued is not queued again.
  */
 public final class PeerPacer {
   private static final int DEFAULT_WINDOW_LIMIT = 500;
@@ -36,24 +38,25 @@ public final class PeerPacer {
   private static final int QUEUE_CAPACITY = 8192;
 
   private final Map<Address, PeerSession> activeSessions = new LinkedHashMap<>();
+  private final Map<Address, Integer> windowLimitByPeer = new HashMap<>();
   private final Network network;
   private final Metrics metrics;
-  private int windowLimit = DEFAULT_WINDOW_LIMIT;
+  private int ownWindowLimit = DEFAULT_WINDOW_LIMIT;
 
   public PeerPacer(Network network, Metrics metrics) {
     this.network = network;
     this.metrics = metrics;
   }
 
+  /** Sets this venue's limit, which is also assumed of a peer that has not stated its own. */
   public void setWindowLimit(int windowLimit) {
-    this.windowLimit = windowLimit;
+    ownWindowLimit = windowLimit;
   }
 
   /** Queues {@code message}, or drops it if the queue is full: the ballot's owner retransmits. */
   public void enqueue(Address peer, Message message) {
     PeerSession session = activeSessions.computeIfAbsent(peer, PeerSession::new);
-    ArrayDeque<Message> queue =
-        message instanceof Prepare ? session.prepares : session.priorityMessages;
+    Set<Message> queue = session.selectQueue(message);
     if (queue.size() < QUEUE_CAPACITY) {
       queue.add(message);
     } else {
@@ -63,9 +66,11 @@ public final class PeerPacer {
 
   /** A reply reveals no state, so it does not wait for the ledger. */
   public void onHeartbeat(Address peer, PeerHeartbeat heartbeat, long nowNs) {
+    windowLimitByPeer.put(peer, Math.max(1, heartbeat.windowLimit()));
     PeerSession session = activeSessions.get(peer);
     if (!heartbeat.isReply()) {
-      network.send(peer, new PeerHeartbeat(heartbeat.sentNs(), /* isReply= */ true));
+      network.send(
+          peer, new PeerHeartbeat(heartbeat.sentNs(), /* isReply= */ true, ownWindowLimit));
     } else if (session != null) {
       session.confirmUntil(heartbeat.sentNs(), nowNs);
     }
@@ -95,18 +100,29 @@ public final class PeerPacer {
 
   private final class PeerSession {
     final Address peer;
-    final ArrayDeque<Message> priorityMessages = new ArrayDeque<>();
-    final ArrayDeque<Message> prepares = new ArrayDeque<>();
+    final Set<Message> outcomes = new LinkedHashSet<>();
+    final Set<Message> ballotMessages = new LinkedHashSet<>();
+    final Set<Message> prepares = new LinkedHashSet<>();
     final LongArrayQueue unconfirmedSendTimesNs = new LongArrayQueue();
     final LongArrayQueue confirmationTimesNs = new LongArrayQueue();
-    int sentSinceHeartbeatCount;
+
+    /** The first message is followed by a heartbeat, so that both venues learn the limits. */
+    int messagesUntilHeartbeat = 1;
 
     PeerSession(Address peer) {
       this.peer = peer;
     }
 
     boolean hasQueuedMessages() {
-      return !priorityMessages.isEmpty() || !prepares.isEmpty();
+      return !outcomes.isEmpty() || !ballotMessages.isEmpty() || !prepares.isEmpty();
+    }
+
+    Set<Message> selectQueue(Message message) {
+      return switch (message.getType()) {
+        case RESOLVED, FORGOTTEN -> outcomes;
+        case PREPARE -> prepares;
+        default -> ballotMessages;
+      };
     }
 
     int getWindowUsage() {
@@ -129,16 +145,23 @@ public final class PeerPacer {
     void sendWithinLimit(long nowNs) {
       removeExpired(unconfirmedSendTimesNs, HOLD_WITHOUT_REPLY_NS, nowNs);
       removeExpired(confirmationTimesNs, HOLD_AFTER_REPLY_NS, nowNs);
-      while (hasQueuedMessages() && getWindowUsage() < windowLimit) {
-        network.send(
-            peer,
-            priorityMessages.isEmpty() ? prepares.removeFirst() : priorityMessages.removeFirst());
-        unconfirmedSendTimesNs.addLong(nowNs);
-        sentSinceHeartbeatCount++;
+      int windowLimit = windowLimitByPeer.getOrDefault(peer, ownWindowLimit);
+      sendQueued(outcomes, windowLimit, nowNs);
+      sendQueued(ballotMessages, windowLimit, nowNs);
+      sendQueued(prepares, windowLimit, nowNs);
+      if (messagesUntilHeartbeat <= 0) {
+        messagesUntilHeartbeat = 1 + windowLimit / HEARTBEATS_PER_FULL_WINDOW;
+        network.send(peer, new PeerHeartbeat(nowNs, /* isReply= */ false, ownWindowLimit));
       }
-      if (sentSinceHeartbeatCount > windowLimit / HEARTBEATS_PER_FULL_WINDOW) {
-        sentSinceHeartbeatCount = 0;
-        network.send(peer, new PeerHeartbeat(nowNs, /* isReply= */ false));
+    }
+
+    private void sendQueued(Set<Message> queue, int windowLimit, long nowNs) {
+      for (Iterator<Message> messages = queue.iterator();
+          messages.hasNext() && getWindowUsage() < windowLimit; ) {
+        network.send(peer, messages.next());
+        messages.remove();
+        unconfirmedSendTimesNs.addLong(nowNs);
+        messagesUntilHeartbeat--;
       }
     }
   }

@@ -269,8 +269,17 @@ public final class VenueLink {
     while (!backlog.isEmpty() && hasBudget()) {
       QueuedMessage oldest = backlog.iterator().next();
       backlog.remove(oldest);
-      transmit(oldest.route(), oldest.message());
+      if (!isPastLease(oldest.message())) {
+        transmit(oldest.route(), oldest.message());
+      }
     }
+  }
+
+  /** Such a RESERVE would lock liquidity for a group that has aborted, perhaps seconds ago. */
+  private boolean isPastLease(GroupMessage message) {
+    return message instanceof Reserve reserve
+        && TimeUnit.NANOSECONDS.toMillis(lane.getNowNs())
+            > reserve.sentMs() + reserve.leaseLeftMs();
   }
 
   private boolean hasBudget() {
