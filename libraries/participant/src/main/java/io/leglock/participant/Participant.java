@@ -118,7 +118,7 @@ public final class Participant implements Actor {
             random,
             metrics);
     timers = new LockTimers(context);
-    reserves = new ReserveQueue(context, new Voter(context, timers, backlog), liquidity);
+    reserves = new ReserveQueue(context, new Voter(context, backlog), liquidity);
     acceptor = new VenueAcceptor(lockTable, witnessLink, metrics);
     learner = new Learner(lockTable, metrics);
     restoreShards(
@@ -182,7 +182,7 @@ public final class Participant implements Actor {
   @Override
   public long poll(long nowNs) {
     long deadlineNs = reserves.poll(nowNs);
-    deadlineNs = Math.min(deadlineNs, timers.poll(nowNs));
+    deadlineNs = Math.min(deadlineNs, timers.poll(shards, nowNs));
     if (replaying) {
       deadlineNs = Math.min(deadlineNs, pollReplays(nowNs));
     }

@@ -72,18 +72,19 @@ public final class LedgerWriter {
   }
 
   /** Appends terms that {@link #encodeTerms} returned. */
-  public void appendEncodedTerms(EntryType type, int shard, long sequence, byte[] encodedTerms) {
+  public void appendEncodedTerms(EntryType type, int shard, long sequence, byte[] buffer, int offset, int length) {
     appendKey(type, shard, sequence);
-    batch.writeRaw(encodedTerms, 0, encodedTerms.length);
+    batch.writeRaw(buffer, offset, length);
   }
 
-  public byte[] encodeTerms(LockTerms terms) {
+  /** Returns the ledger form of {@code terms}, valid until the next call. */
+public Encoder encodeTerms(LockTerms terms) {
     LockTermsCodec.encode(terms, termsBuffer.clear());
-    return termsBuffer.toByteArray();
+    return termsBuffer;
   }
 
-  public LockTerms decodeTerms(byte[] encodedTerms) {
-    return LockTermsCodec.decode(new Decoder(encodedTerms), venue);
+  public LockTerms decodeTerms(Decoder encodedTerms) {
+    return LockTermsCodec.decode(encodedTerms, venue);
   }
 
   public void appendAcceptor(int shard, long sequence, Acceptor acceptor) {

@@ -70,9 +70,8 @@ public final class Checkpoint implements LedgerVisitor {
       for (long sequence : shard.finishedGroups.listAbortIntents()) {
         ledger.appendKey(EntryType.ABORT_INTENT, shard.index, sequence);
       }
-      for (Lock lock : shard.openLocks.values()) {
-        ledger.appendEncodedTerms(
-            EntryType.OPEN_LOCK, shard.index, lock.sequence, lock.encodedTerms);
+      for (Lock lock : shard.openLocks.listLocks()) {
+        shard.openLocks.appendTerms(lock, EntryType.OPEN_LOCK, ledger);
         if (lock.state == LockEvent.IN_DOUBT) {
           ledger.appendKey(EntryType.OPEN_LOCK_IN_DOUBT, shard.index, lock.sequence);
         }

@@ -65,8 +65,9 @@ public final class Learner {
         adoptExecution(shard, execution, nowNs);
       }
       if (!page.droppedEpochDays().isEmpty()) {
-        for (Lock lock : shard.openLocks.values()) {
-          lock.isTradeDateDropped |=
+        for (Lock lock : shard.openLocks.listLocks()) {
+          shard.openLocks.retainLock(lock);
+lock.isTradeDateDropped |=
               page.droppedEpochDays().contains(lockTable.decodeTerms(lock).order().id().epochDay());
         }
       }
@@ -80,7 +81,7 @@ public final class Learner {
    * which no replay covers.
    */
   public void onForgotten(Shard shard, long sequence, long nowNs) {
-    Lock lock = shard.openLocks.get(sequence);
+    Lock lock = shard.openLocks.findLock(sequence);
     if (lock == null) {
       return;
     }
@@ -112,7 +113,7 @@ public final class Learner {
 
   /** Returns false if the group is neither open, finished nor forgotten here. */
   private boolean tryApplyToKnownGroup(Shard shard, long sequence, Verdict verdict, long nowNs) {
-    Lock lock = shard.openLocks.get(sequence);
+    Lock lock = shard.openLocks.findLock(sequence);
     if (lock != null) {
       finishLock(lock, verdict, nowNs);
       return true;

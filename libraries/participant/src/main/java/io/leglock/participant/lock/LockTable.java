@@ -10,7 +10,6 @@ import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -42,39 +41,39 @@ public final class LockTable {
     return openLockCount < maxOpenLocks && ledger.hasSpaceForNewLocks();
   }
 
-  public byte[] encodeTerms(LockTerms terms) {
-    return ledger.encodeTerms(terms);
-  }
 
   LockTerms decodeTerms(Lock lock) {
-    return ledger.decodeTerms(lock.encodedTerms);
+    return ledger.decodeTerms(lock.shard.openLocks.readTerms(lock));
   }
 
-  public void addReservedLock(Lock lock, long nowNs) {
-    ledger.recordTime(nowNs);
-    ledger.appendEncodedTerms(
-        EntryType.RESERVED, lock.shard.index, lock.sequence, lock.encodedTerms);
-    registerLock(lock);
-  }
+  public Lock addReservedLock(Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs, long nowNs) {
+Lock lock = registerLock(shard, sequence, terms, hold, expiryNs);
+shard.openLocks.startTtl(lock);
+ledger.recordTime(nowNs);
+shard.openLocks.appendTerms(lock, EntryType.RESERVED, ledger);
+return lock;
+}
 
   /** Recreates a lock that the ledger already has. */
   public Lock restoreLock(Shard shard, long sequence, Checkpoint.OpenLock stored, long nowNs) {
     Liquidity.Hold hold = liquidity.restore(stored.terms.order(), stored.terms.fills(), nowNs);
-    Lock lock = new Lock(shard, sequence, encodeTerms(stored.terms), hold, nowNs);
+    Lock lock = registerLock(shard, sequence, stored.terms, hold, nowNs);
+shard.openLocks.retainLock(lock);
     lock.state = stored.state;
     lock.acceptor = stored.acceptor;
-    registerLock(lock);
     metrics.countEvent("lock_restored");
     return lock;
   }
 
   void markInDoubt(Lock lock, long nowNs) {
-    changeState(lock, LockEvent.IN_DOUBT, EntryType.IN_DOUBT, nowNs);
+    lock.shard.openLocks.retainLock(lock);
+changeState(lock, LockEvent.IN_DOUBT, EntryType.IN_DOUBT, nowNs);
   }
 
   void updateAcceptor(Lock lock, Acceptor acceptor) {
     if (!acceptor.equals(lock.acceptor)) {
-      lock.acceptor = acceptor;
+      lock.shard.openLocks.retainLock(lock);
+lock.acceptor = acceptor;
       ledger.appendAcceptor(lock.shard.index, lock.sequence, acceptor);
     }
   }
@@ -137,10 +136,10 @@ public final class LockTable {
       return;
     }
     shard.nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
-    for (Lock lock : new ArrayList<>(shard.openLocks.values())) {
-      if (lock.sequence < watermark && lock.isTradeDateDropped) {
+    for (Lock lock : shard.openLocks.listLocksBelow(watermark)) {
+      if (lock.isTradeDateDropped) {
         discardLock(lock, nowNs);
-      } else if (lock.sequence < watermark) {
+      } else {
         metrics.countEvent("lock_released_by_watermark");
         finishLock(lock, Verdict.ABORT, nowNs);
       }
@@ -161,19 +160,17 @@ public final class LockTable {
   }
 
   private void unregisterLock(Lock lock) {
-    if (lock.shard.openLocks.remove(lock.sequence) == null) {
-      throw new IllegalStateException(
-          "lock of " + decodeTerms(lock).order().id() + " is already " + lock.state);
-    }
+    lock.shard.openLocks.removeLock(lock);
     lockMetrics.openLocks.lazySet(--openLockCount);
     lock.proposer = null;
   }
 
-  private void registerLock(Lock lock) {
-    lock.shard.openLocks.put(lock.sequence, lock);
-    lock.shard.nextLockSequence = Math.max(lock.shard.nextLockSequence, lock.sequence + 1);
-    lockMetrics.openLocks.lazySet(++openLockCount);
-  }
+  private Lock registerLock(Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs) {
+Lock lock = shard.openLocks.addLock(sequence, ledger.encodeTerms(terms), hold, expiryNs);
+shard.nextLockSequence = Math.max(shard.nextLockSequence, sequence + 1);
+lockMetrics.openLocks.lazySet(++openLockCount);
+return lock;
+}
 
   private void changeState(Lock lock, LockEvent state, EntryType entryType, long nowNs) {
     lock.state = state;

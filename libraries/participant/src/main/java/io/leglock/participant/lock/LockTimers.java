@@ -2,7 +2,6 @@ package io.leglock.participant.lock;
 
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.protocol.actor.Actor;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,10 +14,6 @@ public final class LockTimers {
   private static final long SCAN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long OVERDUE_NS = TimeUnit.SECONDS.toNanos(2);
 
-  /**
-   * A cluster has one TTL, so arrival order is expiry order. Finished locks leave from the head.
-   */
-  private final ArrayDeque<Lock> ttlQueue = new ArrayDeque<>();
 
   private final List<Lock> locksInDoubt = new ArrayList<>();
   public final OverdueLockQueue overdueLocks = new OverdueLockQueue();
@@ -31,9 +26,6 @@ public final class LockTimers {
     this.lockMetrics = new LockMetrics(context.metrics());
   }
 
-  public void startTtl(Lock lock) {
-    ttlQueue.add(lock);
-  }
 
   /** Asks the shard about {@code lock}, and schedules ballots in case that does not finish it. */
   public void startRecovery(Lock lock, long nowNs) {
@@ -47,21 +39,18 @@ public final class LockTimers {
   }
 
   /** Runs the timers that are due, and returns the next deadline. */
-  public long poll(long nowNs) {
+  public long poll(List<Shard> shards, long nowNs) {
     if (nowNs >= nextScanNs) {
       scanLocksInDoubt(nowNs);
     }
-    while (!ttlQueue.isEmpty()) {
-      Lock lock = ttlQueue.getFirst();
-      if (lock.state == LockEvent.RESERVED) {
-        if (nowNs < lock.expiryNs) {
-          return Math.min(nextScanNs, lock.expiryNs);
-        }
-        startRecovery(lock, nowNs);
-      }
-      ttlQueue.removeFirst();
-    }
-    return nextScanNs;
+    long deadlineNs = Actor.NO_DEADLINE;
+for (Shard shard : shards) {
+for (Lock lock; (lock = shard.openLocks.pollExpiredLock(nowNs)) != null; ) {
+startRecovery(lock, nowNs);
+}
+deadlineNs = Math.min(deadlineNs, shard.openLocks.findNextExpiryNs());
+}
+return Math.min(deadlineNs, nextScanNs);
   }
 
   private void scanLocksInDoubt(long nowNs) {

@@ -10,7 +10,6 @@ import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.ShardProgress;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a venue knows about one coordinator shard and its groups. */
@@ -18,7 +17,7 @@ public final class Shard {
   public final int index;
   public final ShardLink link;
   public final Replay replay;
-  public final Long2ObjectHashMap<Lock> openLocks = new Long2ObjectHashMap<>();
+  public final OpenLocks openLocks = new OpenLocks(this);
   public final FinishedGroups finishedGroups;
 
   /** The earliest time at which the next watermark is applied. */
@@ -46,7 +45,7 @@ public final class Shard {
   }
 
   public void onBallotReply(Address sender, BallotReply reply, long nowNs) {
-    Lock lock = openLocks.get(reply.sequence());
+    Lock lock = openLocks.findLock(reply.sequence());
     if (lock != null && lock.proposer != null) {
       lock.proposer.onBallotReply(sender, reply, nowNs);
     }

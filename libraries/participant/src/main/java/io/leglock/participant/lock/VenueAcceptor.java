@@ -26,7 +26,7 @@ public final class VenueAcceptor {
   }
 
   public GroupMessage answerConfirm(Shard shard, long sequence, long nowNs) {
-    Lock lock = shard.openLocks.get(sequence);
+    Lock lock = shard.openLocks.findLock(sequence);
     if (lock == null) {
       return answerConfirmWithoutLock(shard, sequence);
     }
@@ -50,7 +50,7 @@ public final class VenueAcceptor {
    */
   public @Nullable GroupMessage answerBallot(
       Shard shard, long sequence, Ballot ballot, @Nullable Verdict value) {
-    Lock lock = shard.openLocks.get(sequence);
+    Lock lock = shard.openLocks.findLock(sequence);
     if (lock != null) {
       lockTable.updateAcceptor(lock, lock.acceptor.joinBallot(ballot, value));
       return createBallotReply(lock);

@@ -61,7 +61,7 @@ public final class WitnessLink {
    * two queries, so after a restart reports may differ, and the first in the shard's log wins.
    */
   public void onReport(Shard shard, IntentReport report, long nowNs) {
-    Lock lock = shard.openLocks.get(report.sequence());
+    Lock lock = shard.openLocks.findLock(report.sequence());
     if (lock != null && lock.hasAbortIntent && report.hasAbortIntent()) {
       metrics.countEvent("lock_released_by_witness");
       lockTable.finishLock(lock, Verdict.ABORT, nowNs);

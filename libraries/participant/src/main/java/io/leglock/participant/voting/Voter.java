@@ -4,7 +4,6 @@ import io.leglock.participant.Liquidity;
 import io.leglock.participant.ledger.LockTerms;
 import io.leglock.participant.lock.Lock;
 import io.leglock.participant.lock.LockTable;
-import io.leglock.participant.lock.LockTimers;
 import io.leglock.participant.lock.Shard;
 import io.leglock.participant.lock.VenueContext;
 import io.leglock.protocol.group.AbortCode;
@@ -27,14 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Voter {
   private final VenueContext context;
-  private final LockTimers timers;
   private final InputBacklog backlog;
   private final AtomicLong lateReserves;
   private final AtomicLong repeatedReserves;
 
-  public Voter(VenueContext context, LockTimers timers, InputBacklog backlog) {
+  public Voter(VenueContext context, InputBacklog backlog) {
     this.context = context;
-    this.timers = timers;
     this.backlog = backlog;
     this.lateReserves = context.metrics().getCounter("late_reserves");
     this.repeatedReserves = context.metrics().getCounter("repeated_reserves");
@@ -63,7 +60,7 @@ public final class Voter {
       context.metrics().countEvent("reserve_before_restart_boundary");
       return createNoVote(reserve, AbortCode.VENUE_RECOVERING);
     }
-    Lock lock = shard.openLocks.get(sequence);
+    Lock lock = shard.openLocks.findLock(sequence);
     if (lock != null) {
       repeatedReserves.incrementAndGet();
       return createYesVote(lock, lock.hold.fills());
@@ -91,9 +88,7 @@ public final class Voter {
     Liquidity.Hold hold = (Liquidity.Hold) result;
     LockTerms terms = new LockTerms(reserve.order(), hold.fills(), reserve.venues());
     long expiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(reserve.ttlMs());
-    Lock lock = new Lock(shard, reserve.sequence(), lockTable.encodeTerms(terms), hold, expiryNs);
-    lockTable.addReservedLock(lock, nowNs);
-    timers.startTtl(lock);
+    Lock lock = lockTable.addReservedLock(shard, reserve.sequence(), terms, hold, expiryNs, nowNs);
     return createYesVote(lock, terms.fills());
   }
 
