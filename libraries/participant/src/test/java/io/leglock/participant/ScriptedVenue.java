@@ -189,7 +189,8 @@ final class ScriptedVenue {
         .toList();
   }
 
-  private void recordMessage(Address receiver, Message message) {
+  private void recordMessage(Address receiver, Message sent) {
+    Message message = sent.toRecord();
     if (!(message instanceof VenueTiming)) {
       sentMessages.add(new SentMessage(receiver, message));
     }

@@ -42,7 +42,10 @@ public final class EncodedMessage implements ShardMessage {
     return shard;
   }
 
-  /** Returns the sequence number of a vote or an acknowledgement, where it follows the shard. */
+  /**
+   * Returns the sequence number of a vote, an acknowledgement or a timing, where it follows the
+   * shard.
+   */
   public long readSequence() {
     Decoder in = new Decoder(buffer, offset, length);
     in.readInt();

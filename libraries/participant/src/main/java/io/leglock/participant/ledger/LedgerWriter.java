@@ -72,13 +72,14 @@ public final class LedgerWriter {
   }
 
   /** Appends terms that {@link #encodeTerms} returned. */
-  public void appendEncodedTerms(EntryType type, int shard, long sequence, byte[] buffer, int offset, int length) {
+  public void appendEncodedTerms(
+      EntryType type, int shard, long sequence, byte[] buffer, int offset, int length) {
     appendKey(type, shard, sequence);
     batch.writeRaw(buffer, offset, length);
   }
 
   /** Returns the ledger form of {@code terms}, valid until the next call. */
-public Encoder encodeTerms(LockTerms terms) {
+  public Encoder encodeTerms(LockTerms terms) {
     LockTermsCodec.encode(terms, termsBuffer.clear());
     return termsBuffer;
   }

@@ -3,13 +3,14 @@ package io.leglock.participant.link;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageBuffer;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.ArrayDeque;
-import org.agrona.collections.LongArrayQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Durable, then send. Every message of the participant passes through here, and leaves only when
@@ -17,20 +18,21 @@ import org.jspecify.annotations.Nullable;
  * has seen can be undone by a crash.
  */
 public final class Outbox {
-  private static final int CAPACITY = 1 << 20;
+  static final int CAPACITY = 1 << 20;
+  static final int MAX_BATCH_COUNT = 1 << 16;
+  private static final int MAX_FREE_BUFFER_COUNT = 8;
 
-  private record PendingMessage(long ledgerPosition, Address receiver, Message message) {}
+  /** The messages of one poll, which flushed the ledger up to {@code ledgerPosition}. */
+  private record Batch(MessageBuffer messages, long ledgerPosition, long flushNs) {}
 
-  private final ArrayDeque<PendingMessage> queue = new ArrayDeque<>();
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private final ArrayDeque<MessageBuffer> freeBuffers = new ArrayDeque<>();
   private final LedgerWriter ledger;
   private final Network network;
   private final PeerPacer peerPacer;
   private final Metrics metrics;
-
-  /** When the ledger was flushed for each queued answer about a sampled group. */
-  private final LongArrayQueue sampleFlushTimesNs = new LongArrayQueue();
-
-  private int sampleCount;
+  private MessageBuffer newMessages = new MessageBuffer();
+  private int batchedMessageCount;
 
   public Outbox(LedgerWriter ledger, Network network, PeerPacer peerPacer, Metrics metrics) {
     this.ledger = ledger;
@@ -39,43 +41,54 @@ public final class Outbox {
     this.metrics = metrics;
   }
 
-  /** Queues {@code message}. If a stalled disk has filled the queue, drops it as a network may. */
+  /** Copies {@code message}. If a stalled disk has filled the queue, drops it as a network may. */
   public void send(Address receiver, Message message) {
-    if (queue.size() < CAPACITY) {
-      queue.add(new PendingMessage(ledger.getAppendedPosition(), receiver, message));
-      sampleCount += findSample(receiver, message) == null ? 0 : 1;
-    } else {
+    if (batchedMessageCount + newMessages.getMessageCount() >= CAPACITY
+        || batches.size() >= MAX_BATCH_COUNT) {
       metrics.countEvent("venue_outbox_overflow");
+      return;
     }
+    GroupMessage sample = VenueTiming.findSampledAnswer(message);
+    if (sample != null && receiver.role() != Address.Role.VENUE) {
+      newMessages.addMessage(receiver, new VenueTiming(sample.shard(), sample.sequence(), 0, 0, 0));
+    }
+    newMessages.addMessage(receiver, message);
   }
 
+  /**
+   * Sends the messages whose ledger entries are on disk. Call it after each flush of the ledger.
+   */
   public void sendDurableMessages(long nowNs) {
-    while (sampleFlushTimesNs.size() < sampleCount) {
-      sampleFlushTimesNs.addLong(nowNs);
+    if (!newMessages.isEmpty()) {
+      batches.add(new Batch(newMessages, ledger.getAppendedPosition(), nowNs));
+      batchedMessageCount += newMessages.getMessageCount();
+      newMessages = freeBuffers.isEmpty() ? new MessageBuffer() : freeBuffers.pop();
     }
     long durablePosition = ledger.getDurablePosition();
-    while (!queue.isEmpty() && queue.getFirst().ledgerPosition() <= durablePosition) {
-      PendingMessage pending = queue.removeFirst();
-      if (pending.receiver().role() == Address.Role.VENUE) {
-        peerPacer.enqueue(pending.receiver(), pending.message());
+    while (!batches.isEmpty() && batches.getFirst().ledgerPosition() <= durablePosition) {
+      sendBatch(batches.removeFirst(), nowNs);
+    }
+  }
+
+  private void sendBatch(Batch batch, long nowNs) {
+    MessageBuffer messages = batch.messages();
+    for (int index = 0; index < messages.getMessageCount(); index++) {
+      Address receiver = messages.getPeer(index);
+      EncodedMessage message = messages.getEncodedMessage(index);
+      if (receiver.role() == Address.Role.VENUE) {
+        peerPacer.enqueue(receiver, message.toRecord());
+      } else if (message.getType() == MessageType.VENUE_TIMING) {
+        long fsyncNs = Math.max(0, nowNs - batch.flushNs());
+        network.send(
+            receiver, new VenueTiming(message.shard(), message.readSequence(), 0, 0, fsyncNs));
       } else {
-        sendTimingIfSampled(pending, nowNs);
-        network.send(pending.receiver(), pending.message());
+        network.send(receiver, message);
       }
     }
-  }
-
-  private void sendTimingIfSampled(PendingMessage pending, long nowNs) {
-    GroupMessage sample = findSample(pending.receiver(), pending.message());
-    if (sample != null) {
-      sampleCount--;
-      long fsyncNs = Math.max(0, nowNs - sampleFlushTimesNs.pollLong());
-      network.send(
-          pending.receiver(), new VenueTiming(sample.shard(), sample.sequence(), 0, 0, fsyncNs));
+    batchedMessageCount -= messages.getMessageCount();
+    if (freeBuffers.size() < MAX_FREE_BUFFER_COUNT) {
+      messages.clear();
+      freeBuffers.push(messages);
     }
-  }
-
-  private static @Nullable GroupMessage findSample(Address receiver, Message message) {
-    return receiver.role() == Address.Role.VENUE ? null : VenueTiming.findSampledAnswer(message);
   }
 }

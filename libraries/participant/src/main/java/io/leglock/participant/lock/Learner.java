@@ -67,7 +67,7 @@ public final class Learner {
       if (!page.droppedEpochDays().isEmpty()) {
         for (Lock lock : shard.openLocks.listLocks()) {
           shard.openLocks.retainLock(lock);
-lock.isTradeDateDropped |=
+          lock.isTradeDateDropped |=
               page.droppedEpochDays().contains(lockTable.decodeTerms(lock).order().id().epochDay());
         }
       }

@@ -23,7 +23,6 @@ public final class Lock {
   public final Shard shard;
   public final long sequence;
 
-
   public final Liquidity.Hold hold;
 
   /** The end of the TTL. For a lock restored from the ledger, the start of this process. */

@@ -41,24 +41,24 @@ public final class LockTable {
     return openLockCount < maxOpenLocks && ledger.hasSpaceForNewLocks();
   }
 
-
   LockTerms decodeTerms(Lock lock) {
     return ledger.decodeTerms(lock.shard.openLocks.readTerms(lock));
   }
 
-  public Lock addReservedLock(Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs, long nowNs) {
-Lock lock = registerLock(shard, sequence, terms, hold, expiryNs);
-shard.openLocks.startTtl(lock);
-ledger.recordTime(nowNs);
-shard.openLocks.appendTerms(lock, EntryType.RESERVED, ledger);
-return lock;
-}
+  public Lock addReservedLock(
+      Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs, long nowNs) {
+    Lock lock = registerLock(shard, sequence, terms, hold, expiryNs);
+    shard.openLocks.startTtl(lock);
+    ledger.recordTime(nowNs);
+    shard.openLocks.appendTerms(lock, EntryType.RESERVED, ledger);
+    return lock;
+  }
 
   /** Recreates a lock that the ledger already has. */
   public Lock restoreLock(Shard shard, long sequence, Checkpoint.OpenLock stored, long nowNs) {
     Liquidity.Hold hold = liquidity.restore(stored.terms.order(), stored.terms.fills(), nowNs);
     Lock lock = registerLock(shard, sequence, stored.terms, hold, nowNs);
-shard.openLocks.retainLock(lock);
+    shard.openLocks.retainLock(lock);
     lock.state = stored.state;
     lock.acceptor = stored.acceptor;
     metrics.countEvent("lock_restored");
@@ -67,13 +67,13 @@ shard.openLocks.retainLock(lock);
 
   void markInDoubt(Lock lock, long nowNs) {
     lock.shard.openLocks.retainLock(lock);
-changeState(lock, LockEvent.IN_DOUBT, EntryType.IN_DOUBT, nowNs);
+    changeState(lock, LockEvent.IN_DOUBT, EntryType.IN_DOUBT, nowNs);
   }
 
   void updateAcceptor(Lock lock, Acceptor acceptor) {
     if (!acceptor.equals(lock.acceptor)) {
       lock.shard.openLocks.retainLock(lock);
-lock.acceptor = acceptor;
+      lock.acceptor = acceptor;
       ledger.appendAcceptor(lock.shard.index, lock.sequence, acceptor);
     }
   }
@@ -165,12 +165,13 @@ lock.acceptor = acceptor;
     lock.proposer = null;
   }
 
-  private Lock registerLock(Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs) {
-Lock lock = shard.openLocks.addLock(sequence, ledger.encodeTerms(terms), hold, expiryNs);
-shard.nextLockSequence = Math.max(shard.nextLockSequence, sequence + 1);
-lockMetrics.openLocks.lazySet(++openLockCount);
-return lock;
-}
+  private Lock registerLock(
+      Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs) {
+    Lock lock = shard.openLocks.addLock(sequence, ledger.encodeTerms(terms), hold, expiryNs);
+    shard.nextLockSequence = Math.max(shard.nextLockSequence, sequence + 1);
+    lockMetrics.openLocks.lazySet(++openLockCount);
+    return lock;
+  }
 
   private void changeState(Lock lock, LockEvent state, EntryType entryType, long nowNs) {
     lock.state = state;

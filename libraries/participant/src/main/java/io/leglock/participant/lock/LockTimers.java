@@ -14,7 +14,6 @@ public final class LockTimers {
   private static final long SCAN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long OVERDUE_NS = TimeUnit.SECONDS.toNanos(2);
 
-
   private final List<Lock> locksInDoubt = new ArrayList<>();
   public final OverdueLockQueue overdueLocks = new OverdueLockQueue();
   private final VenueContext context;
@@ -25,7 +24,6 @@ public final class LockTimers {
     this.context = context;
     this.lockMetrics = new LockMetrics(context.metrics());
   }
-
 
   /** Asks the shard about {@code lock}, and schedules ballots in case that does not finish it. */
   public void startRecovery(Lock lock, long nowNs) {
@@ -44,13 +42,13 @@ public final class LockTimers {
       scanLocksInDoubt(nowNs);
     }
     long deadlineNs = Actor.NO_DEADLINE;
-for (Shard shard : shards) {
-for (Lock lock; (lock = shard.openLocks.pollExpiredLock(nowNs)) != null; ) {
-startRecovery(lock, nowNs);
-}
-deadlineNs = Math.min(deadlineNs, shard.openLocks.findNextExpiryNs());
-}
-return Math.min(deadlineNs, nextScanNs);
+    for (Shard shard : shards) {
+      for (Lock lock; (lock = shard.openLocks.pollExpiredLock(nowNs)) != null; ) {
+        startRecovery(lock, nowNs);
+      }
+      deadlineNs = Math.min(deadlineNs, shard.openLocks.findNextExpiryNs());
+    }
+    return Math.min(deadlineNs, nextScanNs);
   }
 
   private void scanLocksInDoubt(long nowNs) {

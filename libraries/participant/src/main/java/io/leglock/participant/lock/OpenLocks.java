@@ -109,12 +109,21 @@ public final class OpenLocks {
 
   Decoder readTerms(Lock lock) {
     int row = getRow(lock);
-    return new Decoder(rows.getStringBuffer(row, TERMS), rows.getStringOffset(row, TERMS), rows.getStringLength(row, TERMS));
+    return new Decoder(
+        rows.getStringBuffer(row, TERMS),
+        rows.getStringOffset(row, TERMS),
+        rows.getStringLength(row, TERMS));
   }
 
   void appendTerms(Lock lock, EntryType type, LedgerWriter ledger) {
     int row = getRow(lock);
-    ledger.appendEncodedTerms(type, shard.index, lock.sequence, rows.getStringBuffer(row, TERMS), rows.getStringOffset(row, TERMS), rows.getStringLength(row, TERMS));
+    ledger.appendEncodedTerms(
+        type,
+        shard.index,
+        lock.sequence,
+        rows.getStringBuffer(row, TERMS),
+        rows.getStringOffset(row, TERMS),
+        rows.getStringLength(row, TERMS));
   }
 
   private int getRow(Lock lock) {
