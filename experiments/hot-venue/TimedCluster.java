@@ -80,7 +80,7 @@ final class TimedCluster {
       Address address, long syncNs, BiFunction<Network, MemoryLog, A> factory) {
     Node node = new Node();
     Network network =
-        (receiver, message) -> node.output.add(new Delivery(address, receiver, message));
+        (receiver, message) -> node.output.add(new Delivery(address, receiver, message.toRecord()));
     A actor = factory.apply(network, node.log);
     node.actor = actor;
     node.syncNs = syncNs;

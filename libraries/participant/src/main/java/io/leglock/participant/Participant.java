@@ -24,6 +24,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.BallotReply;
@@ -35,7 +36,7 @@ import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.IntentRequest;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Release;
-import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.session.Logon;
@@ -198,7 +199,8 @@ public final class Participant implements Actor {
   /** Handles what only a shard may send, and returns the reply if there is one. */
   private @Nullable GroupMessage handleShardMessage(
       Shard shard, Address sender, Message message, long nowNs) {
-    if (message instanceof Reserve reserve) {
+    if (message.getType() == MessageType.RESERVE) {
+      ReserveView reserve = ReserveView.of(message);
       long ageNs = backlog.measureAgeNs(reserve, shard.link.getTransitTimer(), nowNs);
       reserves.onReserve(new PendingReserve(shard, sender, reserve, nowNs, ageNs), nowNs);
       return null;

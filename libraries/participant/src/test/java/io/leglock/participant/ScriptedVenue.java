@@ -4,6 +4,7 @@ import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.WireDelivery;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.AbortCode;
@@ -60,6 +61,7 @@ final class ScriptedVenue {
   ReplayRequest lastReplayRequest;
   long nowNs = NS_PER_MS;
   private final List<SentMessage> sentMessages = new ArrayList<>();
+  private final WireDelivery wireDelivery = new WireDelivery();
   private long deadlineNs;
 
   /** Starts a venue on an empty disk, and completes its replay. */
@@ -136,7 +138,7 @@ final class ScriptedVenue {
 
   /** Delivers {@code message}, and returns what the venue then sends to {@code sender}. */
   List<Message> deliver(Address sender, Message message) {
-    participant.onMessage(sender, message, nowNs);
+    wireDelivery.deliverMessage(participant, sender, message, nowNs);
     return selectMessages(pollAndSync(), sender);
   }
 

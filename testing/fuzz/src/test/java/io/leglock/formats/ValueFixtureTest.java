@@ -65,9 +65,9 @@ class ValueFixtureTest {
         // This is the first byte of a SHARD_ENTRY, and no field of its value.
         .filteredOn(type -> !type.getSimpleName().equals("FormatVersion"))
 
-        // These two only carry the bytes of other messages, and have no format of their own.
+        // These only carry the bytes of other messages, and have no format of their own.
         .filteredOn(
-            type -> !List.<Object>of(EncodedMessage.class, MessageView.class).contains(type))
+            type -> type != EncodedMessage.class && !MessageView.class.isAssignableFrom(type))
         .as("types without a line in values.txt")
         .isEmpty();
   }

@@ -2,6 +2,7 @@ package io.leglock.protocol.message;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.replica.Relay;
 import io.leglock.protocol.message.session.SessionMessage;
 import java.util.EnumMap;
@@ -19,7 +20,7 @@ public final class MessageReader {
   private final Map<MessageType, MessageView> views = new EnumMap<>(MessageType.class);
 
   public MessageReader() {
-    this(List.of());
+    this(List.of(new ReserveView()));
   }
 
   MessageReader(List<MessageView> views) {

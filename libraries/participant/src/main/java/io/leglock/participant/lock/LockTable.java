@@ -7,7 +7,7 @@ import io.leglock.participant.ledger.LockEvent;
 import io.leglock.participant.ledger.LockTerms;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Execution;
-import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import java.util.List;
@@ -99,8 +99,8 @@ public final class LockTable {
   }
 
   /** Records a no vote as ABORT, so that a repeated RESERVE cannot get a yes. */
-  public void addRejection(Shard shard, Reserve reserve, long nowNs) {
-    LockTerms terms = new LockTerms(reserve.order(), List.of(), reserve.venues());
+  public void addRejection(Shard shard, ReserveView reserve, long nowNs) {
+    LockTerms terms = new LockTerms(reserve.getOrder(), List.of(), reserve.getVenues());
     ledger.recordTime(nowNs);
     ledger.appendTerms(EntryType.REJECTED, shard.index, reserve.sequence(), terms);
     shard.finishedGroups.addVerdict(reserve.sequence(), Verdict.ABORT);

@@ -1,7 +1,7 @@
 package io.leglock.participant.voting;
 
 import io.leglock.participant.link.TransitTimer;
-import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.ReserveView;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -45,16 +45,16 @@ public final class InputBacklog {
   }
 
   /** Returns a lower bound on the time since {@code reserve} was sent. Call it once for each. */
-  public long measureAgeNs(Reserve reserve, TransitTimer transitTimer, long nowNs) {
-    long transitNs = transitTimer.measureExtraDelayNs(reserve.sentMs(), nowNs - delayNs);
+  public long measureAgeNs(ReserveView reserve, TransitTimer transitTimer, long nowNs) {
+    long transitNs = transitTimer.measureExtraDelayNs(reserve.getSentMs(), nowNs - delayNs);
     // With no backlog a useless lock delays nothing, so a clock fault must not cause refusals.
     return delayNs > MAX_NORMAL_DELAY_NS ? transitNs + delayNs : 0;
   }
 
   /** Updates the state with the TTL of {@code reserve}, and returns whether it may lock. */
-  boolean admitReserve(Reserve reserve, long ageNs) {
-    long ttlNs = TimeUnit.MILLISECONDS.toNanos(reserve.ttlMs());
-    boolean hasLeaseLeft = ageNs < TimeUnit.MILLISECONDS.toNanos(reserve.leaseLeftMs());
+  boolean admitReserve(ReserveView reserve, long ageNs) {
+    long ttlNs = TimeUnit.MILLISECONDS.toNanos(reserve.getTtlMs());
+    boolean hasLeaseLeft = ageNs < TimeUnit.MILLISECONDS.toNanos(reserve.getLeaseLeftMs());
     if (delayNs <= ttlNs / TTL_TO_HIGH_DELAY_RATIO) {
       peakDelayNs = 0;
       return hasLeaseLeft;

@@ -2,7 +2,7 @@ package io.leglock.participant.voting;
 
 import io.leglock.participant.lock.Shard;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.ReserveView;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,15 +11,20 @@ import java.util.concurrent.TimeUnit;
  * @param ageNs a lower bound on the time from its sending to {@code arrivalNs}
  */
 public record PendingReserve(
-    Shard shard, Address sender, Reserve reserve, long arrivalNs, long ageNs) {
+    Shard shard, Address sender, ReserveView reserve, long arrivalNs, long ageNs) {
   /** The part of the TTL that a wait leaves for the round trip of the RESERVE and its vote. */
   private static final int ROUND_TRIP_PERCENT = 40;
 
   /** A waiting order can block later ones, so a long TTL must not lengthen the wait. */
   private static final int MAX_WAIT_MS = 30;
 
+  /** Returns a copy that stays valid after the delivery of {@code reserve} has ended. */
+  PendingReserve copyForWait() {
+    return new PendingReserve(shard, sender, reserve.toOwningView(), arrivalNs, ageNs);
+  }
+
   long getWaitDeadlineNs() {
-    int waitMs = reserve.leaseLeftMs() - reserve.ttlMs() * ROUND_TRIP_PERCENT / 100;
+    int waitMs = reserve.getLeaseLeftMs() - reserve.getTtlMs() * ROUND_TRIP_PERCENT / 100;
     return arrivalNs + TimeUnit.MILLISECONDS.toNanos(Math.min(waitMs, MAX_WAIT_MS));
   }
 }

@@ -7,7 +7,7 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.message.commit.GroupMessage;
-import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.commit.Vote;
 import java.util.ArrayList;
 import java.util.concurrent.TimeUnit;
@@ -114,7 +114,7 @@ public final class ReserveQueue {
   }
 
   private boolean tryWaitBehindOthers(PendingReserve pending, long nowNs) {
-    for (IndexedLeg leg : pending.reserve().order().legs()) {
+    for (IndexedLeg leg : pending.reserve().getOrder().legs()) {
       BookQueue queue = queuesByBook.get(toBookKey(leg));
       if (queue != null && queue.blocksNewOrders(nowNs)) {
         startWait(pending, toBookKey(leg), /* lockedLeg= */ null, nowNs);
@@ -131,7 +131,7 @@ public final class ReserveQueue {
    * replace them. Any other leg that lacks lots may never fill, so it must not block its book.
    */
   private boolean waitOrVote(PendingReserve pending, @Nullable IndexedLeg lockedLeg, long nowNs) {
-    Liquidity.LockResult result = liquidity.lock(pending.reserve().order(), nowNs);
+    Liquidity.LockResult result = liquidity.lock(pending.reserve().getOrder(), nowNs);
     if (result instanceof Liquidity.Refusal refusal) {
       AbortCode code = refusal.reason().code();
       IndexedLeg leg = findLeg(pending.reserve(), refusal.reason().legIndex());
@@ -146,7 +146,7 @@ public final class ReserveQueue {
   }
 
   private Vote voteWithoutWait(PendingReserve pending, long nowNs) {
-    return sendVote(pending, liquidity.lock(pending.reserve().order(), nowNs), nowNs);
+    return sendVote(pending, liquidity.lock(pending.reserve().getOrder(), nowNs), nowNs);
   }
 
   private Vote sendVote(PendingReserve pending, Liquidity.LockResult result, long nowNs) {
@@ -158,23 +158,23 @@ public final class ReserveQueue {
   private void startWait(
       PendingReserve pending, int bookKey, @Nullable IndexedLeg lockedLeg, long nowNs) {
     long lots = 0;
-    for (IndexedLeg leg : pending.reserve().order().legs()) {
+    for (IndexedLeg leg : pending.reserve().getOrder().legs()) {
       lots += toBookKey(leg) == bookKey ? leg.leg().quantity() : 0;
     }
     waitingCount++;
     queuesByBook
         .computeIfAbsent(bookKey, unused -> new BookQueue())
-        .addEntry(new BookQueue.Entry(pending, lots, lockedLeg), nowNs);
+        .addEntry(new BookQueue.Entry(pending.copyForWait(), lots, lockedLeg), nowNs);
   }
 
   /** Returns the leg with {@code legIndex}, or the first leg if the books named none. */
-  private static IndexedLeg findLeg(Reserve reserve, int legIndex) {
-    for (IndexedLeg leg : reserve.order().legs()) {
+  private static IndexedLeg findLeg(ReserveView reserve, int legIndex) {
+    for (IndexedLeg leg : reserve.getOrder().legs()) {
       if (leg.index() == legIndex) {
         return leg;
       }
     }
-    return reserve.order().legs().get(0);
+    return reserve.getOrder().legs().get(0);
   }
 
   private static int toBookKey(IndexedLeg leg) {

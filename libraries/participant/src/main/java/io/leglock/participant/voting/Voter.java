@@ -12,7 +12,7 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
-import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.commit.Vote;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +40,7 @@ public final class Voter {
   /** Returns the answer that needs no new lock, or null if {@code pending} may lock now. */
   @Nullable GroupMessage findAnswer(PendingReserve pending) {
     Shard shard = pending.shard();
-    Reserve reserve = pending.reserve();
+    ReserveView reserve = pending.reserve();
     long sequence = reserve.sequence();
     if (shard.finishedGroups.isForgotten(sequence)) {
       context.metrics().countEvent("reserve_below_watermark");
@@ -78,7 +78,7 @@ public final class Voter {
   }
 
   /** Records the books' {@code result}. {@link #findAnswer} must just have returned null. */
-  Vote castFirstVote(Shard shard, Reserve reserve, Liquidity.LockResult result, long nowNs) {
+  Vote castFirstVote(Shard shard, ReserveView reserve, Liquidity.LockResult result, long nowNs) {
     LockTable lockTable = context.lockTable();
     if (result instanceof Liquidity.Refusal refusal) {
       lockTable.addRejection(shard, reserve, nowNs);
@@ -86,8 +86,8 @@ public final class Voter {
           shard.index, reserve.sequence(), refusal.reason(), List.of(), backlog.getDelayMs());
     }
     Liquidity.Hold hold = (Liquidity.Hold) result;
-    LockTerms terms = new LockTerms(reserve.order(), hold.fills(), reserve.venues());
-    long expiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(reserve.ttlMs());
+    LockTerms terms = new LockTerms(reserve.getOrder(), hold.fills(), reserve.getVenues());
+    long expiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(reserve.getTtlMs());
     Lock lock = lockTable.addReservedLock(shard, reserve.sequence(), terms, hold, expiryNs, nowNs);
     return createYesVote(lock, terms.fills());
   }
@@ -96,9 +96,9 @@ public final class Voter {
     return new Vote(lock.shard.index, lock.sequence, null, fills, backlog.getDelayMs());
   }
 
-  private Vote createNoVote(Reserve reserve, AbortCode code) {
+  private Vote createNoVote(ReserveView reserve, AbortCode code) {
     AbortReason reason =
-        new AbortReason(code, reserve.order().legs().get(0).index(), context.venue());
+        new AbortReason(code, reserve.getOrder().legs().get(0).index(), context.venue());
     return new Vote(reserve.shard(), reserve.sequence(), reason, List.of(), backlog.getDelayMs());
   }
 }

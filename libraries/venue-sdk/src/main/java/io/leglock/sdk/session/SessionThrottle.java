@@ -60,7 +60,7 @@ final class SessionThrottle {
       receiver.accept(sender, body);
     } else if (settings.overflow() == Overflow.QUEUE
         && backlog.size() < MAX_BACKLOG_WINDOWS * settings.windowLimit()) {
-      backlog.add(new Session.QueuedMessage(sender, term, body));
+      backlog.add(new Session.QueuedMessage(sender, term, (GroupMessage) body.toRecord()));
       backloggedSessions.add(session);
     } else {
       rejectMessage(sender, body);

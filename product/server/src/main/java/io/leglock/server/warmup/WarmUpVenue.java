@@ -17,7 +17,7 @@ import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Release;
-import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.Logon;
@@ -78,7 +78,7 @@ final class WarmUpVenue implements Actor {
     int shard = request.shard();
     long sequence = request.sequence();
     int draw = random.nextInt(REQUESTS_PER_FAILURE);
-    if (request instanceof Reserve reserve) {
+    if (request instanceof ReserveView reserve) {
       return switch (draw) {
         case 0 -> new Inquiry(shard, sequence);
         case 1 -> createNoVote(reserve);
@@ -95,8 +95,8 @@ final class WarmUpVenue implements Actor {
     return new Resolved(shard, sequence, isAborted ? Verdict.ABORT : Verdict.COMMIT, epoch);
   }
 
-  private Vote createNoVote(Reserve reserve) {
-    int legIndex = reserve.order().legs().get(0).index();
+  private Vote createNoVote(ReserveView reserve) {
+    int legIndex = reserve.getOrder().legs().get(0).index();
     return new Vote(
         reserve.shard(),
         reserve.sequence(),
@@ -104,9 +104,9 @@ final class WarmUpVenue implements Actor {
         List.of());
   }
 
-  private static Vote createYesVote(Reserve reserve) {
+  private static Vote createYesVote(ReserveView reserve) {
     List<Fill> fills = new ArrayList<>();
-    for (IndexedLeg leg : reserve.order().legs()) {
+    for (IndexedLeg leg : reserve.getOrder().legs()) {
       fills.add(new Fill(leg.index(), leg.leg().quantity(), leg.leg().limitTicks()));
     }
     return new Vote(reserve.shard(), reserve.sequence(), null, fills);

@@ -43,13 +43,8 @@ public record Reserve(
   }
 
   public static Reserve decode(Decoder in) {
-    return new Reserve(
-        in.readInt(),
-        in.readLong(),
-        VenueOrder.decode(in),
-        in.readInt(),
-        in.readLong(),
-        in.readInt(),
-        in.readIntList());
+    ReserveView view = new ReserveView();
+    view.wrap(in);
+    return view.toRecord();
   }
 }
