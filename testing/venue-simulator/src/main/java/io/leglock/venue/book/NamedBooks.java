@@ -139,7 +139,7 @@ final class NamedBooks {
 
   private long getOffsetTicks(Leg leg) {
     Instrument instrument = findInstrument(leg);
-    return instrument == null ? 0 : instrument.referenceTicks() - BookSide.CENTER_TICKS;
+    return instrument == null ? 0 : instrument.referenceTicks() - BookSides.CENTER_TICKS;
   }
 
   private @Nullable Instrument findInstrument(Leg leg) {

@@ -1,11 +1,6 @@
 package io.leglock.venue.book;
 
 import static io.leglock.participant.Liquidity.toSideIndex;
-import static io.leglock.venue.book.LockedLots.LEG_INDEX;
-import static io.leglock.venue.book.LockedLots.LEVEL_INDEX;
-import static io.leglock.venue.book.LockedLots.LOTS;
-import static io.leglock.venue.book.LockedLots.NEXT_ENTRY;
-import static io.leglock.venue.book.LockedLots.SIDE_INDEX;
 
 import io.leglock.participant.Liquidity;
 import io.leglock.protocol.group.AbortCode;
@@ -19,56 +14,60 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
-import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayQueue;
-import org.jspecify.annotations.Nullable;
 
 /** The books of one venue, each opened on first use. {@link Market} decides when events occur. */
 final class OrderBooks {
   /** The resting quantity that one group has locked. */
   private static final class BookHold implements Liquidity.Hold {
-    /** {@link LockedLots} entries. */
-    private final int[] entries;
-
+    private final int[] sliceArray;
     private boolean isClosed;
 
-    BookHold(int[] entries) {
-      this.entries = entries;
+    BookHold(Slices slices) {
+      this.sliceArray = slices.toArray();
     }
 
     @Override
     public List<Fill> fills() {
-      List<Fill> fills = new ArrayList<>(entries.length / LockedLots.FIRST_SLICE);
-      for (int entry = 0; entry < entries.length; entry = entries[entry + NEXT_ENTRY]) {
-        long priceTicks =
-            BookSide.getPriceTicks(entries[entry + SIDE_INDEX], entries[entry + LEVEL_INDEX]);
-        fills.add(new Fill(entries[entry + LEG_INDEX], entries[entry + LOTS], priceTicks));
+      Slices slices = new Slices(sliceArray);
+      List<Fill> fills = new ArrayList<>(slices.getCount());
+      long lots = 0;
+      for (int index = 0; index < slices.getCount(); index++) {
+        lots += slices.getLots(index);
+        if (slices.isFillEnd(index)) {
+          long priceTicks = BookSides.getPriceTicks(slices.getSide(index), slices.getLevel(index));
+          fills.add(new Fill(slices.getLegIndex(index), lots, priceTicks));
+          lots = 0;
+        }
       }
       return fills;
     }
 
-    int[] takeEntries() {
+    Slices takeSlices() {
       if (isClosed) {
         throw new IllegalStateException("the hold of " + fills() + " was already closed");
       }
       isClosed = true;
-      return entries;
+      return new Slices(sliceArray);
     }
   }
 
-  private @Nullable BookSide[] sides;
+  private final BookSides sides = new BookSides();
 
-  /** The {@link LockedLots} entries of the current operation. */
-  private final IntArrayList newEntries = new IntArrayList();
+  /** The slices of the current operation. */
+  private final Slices newSlices = new Slices();
 
-  /** Triples of (trade time, side index, lots), oldest first. The depth of the books bounds it. */
+  /** Pairs of (trade time, side and lots), oldest first. The depth of the books bounds it. */
   private final LongArrayQueue unreplacedTrades = new LongArrayQueue();
+
+  /** For each {@link Liquidity#toSideIndex}, its row in {@link #sides} plus 1, or 0 if unused. */
+  private int[] sidesByIndex;
 
   private IntToLongFunction depthLotsBySymbol;
   private long lockedLots;
 
   OrderBooks(int symbolCount, IntToLongFunction depthLotsBySymbol) {
-    this.sides = new BookSide[2 * symbolCount];
+    this.sidesByIndex = new int[2 * symbolCount];
     this.depthLotsBySymbol = depthLotsBySymbol;
   }
 
@@ -78,7 +77,7 @@ final class OrderBooks {
 
   /** Locks the legs of {@code order} in their submitted order, or none of them. */
   Liquidity.LockResult lockOrder(VenueOrder order) {
-    newEntries.clear();
+    newSlices.clear();
     // A waiting order is retried often, so the usual shortage must be found before any locking.
     List<IndexedLeg> legs = order.legs();
     for (int index = 0; index < legs.size() && !repeatsSymbol(legs, index); index++) {
@@ -87,20 +86,17 @@ final class OrderBooks {
       }
     }
     long totalLots = 0;
-    for (IndexedLeg indexedLeg : order.legs()) {
+    for (int index = 0; index < legs.size(); index++) {
+      IndexedLeg indexedLeg = legs.get(index);
       Leg leg = indexedLeg.leg();
-      BookSide side = getSide(toSideIndex(leg.symbol(), leg.side()));
       if (!hasFreeLots(leg)) {
         return refuseOrder(indexedLeg);
       }
-      for (long remainingLots = leg.quantity(); remainingLots > 0; ) {
-        remainingLots -=
-            side.lockLots(side.getBestFreeLevel(), remainingLots, indexedLeg.index(), newEntries);
-      }
+      sides.lockBestLots(getSide(leg), leg.quantity(), indexedLeg.index(), newSlices);
       totalLots += leg.quantity();
     }
     lockedLots += totalLots;
-    return new BookHold(newEntries.toIntArray());
+    return new BookHold(newSlices);
   }
 
   private static boolean repeatsSymbol(List<IndexedLeg> legs, int index) {
@@ -113,133 +109,130 @@ final class OrderBooks {
   }
 
   private boolean hasFreeLots(Leg leg) {
-    return getSide(toSideIndex(leg.symbol(), leg.side())).countFreeLots(leg.limitTicks())
-        >= leg.quantity();
+    return sides.countFreeLots(getSide(leg), leg.limitTicks()) >= leg.quantity();
   }
 
   /** Unlocks the earlier legs of the order that {@code shortLeg} belongs to. */
   private Liquidity.Refusal refuseOrder(IndexedLeg shortLeg) {
     Leg leg = shortLeg.leg();
     AbortReason reason = new AbortReason(classifyShortage(leg), shortLeg.index(), leg.venue());
-    unlockEntries(newEntries.toIntArray());
+    unlockSlices(newSlices);
     return new Liquidity.Refusal(reason);
   }
 
   Liquidity.Hold restoreHold(VenueOrder order, List<Fill> fills) {
-    newEntries.clear();
+    newSlices.clear();
     for (IndexedLeg indexedLeg : order.legs()) {
-      BookSide side = getSide(toSideIndex(indexedLeg.leg().symbol(), indexedLeg.leg().side()));
+      int side = getSide(indexedLeg.leg());
       for (Fill fill : fills) {
         if (fill.legIndex() == indexedLeg.index()) {
           int lots = Math.toIntExact(fill.quantity());
-          side.restoreLockedOrder(fill.priceTicks(), lots, fill.legIndex(), newEntries);
+          sides.restoreLockedOrder(side, fill.priceTicks(), lots, fill.legIndex(), newSlices);
           lockedLots += lots;
         }
       }
     }
-    return new BookHold(newEntries.toIntArray());
+    return new BookHold(newSlices);
   }
 
   void executeHold(Liquidity.Hold hold, long nowNs) {
-    lockedLots -= tradeEntries(((BookHold) hold).takeEntries(), nowNs);
+    lockedLots -= tradeSlices(((BookHold) hold).takeSlices(), nowNs);
   }
 
   void releaseHold(Liquidity.Hold hold) {
-    lockedLots -= unlockEntries(((BookHold) hold).takeEntries());
+    lockedLots -= unlockSlices(((BookHold) hold).takeSlices());
   }
 
   /** Executes an immediate-or-cancel market order against free lots, and returns those traded. */
   long takeLots(int symbol, Side takerSide, long maxLots, long nowNs) {
-    BookSide side = getSide(toSideIndex(symbol, takerSide));
-    newEntries.clear();
-    for (long remainingLots = Math.min(maxLots, side.getFreeLots()); remainingLots > 0; ) {
-      remainingLots -=
-          side.lockLots(side.getBestFreeLevel(), remainingLots, /* legIndex= */ 0, newEntries);
-    }
-    return tradeEntries(newEntries.toIntArray(), nowNs);
+    int side = getSide(symbol, takerSide);
+    newSlices.clear();
+    sides.lockBestLots(
+        side, Math.min(maxLots, sides.getFreeLots(side)), /* legIndex= */ 0, newSlices);
+    return tradeSlices(newSlices, nowNs);
   }
 
   /** Posts new orders for the lots that traded at or before {@code tradedNs}. */
   void replaceTrades(long tradedNs) {
     while (!unreplacedTrades.isEmpty() && unreplacedTrades.peekLong() <= tradedNs) {
       unreplacedTrades.pollLong();
-      BookSide side = getSide((int) unreplacedTrades.pollLong());
-      side.replaceTradedLots(unreplacedTrades.pollLong());
+      long trade = unreplacedTrades.pollLong();
+      sides.replaceLots((int) (trade >> Integer.SIZE), (int) trade);
     }
   }
 
   /** Moves the mid of {@code symbol} by {@code deltaTicks}, unless that would leave its range. */
   void moveMid(int symbol, int deltaTicks) {
-    BookSide asks = getSide(toSideIndex(symbol, Side.BUY));
-    int midOffset = asks.getMidOffset() + deltaTicks;
-    if (Math.abs(midOffset) <= BookSide.MAX_MID_OFFSET) {
-      asks.setMidOffset(midOffset);
-      getSide(toSideIndex(symbol, Side.SELL)).setMidOffset(midOffset);
+    int asks = getSide(symbol, Side.BUY);
+    int midOffset = sides.getMidOffset(asks) + deltaTicks;
+    if (Math.abs(midOffset) <= BookSides.MAX_MID_OFFSET) {
+      sides.setMidOffset(asks, midOffset);
+      sides.setMidOffset(getSide(symbol, Side.SELL), midOffset);
     }
   }
 
   void setDepth(IntToLongFunction newDepthLotsBySymbol) {
     depthLotsBySymbol = newDepthLotsBySymbol;
-    for (int sideIndex = 0; sideIndex < sides.length; sideIndex++) {
-      BookSide side = sides[sideIndex];
-      if (side != null) {
-        side.setDepthLots(depthLotsBySymbol.applyAsLong(sideIndex / 2));
+    for (int sideIndex = 0; sideIndex < sidesByIndex.length; sideIndex++) {
+      if (sidesByIndex[sideIndex] != 0) {
+        sides.setDepthLots(
+            sidesByIndex[sideIndex] - 1, depthLotsBySymbol.applyAsLong(sideIndex / 2));
       }
     }
   }
 
   /** Lots that the group's earlier legs locked are its own demand, not another group's lock. */
   private AbortCode classifyShortage(Leg leg) {
-    int sideIndex = toSideIndex(leg.symbol(), leg.side());
-    BookSide side = getSide(sideIndex);
-    long lots = side.countRestingLots(leg.limitTicks());
-    int[] entries = newEntries.toIntArray();
-    for (int entry = 0; entry < entries.length; entry = entries[entry + NEXT_ENTRY]) {
-      if (entries[entry + SIDE_INDEX] == sideIndex
-          && entries[entry + LEVEL_INDEX] <= side.findLastLevel(leg.limitTicks())) {
-        lots -= entries[entry + LOTS];
+    int side = getSide(leg);
+    int lastLevel = BookSides.findLastLevel(side, leg.limitTicks());
+    long lots = sides.countRestingLots(side, leg.limitTicks());
+    for (int index = 0; index < newSlices.getCount(); index++) {
+      if (newSlices.getSide(index) == side && newSlices.getLevel(index) <= lastLevel) {
+        lots -= newSlices.getLots(index);
       }
     }
     return lots >= leg.quantity() ? AbortCode.LIQUIDITY_LOCKED : AbortCode.NO_LIQUIDITY;
   }
 
-  private long unlockEntries(int[] entries) {
+  private long unlockSlices(Slices slices) {
     long totalLots = 0;
-    for (int entry = 0; entry < entries.length; entry = entries[entry + NEXT_ENTRY]) {
-      getSide(entries[entry + SIDE_INDEX]).unlockEntry(entries, entry);
-      totalLots += entries[entry + LOTS];
+    for (int index = 0; index < slices.getCount(); index++) {
+      sides.unlockSlice(slices, index);
+      totalLots += slices.getLots(index);
     }
     return totalLots;
   }
 
-  /**
-   * Makers replace each fill as a whole. One new order for each slice would fragment the book into
-   * orders of one lot.
-   */
-  private long tradeEntries(int[] entries, long nowNs) {
+  private long tradeSlices(Slices slices, long nowNs) {
     long totalLots = 0;
-    for (int entry = 0; entry < entries.length; entry = entries[entry + NEXT_ENTRY]) {
-      int sideIndex = entries[entry + SIDE_INDEX];
-      int lots = entries[entry + LOTS];
-      getSide(sideIndex).tradeLockedLots(entries[entry + LEVEL_INDEX], lots);
+    for (int index = 0; index < slices.getCount(); index++) {
+      int side = slices.getSide(index);
+      int lots = slices.getLots(index);
+      sides.removeLockedLots(side, slices.getLevel(index), lots);
       unreplacedTrades.addLong(nowNs);
-      unreplacedTrades.addLong(sideIndex);
-      unreplacedTrades.addLong(lots);
+      unreplacedTrades.addLong(((long) side << Integer.SIZE) | lots);
       totalLots += lots;
     }
     return totalLots;
   }
 
-  private BookSide getSide(int sideIndex) {
-    if (sideIndex >= sides.length) {
-      sides = Arrays.copyOf(sides, 2 * (sideIndex + 1));
+  private int getSide(Leg leg) {
+    return getSide(leg.symbol(), leg.side());
+  }
+
+  private int getSide(int symbol, Side takerSide) {
+    int sideIndex = toSideIndex(symbol, takerSide);
+    if (sideIndex >= sidesByIndex.length || sidesByIndex[sideIndex] == 0) {
+      openSide(sideIndex);
     }
-    BookSide side = sides[sideIndex];
-    if (side == null) {
-      side = new BookSide(sideIndex);
-      side.setDepthLots(depthLotsBySymbol.applyAsLong(sideIndex / 2));
-      sides[sideIndex] = side;
+    return sidesByIndex[sideIndex] - 1;
+  }
+
+  private void openSide(int sideIndex) {
+    if (sideIndex >= sidesByIndex.length) {
+      sidesByIndex = Arrays.copyOf(sidesByIndex, 2 * (sideIndex + 1));
     }
-    return side;
+    sidesByIndex[sideIndex] =
+        sides.openSide(sideIndex, depthLotsBySymbol.applyAsLong(sideIndex / 2)) + 1;
   }
 }

@@ -1,89 +1,99 @@
 package io.leglock.venue.book;
 
-import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * The time priority within each price level of a book side. Each resting lot is an order with its
- * own sequence number, and a slice is a range of them. A level's free lots are its released slices,
- * followed by one range that was never locked. So the usual operation touches three adjacent words.
+ * The time priority within each price level of all book sides, in one array. Each resting lot is an
+ * order with its own sequence number, and a slice is a range of them. A level's free lots are its
+ * released slices, followed by one range that was never locked. So the usual operation touches
+ * three adjacent words.
  */
-class PriceLevels {
+final class PriceLevels {
   private static final int RESTING_LOTS = 0;
   private static final int FREE_LOTS = 1;
 
-  /** The sequence number of the oldest lot that was never locked. */
-  private static final int HEAD_SEQUENCE = 2;
+  /**
+   * The upper half is the sequence number of the oldest lot that was never locked. The lower half
+   * holds {@link #HAS_RELEASED_BIT}.
+   */
+  private static final int HEAD = 2;
 
   private static final int FIELD_COUNT = 3;
+  private static final long HAS_RELEASED_BIT = 1;
 
-  private final long[] fields;
-  private final @Nullable ReleasedSlices[] releasedSlices;
+  private final int levelCount;
+  private final Int2ObjectHashMap<ReleasedSlices> releasedByOffset = new Int2ObjectHashMap<>();
+  private long[] fields = new long[0];
 
-  /** One bit for each level that has released slices. */
-  private int releasedLevels;
-
+  /** Each side has {@code levelCount} levels. */
   PriceLevels(int levelCount) {
-    fields = new long[levelCount * FIELD_COUNT];
-    releasedSlices = new ReleasedSlices[levelCount];
+    this.levelCount = levelCount;
+  }
+
+  void setCapacity(int sideCount) {
+    fields = Arrays.copyOf(fields, Math.multiplyExact(sideCount, levelCount * FIELD_COUNT));
   }
 
   /** Returns the free and the locked lots together. */
-  final long getRestingLots(int level) {
-    return fields[level * FIELD_COUNT + RESTING_LOTS];
+  long getRestingLots(int side, int level) {
+    return fields[getOffset(side, level) + RESTING_LOTS];
   }
 
-  final long getFreeLots(int level) {
-    return fields[level * FIELD_COUNT + FREE_LOTS];
+  long getFreeLots(int side, int level) {
+    return fields[getOffset(side, level) + FREE_LOTS];
   }
 
-  final void addFreeLots(int level, int lots) {
-    fields[level * FIELD_COUNT + RESTING_LOTS] += lots;
-    fields[level * FIELD_COUNT + FREE_LOTS] += lots;
+  void addFreeLots(int side, int level, int lots) {
+    int offset = getOffset(side, level);
+    fields[offset + RESTING_LOTS] += lots;
+    fields[offset + FREE_LOTS] += lots;
   }
 
-  /** Locks the oldest {@code lots}, and appends (first sequence, lots) pairs to {@code slices}. */
-  final void lockSlices(int level, long lots, IntArrayList slices) {
-    fields[level * FIELD_COUNT + FREE_LOTS] -= lots;
+  /** Locks the oldest {@code lots}, and appends them to {@code slices}. */
+  void lockSlices(int side, int level, long lots, Slices slices) {
+    int offset = getOffset(side, level);
+    fields[offset + FREE_LOTS] -= lots;
     long remainingLots = lots;
-    while (remainingLots > 0 && (releasedLevels & (1 << level)) != 0) {
-      remainingLots -= lockReleasedSlice(level, remainingLots, slices);
+    while (remainingLots > 0 && (fields[offset + HEAD] & HAS_RELEASED_BIT) != 0) {
+      remainingLots -= lockReleasedSlice(side, level, remainingLots, slices);
     }
     if (remainingLots > 0) {
-      slices.addInt((int) fields[level * FIELD_COUNT + HEAD_SEQUENCE]);
-      slices.addInt((int) remainingLots);
-      fields[level * FIELD_COUNT + HEAD_SEQUENCE] += remainingLots;
+      int firstSequence = (int) (fields[offset + HEAD] >> Integer.SIZE);
+      slices.addSlice(side, level, firstSequence, (int) remainingLots);
+      fields[offset + HEAD] += remainingLots << Integer.SIZE;
     }
   }
 
   /** Frees one slice, which regains its time priority. */
-  final void unlockSlice(int level, int firstSequence, int lots) {
-    fields[level * FIELD_COUNT + FREE_LOTS] += lots;
-    getReleasedSlices(level).addSlice(firstSequence, lots);
-    releasedLevels |= 1 << level;
+  void unlockSlice(int side, int level, int firstSequence, int lots) {
+    int offset = getOffset(side, level);
+    fields[offset + FREE_LOTS] += lots;
+    fields[offset + HEAD] |= HAS_RELEASED_BIT;
+    getReleasedSlices(offset).addSlice(firstSequence, lots);
   }
 
-  final void removeRestingLots(int level, long lockedLots) {
-    fields[level * FIELD_COUNT + RESTING_LOTS] -= lockedLots;
+  void removeRestingLots(int side, int level, long lockedLots) {
+    fields[getOffset(side, level) + RESTING_LOTS] -= lockedLots;
   }
 
-  private int lockReleasedSlice(int level, long maxLots, IntArrayList slices) {
-    ReleasedSlices released = getReleasedSlices(level);
-    slices.addInt(released.getOldestSequence());
+  private int lockReleasedSlice(int side, int level, long maxLots, Slices slices) {
+    int offset = getOffset(side, level);
+    ReleasedSlices released = getReleasedSlices(offset);
+    int firstSequence = released.getOldestSequence();
     int lots = released.takeOldestLots(maxLots);
-    slices.addInt(lots);
+    slices.addSlice(side, level, firstSequence, lots);
     if (released.isEmpty()) {
-      releasedLevels &= ~(1 << level);
+      fields[offset + HEAD] &= ~HAS_RELEASED_BIT;
     }
     return lots;
   }
 
-  private ReleasedSlices getReleasedSlices(int level) {
-    ReleasedSlices released = releasedSlices[level];
-    if (released == null) {
-      released = new ReleasedSlices();
-      releasedSlices[level] = released;
-    }
-    return released;
+  private ReleasedSlices getReleasedSlices(int offset) {
+    return releasedByOffset.computeIfAbsent(offset, (int unused) -> new ReleasedSlices());
+  }
+
+  private int getOffset(int side, int level) {
+    return (side * levelCount + level) * FIELD_COUNT;
   }
 }
