@@ -29,6 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +61,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   private final CompletableFuture<Runnable> startupTask = new CompletableFuture<>();
   private final AtomicLong queuedTaskCount = new AtomicLong();
   private long startedTaskCount;
-  private long maxInputDelayNs;
-  private long lastReadNs;
+  private volatile @Nullable LongPredicate waitStrategy;
   private @Nullable ActorHost venueHost;
   private @Nullable Mailbox venueOutput;
   private LongSupplier batchEndTask = () -> Actor.NO_DEADLINE;
@@ -109,15 +109,12 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   }
 
   /**
-   * Lets the host sleep through input when the actor's deadline is at most {@code delayNs} away.
-   * Such input is stamped with the middle of the sleep, its expected arrival time. Call it before
-   * {@link #start}.
-   *
-   * <p>It is off by default because it adds latency. It suits an actor that delays its input
-   * anyway, whose wake-ups it reduces to one per timer; see journal/wake-ups.md.
+   * Offers each wait to {@code strategy}, which receives the timeout in nanoseconds. It either
+   * parks the thread and returns true, or returns false to wait for input as usual. A task unparks
+   * the thread. Call it before {@link #start}, or on the host's thread.
    */
-  public void setMaxInputDelay(long delayNs) {
-    maxInputDelayNs = delayNs;
+  public void setWaitStrategy(LongPredicate strategy) {
+    waitStrategy = strategy;
   }
 
   /**
@@ -215,7 +212,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
             actor.runTask(task);
           });
       queuedTaskCount.incrementAndGet();
-      if (maxInputDelayNs > 0) {
+      if (waitStrategy != null) {
         LockSupport.unpark(thread);
       }
     } catch (RejectedExecutionException e) {
@@ -357,11 +354,8 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     long timeoutNs = deadlineNs - getNowNs();
     if (timeoutNs <= 0 || actor.needsPoll() || router.clientBudget.hasDeferredInput()) {
       loop.runNow(MAX_TASK_TIME_NS);
-    } else if (timeoutNs <= maxInputDelayNs) {
-      LockSupport.parkNanos(timeoutNs);
-      router.inputAgeNs = Math.min(getNowNs() - lastReadNs, maxInputDelayNs) / 2;
+    } else if (waitStrategy != null && waitStrategy.test(timeoutNs)) {
       loop.runNow(MAX_TASK_TIME_NS);
-      router.inputAgeNs = 0;
     } else {
       loop.run(timeoutNs, MAX_TASK_TIME_NS);
     }
@@ -369,6 +363,5 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     while (startedTaskCount < earlierTaskCount) {
       loop.runNow(MAX_TASK_TIME_NS);
     }
-    lastReadNs = getNowNs();
   }
 }

@@ -61,9 +61,6 @@ final class Router {
   private List<Peer> standbyPeers = List.of();
   private int nextStandbyIndex;
 
-  /** The mean time that the input now being read has waited for a sleeping host. */
-  long inputAgeNs;
-
   /** Set if {@link VenueSockets} sends to the venues, and so reports their disconnections. */
   @Nullable Actor venueDispatcher;
 
@@ -179,7 +176,7 @@ final class Router {
       payload.readRemainingBytes();
       return;
     }
-    long nowNs = ActorHost.getNowNs() - inputAgeNs;
+    long nowNs = ActorHost.getNowNs();
     boolean hasBudget = true;
     while (hasBudget && payload.hasRemaining()) {
       Message message = messageReader.readMessage(payload);
@@ -195,7 +192,7 @@ final class Router {
       deliverMessage(sender, message, nowNs);
       hasBudget =
           sender.role() != Role.CLIENT
-              || ActorHost.getNowNs() - nowNs < ClientBudget.INPUT_NS_PER_ITERATION + inputAgeNs;
+              || ActorHost.getNowNs() - nowNs < ClientBudget.INPUT_NS_PER_ITERATION;
     }
   }
 

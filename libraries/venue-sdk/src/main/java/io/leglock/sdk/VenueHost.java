@@ -14,7 +14,6 @@ import io.leglock.runtime.ServerContext;
 import io.leglock.runtime.ServerContext.HostedActor;
 import io.leglock.runtime.ServerRunner;
 import io.leglock.runtime.config.ClusterConfig;
-import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.VenueConfig;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.fault.FaultRequest;
@@ -29,81 +28,100 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Venue} as a process of a cluster: links, ledger, config, health and metrics. */
 public final class VenueHost implements Server {
-  /** The two halves of the venue, which may share a host. */
-  private record Stages(HostedActor<LinkFilter> filter, HostedActor<VenueEngine> engine) {}
-
   private final ServerContext context;
   private final Venue.Factory factory;
-  private final HostOptions options;
-  private final HostedActor<LinkFilter> filter;
+  private final @Nullable Function<EngineDecorator.Target, EngineDecorator> decoratorFactory;
+  private final ActorHost socketHost;
+  private final ActorHost engineHost;
+  private final FileLog ledger;
   private final HostedActor<VenueEngine> engine;
   private VenueConfig configuredSettings;
 
-  private VenueHost(ServerContext context, Venue.Factory factory, HostOptions options)
+  /** Only the thread of {@link #socketHost} uses it. */
+  private @Nullable EngineDecorator decorator;
+
+  private VenueHost(
+      ServerContext context,
+      Venue.Factory factory,
+      @Nullable Function<EngineDecorator.Target, EngineDecorator> decoratorFactory)
       throws IOException {
-    this.factory = factory;
-    this.options = options;
     this.context = context;
-    configuredSettings = context.self.getVenueConfig();
-    ActorHost host = context.createHost(Address.ofVenue(context.self.getIndex()));
-    host.setStandbyPeers(context.listStandbyVenues());
-    Stages stages = options.hasEngineThread() ? startOnTwoThreads(host) : startOnOneThread(host);
-    filter = stages.filter();
-    engine = stages.engine();
+    this.factory = factory;
+    this.decoratorFactory = decoratorFactory;
+    configuredSettings = context.self.requireRole("venue").getVenueConfig();
+    socketHost = context.createHost(Address.ofVenue(context.self.getIndex()));
+    socketHost.setStandbyPeers(context.listStandbyVenues());
+    boolean hasEngineThread =
+        configuredSettings.highLoad() && ServerContext.hasCoresForSecondThread();
+    engineHost =
+        hasEngineThread ? context.addResource(socketHost).createSibling("engine") : socketHost;
+    ledger = context.openLog("ledger", engineHost);
+    engine =
+        new HostedActor<>(engineHost, hasEngineThread ? startOnTwoThreads() : startOnOneThread());
     context.monitor.watchOverdueLocks(
         context.dataPath.resolve(LockHistory.FILE_NAME),
         context.getLabel(LockHistory.FILE_NAME),
         engine.actor().getOverdueLocks()::drainChanges);
   }
 
-  private Stages startOnOneThread(ActorHost host) throws IOException {
-    FileLog ledger = context.openLog("ledger", host);
-    options.loopConfigurer().configureLoop(context.configStore.getConfig(), host, ledger);
-    FilteredEngine venue =
-        host.start(
-            nowNs ->
-                new FilteredEngine(
-                    createSetup(host, nowNs),
-                    options.filterFactory(),
-                    host,
-                    (setup, output) -> createEngine(setup, output, ledger)));
-    return new Stages(
-        new HostedActor<>(host, venue.getFilter()), new HostedActor<>(host, venue.getEngine()));
+  private VenueEngine startOnOneThread() {
+    AtomicReference<VenueEngine> started = new AtomicReference<>();
+    Network output =
+        (receiver, message) -> (decorator == null ? socketHost : decorator).send(receiver, message);
+    socketHost.start(
+        nowNs -> {
+          VenueEngine created = createEngine(output, nowNs);
+          started.set(created);
+          return decorateEngine(created, /* hasEngineThread= */ false, nowNs);
+        });
+    return Objects.requireNonNull(started.get());
   }
 
-  /**
-   * Leaves sockets, codecs and the filter on {@code host}, and gives the engine a thread of its
-   * own.
-   */
-  private Stages startOnTwoThreads(ActorHost host) throws IOException {
-    context.addResource(host);
-    ActorHost engineHost = host.createSibling("engine");
-    FileLog ledger = context.openLog("ledger", engineHost);
-    LinkFilter linkFilter =
-        options
-            .filterFactory()
-            .createFilter(
-                host, engineHost.createProxy(), createSetup(engineHost, ActorHost.getNowNs()));
-    Mailbox output = Mailbox.createForwarding(host, linkFilter::sendMessage, context.metrics);
+  /** Leaves sockets, TLS and validation on {@link #socketHost}. */
+  private VenueEngine startOnTwoThreads() {
+    Mailbox output = Mailbox.createForwarding(socketHost, this::forwardMessage, context.metrics);
     engineHost.setBatchEndTask(
         () -> {
           output.flush();
           return Actor.NO_DEADLINE;
         });
-    HostedActor<VenueEngine> hostedEngine =
-        HostedActor.start(
-            engineHost, nowNs -> createEngine(createSetup(engineHost, nowNs), output, ledger));
-    return new Stages(HostedActor.start(host, nowNs -> linkFilter), hostedEngine);
+    VenueEngine started = engineHost.start(nowNs -> createEngine(output, nowNs));
+    socketHost.start(
+        nowNs -> decorateEngine(engineHost.createProxy(), /* hasEngineThread= */ true, nowNs));
+    return started;
   }
 
-  private VenueSetup createSetup(ActorHost engineHost, long nowNs) {
+  private Actor decorateEngine(Actor target, boolean hasEngineThread, long nowNs) {
+    if (decoratorFactory == null) {
+      return target;
+    }
+    ClusterConfig config = context.configStore.getConfig();
+    decorator =
+        decoratorFactory.apply(
+            new EngineDecorator.Target(
+                target, hasEngineThread, socketHost, ledger, config, createSetup(nowNs)));
+    return decorator;
+  }
+
+  private void forwardMessage(Address receiver, Message message, long sentNs) {
+    if (decorator == null) {
+      socketHost.send(receiver, message);
+    } else {
+      decorator.forwardMessage(receiver, message, sentNs);
+    }
+  }
+
+  private VenueSetup createSetup(long nowNs) {
     return new VenueSetup(
         context.self.getIndex(),
         context.configStore.getConfig().toTopology(),
@@ -114,10 +132,15 @@ public final class VenueHost implements Server {
         nowNs);
   }
 
-  private VenueEngine createEngine(VenueSetup setup, Network output, DurableLog ledger) {
+  private VenueEngine createEngine(Network output, long nowNs) {
     VenueEngine created =
         new VenueEngine(
-            setup, factory, ParticipantSettings.DEFAULT, output, ledger, VenueHost::getHostMicros);
+            createSetup(nowNs),
+            factory,
+            ParticipantSettings.DEFAULT,
+            output,
+            ledger,
+            VenueHost::getHostMicros);
     created.setConfigExpiry(0);
     return created;
   }
@@ -127,20 +150,20 @@ public final class VenueHost implements Server {
    * JVM, because a restart is always safe.
    */
   public static void runVenue(Path configFile, String name, Venue.Factory factory) {
-    runVenue(configFile, name, factory, HostOptions::fromConfig, () -> true);
+    runVenue(configFile, name, factory, /* decoratorFactory= */ null, () -> true);
   }
 
   /**
-   * Runs a venue with options.
+   * Runs a venue with a warm-up and a decorator.
    *
-   * @param options receives the venue's entry in the config
+   * @param decoratorFactory runs on the sockets' thread before the venue listens
    * @param warmUp runs once before the venue listens, and returns whether it finished
    */
   public static void runVenue(
       Path configFile,
       String name,
       Venue.Factory factory,
-      Function<ProcessConfig, HostOptions> options,
+      @Nullable Function<EngineDecorator.Target, EngineDecorator> decoratorFactory,
       BooleanSupplier warmUp) {
     ServerRunner.runServer(
         configFile,
@@ -154,13 +177,11 @@ public final class VenueHost implements Server {
               VenueEngine.class);
           return warmUp.getAsBoolean();
         },
-        context -> startServer(context, factory, options.apply(context.self.requireRole("venue"))));
+        context -> startServer(context, new VenueHost(context, factory, decoratorFactory)));
   }
 
-  private static Server startServer(
-      ServerContext context, Venue.Factory factory, HostOptions options) throws IOException {
-    VenueHost server = new VenueHost(context, factory, options);
-    ActorHost socketHost = server.filter.host();
+  private static Server startServer(ServerContext context, VenueHost server) throws IOException {
+    ActorHost socketHost = server.socketHost;
     context
         .createConfigService(socketHost, context.addResource(socketHost.createSibling("config")))
         .startFollower(Address.ofVenue(context.self.getIndex()), "");
@@ -184,7 +205,7 @@ public final class VenueHost implements Server {
   @Override
   public synchronized void applyConfig(ClusterConfig config) {
     Topology topology = config.toTopology();
-    filter.host().updateTopology(topology);
+    socketHost.updateTopology(topology);
     engine.runOnActor(actor -> actor.updateTopology(topology));
     MarketTable instruments =
         context.configStore.getMarkets().getInstruments(context.self.getIndex());
@@ -215,7 +236,9 @@ public final class VenueHost implements Server {
 
   private void applySettings(VenueConfig settings) {
     engine.runOnActor(actor -> actor.updateSettings(settings));
-    filter.runOnActor(actor -> actor.updateSettings(settings));
+    if (decoratorFactory != null) {
+      socketHost.execute(() -> Objects.requireNonNull(decorator).updateSettings(settings));
+    }
   }
 
   private static long getHostMicros() {

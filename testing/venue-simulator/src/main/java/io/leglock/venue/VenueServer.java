@@ -1,15 +1,13 @@
 package io.leglock.venue;
 
-import io.leglock.runtime.config.ClusterConfig;
-import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.sdk.HostOptions;
+import io.leglock.sdk.EngineDecorator;
 import io.leglock.sdk.VenueHost;
-import io.leglock.storage.log.FileLog;
 import io.leglock.transport.ActorHost;
 import io.leglock.venue.book.Market;
 import io.leglock.venue.link.LatencyInjector;
 import io.leglock.venue.warmup.VenueWarmUp;
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
 
 /** Runs a simulated venue on the SDK: a {@link Market} behind a {@link LatencyInjector}. */
 public final class VenueServer {
@@ -26,22 +24,33 @@ public final class VenueServer {
   /** Returns after a signal has stopped the venue. A failure halts the JVM. */
   public static void runServer(Path configFile, String name) {
     VenueHost.runVenue(
-        configFile, name, Market::open, VenueServer::selectOptions, VenueWarmUp::warmUpVenue);
+        configFile, name, Market::open, VenueServer::createInjector, VenueWarmUp::warmUpVenue);
   }
 
-  private static HostOptions selectOptions(ProcessConfig process) {
-    boolean isBusy = HostOptions.fromConfig(process).hasEngineThread();
+  private static LatencyInjector createInjector(EngineDecorator.Target target) {
+    ActorHost host = target.socketHost();
+    boolean isBusy = target.hasEngineThread();
     int tickNs = isBusy ? BUSY_TICK_NS : SimulatedVenue.TICK_NS;
-    return new HostOptions(
-        isBusy, VenueServer::configureLoop, LatencyInjector.createFactory(tickNs, isBusy));
+    LatencyInjector injector =
+        new LatencyInjector(target.setup(), tickNs, host, target.engine(), isBusy);
+    if (!isBusy) {
+      // The venue reads, syncs and writes once per tick, so that dozens can share a machine.
+      host.setWaitStrategy(timeoutNs -> sleepUntilTick(timeoutNs, injector));
+      host.setBatchEndTask(
+          target.config().isLoopback()
+              ? new SyncPacer(tickNs, System.nanoTime()).enablePacedSync(target.ledger())
+              : target.ledger().enableCallerSync());
+    }
+    return injector;
   }
 
-  /** The venue reads, syncs and writes once per tick, so that dozens can share a machine. */
-  private static void configureLoop(ClusterConfig config, ActorHost host, FileLog ledger) {
-    host.setMaxInputDelay(SimulatedVenue.TICK_NS);
-    host.setBatchEndTask(
-        config.isLoopback()
-            ? new SyncPacer(SimulatedVenue.TICK_NS, System.nanoTime()).enablePacedSync(ledger)
-            : ledger.enableCallerSync());
+  /** Input is delayed anyway, so it need not wake the thread; see journal/wake-ups.md. */
+  private static boolean sleepUntilTick(long timeoutNs, LatencyInjector injector) {
+    if (timeoutNs > SimulatedVenue.TICK_NS) {
+      return false;
+    }
+    LockSupport.parkNanos(timeoutNs);
+    injector.recordSleep(ActorHost.getNowNs());
+    return true;
   }
 }

@@ -145,7 +145,8 @@ final class BookSides {
   }
 
   void setMidOffset(int side, int midOffset) {
-    long levelDelta = MAX_MID_OFFSET + (long) getPriceStep(side) * midOffset - getFirstQuotedLevel(side);
+    long levelDelta =
+        MAX_MID_OFFSET + (long) getPriceStep(side) * midOffset - getFirstQuotedLevel(side);
     fields[side * FIELD_COUNT + LEVEL_BITS] += levelDelta << FIRST_QUOTED_SHIFT;
     requoteLevels(side);
   }

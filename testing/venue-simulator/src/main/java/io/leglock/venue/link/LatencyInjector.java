@@ -11,7 +11,8 @@ import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueConfig;
-import io.leglock.sdk.LinkFilter;
+import io.leglock.sdk.EngineDecorator;
+import io.leglock.sdk.VenueSetup;
 import io.leglock.venue.settings.VenueSettings;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -20,7 +21,7 @@ import java.util.SplittableRandom;
  * Delays everything between the network and a venue's engine. A message between two venues is
  * delayed once, by its receiver.
  */
-public final class LatencyInjector implements LinkFilter {
+public final class LatencyInjector implements EngineDecorator {
   /** A disconnect crosses the same slow link as a message, as one with no fields. */
   private static final Message DISCONNECT = new EncodedMessage();
 
@@ -33,6 +34,10 @@ public final class LatencyInjector implements LinkFilter {
   private final List<DelayLine> delayLines;
   private final RoundTripTimer timer = new RoundTripTimer();
   private long deliveryNs;
+  private long lastReadNs;
+
+  /** The mean time that the input now being read has waited for a sleeping host. */
+  private long inputAgeNs;
 
   /**
    * Creates an injector that delivers messages and polls {@code engine} every {@code tickNs}.
@@ -40,14 +45,10 @@ public final class LatencyInjector implements LinkFilter {
    * @param hasEngineThread whether {@code engine} is a proxy, which passes encoded messages on
    */
   public LatencyInjector(
-      VenueSettings.Latency latency,
-      int tickNs,
-      Network network,
-      Actor engine,
-      boolean hasEngineThread,
-      long seed,
-      Metrics metrics) {
-    SplittableRandom seeds = new SplittableRandom(seed);
+      VenueSetup setup, int tickNs, Network network, Actor engine, boolean hasEngineThread) {
+    VenueSettings.Latency latency = VenueSettings.fromConfig(setup.settings()).latency();
+    Metrics metrics = setup.metrics();
+    SplittableRandom seeds = new SplittableRandom(setup.random().nextLong());
     MessageReader reader = new MessageReader();
     this.network = network;
     this.engine = engine;
@@ -81,23 +82,22 @@ public final class LatencyInjector implements LinkFilter {
     delayLines = List.of(outbound, inbound, disconnects);
   }
 
-  public static LinkFilter.Factory createFactory(int tickNs, boolean hasEngineThread) {
-    return (network, engine, setup) ->
-        new LatencyInjector(
-            VenueSettings.fromConfig(setup.settings()).latency(),
-            tickNs,
-            network,
-            engine,
-            hasEngineThread,
-            setup.random().nextLong(),
-            setup.metrics());
+  /** Stamps the next batch of input with the middle of a sleep that ended at {@code nowNs}. */
+  public void recordSleep(long nowNs) {
+    inputAgeNs = Math.min(nowNs - lastReadNs, ticks.tickNs()) / 2;
   }
 
-  /** {@code nowNs} may precede the last poll, if the host slept while the message arrived. */
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
-    deliveryNs = Math.max(deliveryNs, nowNs);
-    timer.onInbound(message, nowNs, inbound.addMessage(sender, message, nowNs));
+    long arrivalNs = nowNs - inputAgeNs;
+    deliveryNs = Math.max(deliveryNs, arrivalNs);
+    timer.onInbound(message, arrivalNs, inbound.addMessage(sender, message, arrivalNs));
+  }
+
+  @Override
+  public void onInputEnd(long nowNs) {
+    lastReadNs = nowNs;
+    inputAgeNs = 0;
   }
 
   @Override
@@ -107,7 +107,12 @@ public final class LatencyInjector implements LinkFilter {
   }
 
   @Override
-  public void sendMessage(Address receiver, Message message, long sentNs) {
+  public void send(Address receiver, Message message) {
+    forwardMessage(receiver, message, deliveryNs);
+  }
+
+  @Override
+  public void forwardMessage(Address receiver, Message message, long sentNs) {
     if (receiver.role() == Address.Role.VENUE) {
       network.send(receiver, message);
     } else if (message.getType() == MessageType.VENUE_TIMING) {
