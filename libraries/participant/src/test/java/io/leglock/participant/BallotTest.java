@@ -11,7 +11,9 @@ import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.Prepare;
+import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.Logon;
+import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
 import java.util.List;
@@ -102,6 +104,21 @@ class BallotTest extends GroupScript {
     venue.participant.onMessage(Address.ofVenue(2), COMMITTED, venue.nowNs);
     assertThat(venue.pollWithoutSync()).isEmpty();
     assertThat(ScriptedVenue.selectMessages(venue.pollAndSync(), PEER)).containsExactly(COMMITTED);
+  }
+
+  @Test
+  void leavesAFullPeerSessionToThePeersOwnQuestions() {
+    venue.deliver(PEER, new PeerHeartbeat(0, /* isReply= */ false, /* windowLimit= */ 1));
+    for (long sequence = GROUP; sequence < GROUP + 10; sequence++) {
+      venue.requestVote(sequence, 0, 1, 2);
+    }
+    venue.advanceMs(210);
+    for (long sequence = GROUP; sequence < GROUP + 10; sequence++) {
+      venue.deliver(Address.ofVenue(2), new Resolved(0, sequence, Verdict.ABORT, 0));
+    }
+    venue.deliver(PEER, new Prepare(0, GROUP + 9, Ballot.ZERO));
+    assertThat(ScriptedVenue.selectMessages(venue.advanceMs(400), PEER))
+        .containsExactly(new Resolved(0, GROUP + 9, Verdict.ABORT, 0));
   }
 
   @Test

@@ -62,7 +62,18 @@ class PeerPacerTest {
     Stream.of(reply, reply, outcome, outcome).forEach(message -> pacer.enqueue(PEER, message));
     countSentUntil(400);
     countSentUntil(800);
-    assertThat(sentMessages).containsOnlyOnce(outcome, reply).containsSequence(outcome, reply);
+    assertThat(sentMessages).containsOnlyOnce(outcome, reply).containsSubsequence(outcome, reply);
+  }
+
+  @Test
+  void sendsTheOutcomeThatWasRequestedLastFirst() {
+    pacer.onHeartbeat(PEER, new PeerHeartbeat(0, true, 1), 0);
+    pacer.enqueue(PEER, new Forgotten(0, 600));
+    sentMessages.clear();
+    countSentUntil(140);
+    assertThat(sentMessages)
+        .filteredOn(Forgotten.class::isInstance)
+        .containsExactly(new Forgotten(0, 600));
   }
 
   private long countSentUntil(long nowMs) {

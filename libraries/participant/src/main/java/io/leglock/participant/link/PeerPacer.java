@@ -10,9 +10,7 @@ import io.leglock.protocol.metrics.Metrics;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayQueue;
 
@@ -20,6 +18,9 @@ import org.agrona.collections.LongArrayQueue;
  * Keeps the traffic to each peer venue within its session throttle, whose limit the peer states in
  * its heartbeats. The messages that are closest to ending a lock go first: outcomes, then replies
  * and ACCEPTs, then PREPAREs. A message that is already queued is not queued again.
+ *
+ * <p>The outcome that was queued last goes first. A peer repeats its request until its lock ends,
+ * so an outcome that it has since learned from the shard does not delay one that it still needs.
  */
 public final class PeerPacer {
   private static final int DEFAULT_WINDOW_LIMIT = 500;
@@ -35,7 +36,6 @@ public final class PeerPacer {
   private static final long HOLD_WITHOUT_REPLY_NS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private static final int HEARTBEATS_PER_FULL_WINDOW = 16;
-  private static final int QUEUE_CAPACITY = 8192;
 
   private final Map<Address, PeerSession> activeSessions = new LinkedHashMap<>();
   private final Map<Address, Integer> windowLimitByPeer = new HashMap<>();
@@ -56,10 +56,7 @@ public final class PeerPacer {
   /** Queues {@code message}, or drops it if the queue is full: the ballot's owner retransmits. */
   public void enqueue(Address peer, Message message) {
     PeerSession session = activeSessions.computeIfAbsent(peer, PeerSession::new);
-    Set<Message> queue = session.selectQueue(message);
-    if (queue.size() < QUEUE_CAPACITY) {
-      queue.add(message);
-    } else {
+    if (!session.selectQueue(message).tryAdd(message)) {
       metrics.countEvent("peer_queue_overflow");
     }
   }
@@ -100,9 +97,9 @@ public final class PeerPacer {
 
   private final class PeerSession {
     final Address peer;
-    final Set<Message> outcomes = new LinkedHashSet<>();
-    final Set<Message> ballotMessages = new LinkedHashSet<>();
-    final Set<Message> prepares = new LinkedHashSet<>();
+    final DistinctQueue outcomes = new DistinctQueue(/* isLastInFirstOut= */ true);
+    final DistinctQueue ballotMessages = new DistinctQueue(/* isLastInFirstOut= */ false);
+    final DistinctQueue prepares = new DistinctQueue(/* isLastInFirstOut= */ false);
     final LongArrayQueue unconfirmedSendTimesNs = new LongArrayQueue();
     final LongArrayQueue confirmationTimesNs = new LongArrayQueue();
 
@@ -117,7 +114,7 @@ public final class PeerPacer {
       return !outcomes.isEmpty() || !ballotMessages.isEmpty() || !prepares.isEmpty();
     }
 
-    Set<Message> selectQueue(Message message) {
+    DistinctQueue selectQueue(Message message) {
       return switch (message.getType()) {
         case RESOLVED, FORGOTTEN -> outcomes;
         case PREPARE -> prepares;
@@ -155,11 +152,9 @@ public final class PeerPacer {
       }
     }
 
-    private void sendQueued(Set<Message> queue, int windowLimit, long nowNs) {
-      for (Iterator<Message> messages = queue.iterator();
-          messages.hasNext() && getWindowUsage() < windowLimit; ) {
-        network.send(peer, messages.next());
-        messages.remove();
+    private void sendQueued(DistinctQueue queue, int windowLimit, long nowNs) {
+      while (!queue.isEmpty() && getWindowUsage() < windowLimit) {
+        network.send(peer, queue.removeNext());
         unconfirmedSendTimesNs.addLong(nowNs);
         messagesUntilHeartbeat--;
       }

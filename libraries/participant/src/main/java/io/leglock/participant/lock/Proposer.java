@@ -108,11 +108,12 @@ final class Proposer {
 
   /**
    * The peers that promised this venue's ballot are backing off, and wait for its report. A sole
-   * peer needs none: the outcome came from it, or from the shard, which tells it too.
+   * peer needs none: the outcome came from it, or from the shard, which tells it too. A backlogged
+   * peer asks instead, so that its answers do not queue behind reports it may not need.
    */
   void onOutcomeAdopted(Verdict verdict) {
     if (activeProposal != null && venues.size() > 2) {
-      sendToPeers(lock.shard.createResolved(lock.sequence, verdict), /* isRetransmission= */ false);
+      sendToPeers(lock.shard.createResolved(lock.sequence, verdict), /* skipIfBacklogged= */ true);
     }
   }
 
@@ -127,7 +128,7 @@ final class Proposer {
       inquiryTerm = lock.shard.link.getTerm();
       sendToShard(lock.createInquiry());
     } else if (schedule.takePeerQuery(nowNs)) {
-      sendToPeers(createProbe(), /* isRetransmission= */ true);
+      sendToPeers(createProbe(), /* skipIfBacklogged= */ true);
     }
   }
 
@@ -242,17 +243,17 @@ final class Proposer {
     broadcast(lock.shard.createResolved(lock.sequence, verdict), /* isRetransmission= */ false);
   }
 
+  /** A retransmission skips a backlogged peer, whose queue may still hold the original. */
   private void broadcast(GroupMessage message, boolean isRetransmission) {
     sendToShard(message);
-    sendToPeers(message, isRetransmission);
+    sendToPeers(message, /* skipIfBacklogged= */ isRetransmission);
   }
 
-  /** A retransmission skips a backlogged peer, whose queue may still hold the original. */
-  private void sendToPeers(GroupMessage message, boolean isRetransmission) {
+  private void sendToPeers(GroupMessage message, boolean skipIfBacklogged) {
     for (int venue : venues) {
       Address peer = Address.ofVenue(venue);
       if (venue != context.venue()
-          && !(isRetransmission && context.peerPacer().isBacklogged(peer))) {
+          && !(skipIfBacklogged && context.peerPacer().isBacklogged(peer))) {
         context.outbox().send(peer, message);
       }
     }
