@@ -2,12 +2,15 @@ package io.leglock.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageBuffer;
+import io.leglock.protocol.message.MessageReader;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.MessageView;
 import java.io.IOException;
@@ -45,6 +48,14 @@ class ValueFixtureTest {
 
     assertThat(describeValue(value)).isEqualTo(expectedDescription);
     assertThat(HexFormat.of().formatHex(format.encodeValue(value))).isEqualTo(hex);
+    if (format == ValueFormat.MESSAGE) {
+      Message message = new MessageReader().readMessage(new Decoder(HexFormat.of().parseHex(hex)));
+      assertThat(describeValue(message.toRecord())).isEqualTo(expectedDescription);
+      MessageBuffer buffer = new MessageBuffer();
+      buffer.addMessage(null, message);
+      assertThat(HexFormat.of().formatHex(format.encodeValue(buffer.getEncodedMessage(0))))
+          .isEqualTo(hex);
+    }
   }
 
   @Test
