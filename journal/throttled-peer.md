@@ -27,3 +27,21 @@ Exempting outcomes from the throttle would have weakened it, and was not tried.
 One run after the change still broke P3. Three RESERVEs had waited 3.3 s in a leader's backlog for the new
 limit, and then locked for up to 3 ms. `VenueLink` now drops a queued RESERVE whose lease has ended.
 A network can delay a RESERVE just as long, and an idle venue then still locks until the RELEASE that follows it.
+
+## Stale messages
+
+The first change was not enough: one of four further chaos runs had 15 locks that ended 39 to 66 ms late. We
+assumed too many locks for the throttle. The ledgers of ten more runs showed the opposite: 9 locks took 1,465 ms,
+although their peer had known each outcome since 50 ms. V01 had asked about some 100 locks, the shard had then
+ended most of them, and their answers still filled the peer's queue.
+
+So the outcome that was queued last goes first, and a repeated request moves its answer to the front. A venue
+also sends no unrequested report of an adopted outcome to a backlogged peer. Longest lock in ms, ten machines each:
+
+| Variant | `throttled-peer`, 5 and 8 venues | The same faults in `chaos --seed 2` |
+|---|---|---|
+| First in, first out | 598 to 1,400 (nine runs) | 401 to 1,465 |
+| Outcomes last in, first out (chosen) | 558 to 720 | 489 to 1,104, and once 1,882 |
+| Every message last in, first out, and retransmissions to backlogged peers | 552 to 940, and once 1,732 | Not run |
+
+All of these runs passed. The 1,882 ms shows that little margin is left when both venues of a group are in doubt.
