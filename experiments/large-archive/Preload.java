@@ -80,7 +80,7 @@ public final class Preload {
   }
 
   private static byte[] fillArchive(ShardArchive archive, int shard, int shardCount, long groupCount) throws InterruptedException {
-    ShardState state = new ShardState(archive, new Metrics());
+    ShardState state = new ShardState(archive, 4, new Metrics());
     SplittableRandom random = new SplittableRandom(-1L - shard);
     long startMs = System.currentTimeMillis();
     for (long sequence = 0; sequence < groupCount; ) {

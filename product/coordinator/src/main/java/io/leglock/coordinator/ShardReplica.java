@@ -84,7 +84,7 @@ final class ShardReplica implements ReplicatedStateMachine {
     this.index = index;
     this.lane = lane;
     this.archive = archive;
-    this.state = new ShardState(archive, lane.getMetrics());
+    this.state = new ShardState(archive, lane.getSettings().ringSize(), lane.getMetrics());
     this.archiveTransfer = new ArchiveTransfer(index, lane, archive);
     this.feedPages = new FeedPages(state, archive);
     this.noticeBroadcaster = noticeBroadcaster;

@@ -6,8 +6,15 @@ import io.leglock.consensus.ConsensusSettings;
 import io.leglock.protocol.message.commit.Reserve;
 import java.util.concurrent.TimeUnit;
 
-/** The settings that every shard of a cluster shares. */
-public record ShardSettings(int lockTtlMs, ConsensusSettings consensus) {
+/**
+ * The settings that every shard of a cluster shares.
+ *
+ * @param ringSize the rows for open groups in each of a shard's rings. More groups overflow.
+ */
+public record ShardSettings(int lockTtlMs, int ringSize, ConsensusSettings consensus) {
+  /** Holds the groups of 160 ms at 100,000 a second. */
+  private static final int DEFAULT_RING_SIZE = 16_384;
+
   private static final long MAX_CLOCK_DRIFT_PPM = 1_000;
   private static final long LOG_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -16,7 +23,7 @@ public record ShardSettings(int lockTtlMs, ConsensusSettings consensus) {
   }
 
   public ShardSettings(int lockTtlMs) {
-    this(lockTtlMs, ConsensusSettings.DEFAULT);
+    this(lockTtlMs, DEFAULT_RING_SIZE, ConsensusSettings.DEFAULT);
   }
 
   /** Returns how long after sending RESERVE a lock is provably live, and COMMIT may be proposed. */

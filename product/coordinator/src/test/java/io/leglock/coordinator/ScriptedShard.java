@@ -1,5 +1,6 @@
 package io.leglock.coordinator;
 
+import io.leglock.consensus.ConsensusSettings;
 import io.leglock.consensus.Health;
 import io.leglock.consensus.Replica;
 import io.leglock.consensus.ReplicaHost;
@@ -85,7 +86,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
             Address.ofCoordinator(0, 0),
             topology,
             new AccessPolicy(Map.of(), List.of(limits)),
-            new ShardSettings(50),
+            new ShardSettings(50, 4, ConsensusSettings.DEFAULT),
             this::recordMessage,
             log,
             new Random(1),
@@ -204,7 +205,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
     } else {
       messagesByReceiver
           .computeIfAbsent(receiver, unused -> new ArrayList<>())
-          .add(message instanceof SessionMessage envelope ? envelope.body() : message);
+          .add((message instanceof SessionMessage envelope ? envelope.body() : message).toRecord());
     }
   }
 

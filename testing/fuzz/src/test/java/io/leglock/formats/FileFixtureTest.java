@@ -140,7 +140,7 @@ class FileFixtureTest {
   @Test
   void writesAndRestoresAShardSnapshot() throws IOException {
     ShardArchive archive = ArchiveStore.createInMemory().openArchive(0);
-    ShardState state = new ShardState(archive, new Metrics());
+    ShardState state = new ShardState(archive, 4, new Metrics());
     Encoded<Outcome> outcome = Encoded.of(Outcome.ofCommit(FILLS));
     int epochDay = TradeDates.toEpochDay(TRADE_DATE);
     List<Command> commands =
@@ -159,7 +159,7 @@ class FileFixtureTest {
                 new TradeDateChange(epochDay, TradeDateStatus.State.CLOSED, 0)),
             new Command.SetStop(new ShardStop(ShardStop.Cause.DATA_LOST, "detail")));
     state.applyBatch(new CommandBatch(5, TIME_MS, commands));
-    ShardState restored = new ShardState(archive, new Metrics());
+    ShardState restored = new ShardState(archive, 4, new Metrics());
     restored.restoreSnapshot(state.encodeSnapshot());
 
     Fixtures.assertBytes("shard-snapshot", state.encodeSnapshot());

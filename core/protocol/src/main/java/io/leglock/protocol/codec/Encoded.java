@@ -1,18 +1,25 @@
 package io.leglock.protocol.codec;
 
+import java.util.Arrays;
 import java.util.function.Function;
 
-/**
- * A value that is kept in its binary form. State that waits for milliseconds and is then only
- * copied costs two cache lines this way, where its objects would cost about ten.
- */
+/** A value in its binary form, which can be stored and copied without being parsed. */
 public final class Encoded<T extends Encodable> implements Encodable {
   private static final ThreadLocal<Encoder> ENCODER = ThreadLocal.withInitial(Encoder::new);
 
-  private final byte[] bytes;
+  private final byte[] buffer;
+  private final int offset;
+  private final int length;
+
+  /** Wraps bytes without copying them, so the value is valid only while they are. */
+  public Encoded(byte[] buffer, int offset, int length) {
+    this.buffer = buffer;
+    this.offset = offset;
+    this.length = length;
+  }
 
   private Encoded(byte[] bytes) {
-    this.bytes = bytes;
+    this(bytes, 0, bytes.length);
   }
 
   public static <T extends Encodable> Encoded<T> of(T value) {
@@ -24,32 +31,50 @@ public final class Encoded<T extends Encodable> implements Encodable {
     return new Encoded<>(in.readRemainingBytes());
   }
 
-  public T toValue(Function<Decoder, T> valueDecoder) {
+  public <V> V toValue(Function<Decoder, V> valueDecoder) {
     return valueDecoder.apply(createDecoder());
   }
 
-  /** Loads both ends of the value into the cache, and returns an arbitrary number. */
-  public int prefetchBytes() {
-    return bytes.length == 0 ? 0 : bytes[bytes.length - 1];
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  public int getOffset() {
+    return offset;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  public boolean hasSameBytes(Encoded<T> other) {
+    return Arrays.equals(
+        buffer, offset, offset + length, other.buffer, other.offset, other.offset + other.length);
   }
 
   /** Lets a caller read part of the value. */
   public Decoder createDecoder() {
-    return new Decoder(bytes);
+    return new Decoder(buffer, offset, length);
   }
 
   /** Writes exactly what the value itself would write. */
   public Encoder copyTo(Encoder out) {
-    return out.writeRaw(bytes, 0, bytes.length);
+    return out.writeRaw(buffer, offset, length);
   }
 
   /** Writes the value with a length prefix, so that {@link #decode} need not parse it. */
   @Override
   public void encode(Encoder out) {
-    out.writeBytes(bytes);
+    copyTo(out.writeInt(length));
   }
 
   public static <T extends Encodable> Encoded<T> decode(Decoder in) {
     return new Encoded<>(in.readBytes());
+  }
+
+  /** Like {@link #decode}, but copies nothing, so the bytes of {@code in} must not change. */
+  public static <T extends Encodable> Encoded<T> wrapNext(Decoder in) {
+    int length = in.readInt();
+    return new Encoded<>(in.getBuffer(), in.skipBytes(length), length);
   }
 }

@@ -125,6 +125,11 @@ public final class Encoder {
     return length;
   }
 
+  /** Returns the content, valid until this encoder is cleared. */
+  public <T extends Encodable> Encoded<T> toEncoded() {
+    return new Encoded<>(buffer, 0, length);
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(buffer, length);
   }

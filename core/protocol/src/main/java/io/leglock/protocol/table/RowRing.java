@@ -1,10 +1,14 @@
 package io.leglock.protocol.table;
 
+import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoded;
+import io.leglock.protocol.codec.Encoder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -50,6 +54,7 @@ public final class RowRing<A> {
   /** Has one element for each allocated row. */
   private final ArrayList<@Nullable A> attachments;
 
+  private final BitSet occupiedRows = new BitSet();
   private byte[] rows;
   private int rowCount;
 
@@ -93,6 +98,7 @@ public final class RowRing<A> {
     int start = row * rowBytes;
     Arrays.fill(rows, start + FIELDS_OFFSET, start + stringOffsets[0], (byte) 0);
     LONG_VIEW.set(rows, start, ~sequence);
+    occupiedRows.set(row);
     rowCount++;
     return row;
   }
@@ -122,6 +128,7 @@ public final class RowRing<A> {
     }
     attachments.set(row, null);
     LONG_VIEW.set(rows, row * rowBytes, 0L);
+    occupiedRows.clear(row);
     rowCount--;
   }
 
@@ -134,14 +141,14 @@ public final class RowRing<A> {
     return ~(long) LONG_VIEW.get(rows, row * rowBytes);
   }
 
-  /** Returns the sequence numbers present, in ascending order. Scans the whole ring. */
+  /** Returns the indexes of the rows in use. Consume the stream before adding or removing one. */
+  public IntStream streamRows() {
+    return occupiedRows.stream();
+  }
+
+  /** Returns the sequence numbers present, in ascending order. */
   public long[] listSequences() {
-    return IntStream.range(0, attachments.size())
-        .filter(this::isOccupied)
-        .limit(rowCount)
-        .mapToLong(this::getSequence)
-        .sorted()
-        .toArray();
+    return streamRows().mapToLong(this::getSequence).sorted().toArray();
   }
 
   /**
@@ -193,6 +200,30 @@ public final class RowRing<A> {
     }
   }
 
+  public void setEncoded(int row, int string, Encoded<?> value) {
+    setString(row, string, value.getBuffer(), value.getOffset(), value.getLength());
+  }
+
+  /** Extends a string with the bytes of {@code suffix}. */
+  public void appendEncoded(int row, int string, Encoded<?> suffix) {
+    int oldLength = getStringLength(row, string);
+    int length = oldLength + suffix.getLength();
+    if (length <= stringOffsets[string + 1] - stringOffsets[string]) {
+      int end = getStringOffset(row, string) + oldLength;
+      System.arraycopy(suffix.getBuffer(), suffix.getOffset(), rows, end, suffix.getLength());
+      INT_VIEW.set(rows, locateLength(row, string), length);
+    } else {
+      setEncoded(
+          row, string, suffix.copyTo(getEncoded(row, string).copyTo(new Encoder())).toEncoded());
+    }
+  }
+
+  /** Returns a string without copying it, valid until it is replaced or its row removed. */
+  public <T extends Encodable> Encoded<T> getEncoded(int row, int string) {
+    return new Encoded<>(
+        getStringBuffer(row, string), getStringOffset(row, string), getStringLength(row, string));
+  }
+
   /** Returns the array that holds a string, for reading until it is replaced or its row removed. */
   public byte[] getStringBuffer(int row, int string) {
     return isInline(row, string) ? rows : overflowStrings.get(locateLength(row, string));
@@ -238,7 +269,7 @@ public final class RowRing<A> {
   }
 
   private boolean isOccupied(int row) {
-    return getSequence(row) >= 0;
+    return occupiedRows.get(row);
   }
 
   private int getRingRow(long sequence) {

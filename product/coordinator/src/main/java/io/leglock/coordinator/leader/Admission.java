@@ -3,26 +3,32 @@ package io.leglock.coordinator.leader;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
-import io.leglock.coordinator.leader.Attempt.Proposal;
+import io.leglock.coordinator.leader.Attempt.Flag;
+import io.leglock.coordinator.leader.Attempt.Time;
 import io.leglock.coordinator.session.VenueLinks;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.codec.Encoded;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a submitted group to its BEGIN, or refuses it before anything is logged or sent.
  *
  * <p>An ID is begun once ever. A leader has applied every entry of earlier terms, so each ID in the
- * log is either in the archive, which the caller has searched, or among the attempts.
+ * log is either in the archive, which the caller has searched, or among the attempts. An ID that is
+ * not in the log can belong to a waiting submission.
  */
 final class Admission {
   private static final int MAX_REQUESTERS_PER_GROUP = 64;
@@ -38,13 +44,17 @@ final class Admission {
   private final KillSwitches killSwitches;
   private final TradeDateAdmission tradeDates;
   private final Attempts attempts;
-  private final VenueLinks venueLinks;
   private final LeaderMetrics metrics;
   private final RatePermits ratePermits;
   private final RollbackDetector rollbackDetector;
   private final RefusalSender refusalSender;
   private final FloodDetector floodDetector = new FloodDetector();
   private final StartScheduler scheduler;
+  private final Encoder groupBytes = new Encoder();
+
+  /** The submissions that wait in a queue or for a rate permit. */
+  private final Map<GroupId, Submission> waitingById = new LinkedHashMap<>();
+
   private boolean suspended;
 
   Admission(
@@ -62,7 +72,6 @@ final class Admission {
     this.killSwitches = new KillSwitches(context, log);
     this.tradeDates = tradeDates;
     this.attempts = attempts;
-    this.venueLinks = venueLinks;
     this.scheduler =
         new StartScheduler(context, log, attempts, venueLinks, floodDetector, this::onWaitEnd);
     this.metrics = metrics;
@@ -76,29 +85,55 @@ final class Admission {
   }
 
   private void submitGroup(Requester requester, Submit submit, boolean needsPermit) {
-    Attempt known = attempts.findById(submit.group().id());
-    if (known == null) {
+    Attempt attempt = attempts.findById(submit.group().id());
+    Submission waiting = waitingById.get(submit.group().id());
+    if (attempt != null) {
+      boolean hasBegun = attempt.hasFlag(Flag.BEGUN);
+      if (checkResubmission(
+          requester, submit, attempt.getGroup(), hasBegun, attempt.listRequesters())) {
+        attempt.addRequester(requester);
+      }
+    } else if (waiting == null) {
       admitNewGroup(requester, submit, needsPermit);
-    } else if (!lane.getPolicy().markets().haveSameTerms(known.group, submit.group())) {
-      answerDifferentLegs(requester, known);
-    } else if (known.requesters.size() < MAX_REQUESTERS_PER_GROUP) {
-      known.requesters.add(requester);
-      known.needsOutcome |= submit.needsOutcome();
-    } else {
-      requester.sendError(
-          ErrorCode.UNKNOWN, MAX_REQUESTERS_PER_GROUP + " requests already wait for this group");
+    } else if (checkResubmission(requester, submit, waiting.group, false, waiting.requesters)) {
+      waiting.addRequester(requester, submit);
     }
   }
 
-  /** Until its BEGIN is applied, an attempt can be refused or lost, which leaves its ID unused. */
-  private void answerDifferentLegs(Requester requester, Attempt known) {
-    if (known.hasBegun()) {
-      requester.sendConflict(known.group.id());
+  /**
+   * Returns whether {@code requester} may wait for the {@code known} group, and else answers it.
+   */
+  private boolean checkResubmission(
+      Requester requester,
+      Submit submit,
+      Group known,
+      boolean hasBegun,
+      List<Requester> requesters) {
+    if (!lane.getPolicy().markets().haveSameTerms(known, submit.group())) {
+      answerDifferentLegs(requester, known.id(), hasBegun);
+      return false;
+    }
+    if (requesters.size() >= MAX_REQUESTERS_PER_GROUP) {
+      requester.sendError(
+          ErrorCode.UNKNOWN, MAX_REQUESTERS_PER_GROUP + " requests already wait for this group");
+      return false;
+    }
+    return true;
+  }
+
+  /** Until its BEGIN is applied, a group can be refused or lost, which leaves its ID unused. */
+  private void answerDifferentLegs(Requester requester, GroupId id, boolean hasBegun) {
+    if (hasBegun) {
+      requester.sendConflict(id);
     } else {
-      String detail = "id \"" + known.group.id().text() + "\" is being started with different legs";
+      String detail = "id \"" + id.text() + "\" is being started with different legs";
       // The earlier submission may still trade, so this refusal claims no lookup.
       refuseWithoutLookup(requester, new Refusal(ErrorCode.OVERLOADED, detail));
     }
+  }
+
+  boolean hasWaitingSubmissions() {
+    return !waitingById.isEmpty();
   }
 
   void setHalted(Requester requester, HaltRequest request) {
@@ -113,10 +148,9 @@ final class Admission {
     }
   }
 
-  void onOutcome(Group group, Outcome outcome) {
-    AbortReason reason = outcome.abortReason();
-    if (reason != null && reason.code() == AbortCode.NO_LIQUIDITY) {
-      floodDetector.countNoLiquidityAbort(group.id().account());
+  void onAbort(Attempt attempt, AbortReason reason) {
+    if (reason.code() == AbortCode.NO_LIQUIDITY) {
+      floodDetector.countNoLiquidityAbort(attempt.getId().account());
     }
   }
 
@@ -126,7 +160,6 @@ final class Admission {
     scheduler.poll(tickDelayNs);
   }
 
-  /** Checks the group before it has any state, so that a refusal costs only its reply. */
   private void admitNewGroup(Requester requester, Submit submit, boolean needsPermit) {
     if (suspended) {
       redirectRequester(requester);
@@ -138,76 +171,69 @@ final class Admission {
     if (queue != null) {
       refusal = scheduler.requestEntry(queue);
     }
-    if (refusal != null && !submit.needsOutcome()) {
-      refuseRequest(requester, submit.group(), refusal);
-      return;
-    }
-    Attempt attempt = new Attempt(submit.group(), venueLinks);
-    attempt.receivedNs = lane.getNowNs();
-    attempt.startDeadlineNs = submit.startDeadlineNs();
-    attempt.requesters.add(requester);
-    attempt.needsOutcome = submit.needsOutcome();
-    attempt.submitter = submit.submitter();
-    attempts.add(attempt);
+    Submission submission = new Submission(requester, submit, lane.getNowNs());
     if (refusal != null) {
-      refuseAttempt(attempt, refusal);
+      refuseSubmission(submission, refusal);
     } else if (needsPermit) {
+      waitingById.put(submit.group().id(), submission);
       ratePermits.requestPermit(
-          submit.group().id().account(), result -> onPermitResult(attempt, submit, result));
+          submit.group().id().account(), result -> onPermitResult(submission, submit, result));
     } else if (queue != null) {
       metrics.countQueuedGroup();
-      scheduler.enqueueAttempt(queue, attempt);
+      waitingById.put(submit.group().id(), submission);
+      scheduler.enqueueSubmission(queue, submission);
     } else {
-      proposeBegin(attempt);
+      scheduler.acquireCapacity(proposeBegin(submission));
     }
   }
 
-  private void onPermitResult(Attempt attempt, Submit submit, @Nullable Refusal refusal) {
+  private void onPermitResult(Submission submission, Submit submit, @Nullable Refusal refusal) {
+    waitingById.remove(submission.group.id());
     if (refusal != null) {
-      refuseAttempt(attempt, refusal);
+      refuseSubmission(submission, refusal);
       return;
     }
-    // The attempt has kept the ID out of the archive, but every other check may now fail.
-    attempts.remove(attempt);
-    attempt.requesters.forEach(
+    // The submission has kept the ID out of the archive, but every other check may now fail.
+    submission.requesters.forEach(
         requester -> submitGroup(requester, submit, /* needsPermit= */ false));
   }
 
-  /** Begins, refuses or redirects an attempt that has left its queue. */
-  private void onWaitEnd(Attempt attempt, @Nullable Refusal shortage) {
+  /** Begins, refuses or redirects a submission that has left its queue. */
+  private void onWaitEnd(Submission submission, @Nullable Refusal shortage) {
+    waitingById.remove(submission.group.id());
     if (suspended) {
-      attempts.remove(attempt);
-      redirectRequesters(attempt);
+      submission.requesters.forEach(this::redirectRequester);
       return;
     }
     Refusal refusal =
-        shortage != null ? shortage : findRefusal(attempt.group, attempt.startDeadlineNs);
+        shortage != null ? shortage : findRefusal(submission.group, submission.startDeadlineNs);
     if (refusal == null) {
-      proposeBegin(attempt);
+      scheduler.acquireCapacity(proposeBegin(submission));
     } else {
-      refuseAttempt(attempt, refusal);
+      refuseSubmission(submission, refusal);
     }
   }
 
   /**
-   * Refuses an attempt that was never proposed. For a client that needs an outcome it logs an abort
-   * instead, which also stops any earlier request that is still on its way. Without a verified
-   * venue the ID may have an outcome that a rollback lost.
+   * For a client that needs an outcome this logs an abort instead, which also stops any earlier
+   * request that is still on its way.
    */
-  private void refuseAttempt(Attempt attempt, Refusal refusal) {
-    boolean canLog =
-        attempts.size() <= ShardState.MAX_OPEN_GROUPS
-            && rollbackDetector.hasVerifiedVenue(attempt.group)
-            && tradeDates.findRefusal(attempt.group.id()) == null
-            && lane.hasDiskSpace()
-            && !context.archive().isBacklogged();
-    if (attempt.needsOutcome && canLog) {
-      attempt.isRefused = true;
-      appendBegin(attempt);
+  private void refuseSubmission(Submission submission, Refusal refusal) {
+    if (submission.needsOutcome && canLogAbort(submission.group)) {
+      proposeBegin(submission).setFlag(Flag.REFUSED, true);
     } else {
-      attempts.remove(attempt);
-      attempt.requesters.forEach(requester -> refuseRequest(requester, attempt.group, refusal));
+      submission.requesters.forEach(
+          requester -> refuseRequest(requester, submission.group, refusal));
     }
+  }
+
+  /** Without a verified venue the ID may have an outcome that a rollback lost. */
+  private boolean canLogAbort(Group group) {
+    return attempts.size() < ShardState.MAX_OPEN_GROUPS
+        && rollbackDetector.hasVerifiedVenue(group)
+        && tradeDates.findRefusal(group.id()) == null
+        && lane.hasDiskSpace()
+        && !context.archive().isBacklogged();
   }
 
   private void refuseRequest(Requester requester, Group group, Refusal refusal) {
@@ -229,28 +255,24 @@ final class Admission {
   void close() {
     setSuspended(true);
     refusalSender.drainRequesters().forEach(this::redirectRequester);
-  }
-
-  /** Tells the clients of an attempt that was never proposed to find the next leader. */
-  void redirectRequesters(Attempt attempt) {
-    attempt.requesters.forEach(this::redirectRequester);
+    waitingById.values().forEach(waiting -> waiting.requesters.forEach(this::redirectRequester));
   }
 
   private void redirectRequester(Requester requester) {
     requester.sendReply(new Redirect(requester.requestId(), context.shard(), -1));
   }
 
-  private void proposeBegin(Attempt attempt) {
-    scheduler.acquireCapacity(attempt);
-    appendBegin(attempt);
-  }
-
-  private void appendBegin(Attempt attempt) {
-    attempt.admittedNs = lane.getNowNs();
-    attempt.proposal = Proposal.BEGIN;
-    tradeDates.onBeginProposed(attempt.group.id());
-    rollbackDetector.skipLostSequences();
-    log.append(new Command.Begin(Encoded.of(attempt.group), Encoded.of(attempt.submitter)));
+  private Attempt proposeBegin(Submission submission) {
+    tradeDates.onBeginProposed(submission.group.id());
+    attempts.skipSequences(rollbackDetector.skipLostSequences());
+    Encoded<Group> group = groupBytes.clear().write(submission.group).toEncoded();
+    log.append(new Command.Begin(group, Encoded.of(submission.submitter)));
+    Attempt attempt = attempts.addProposedGroup(submission.group, group);
+    attempt.setTimeNs(Time.RECEIVED, submission.receivedNs);
+    attempt.setTimeNs(Time.ADMITTED, lane.getNowNs());
+    attempt.setTimeNs(Time.START_DEADLINE, submission.startDeadlineNs);
+    submission.requesters.forEach(attempt::addRequester);
+    return attempt;
   }
 
   /** Returns the first failed check that no wait would pass. */

@@ -1,96 +1,129 @@
 package io.leglock.coordinator.leader;
 
+import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.leader.Attempt.Flag;
+import io.leglock.coordinator.session.VenueLinks;
 import io.leglock.coordinator.state.OpenGroup;
-import io.leglock.coordinator.state.SequenceMap;
+import io.leglock.coordinator.state.ShardState;
+import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.codec.Encoded;
+import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
+import io.leglock.protocol.group.GroupView;
+import io.leglock.protocol.table.RowRing;
 import java.util.Objects;
-import org.agrona.collections.LongArrayList;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's attempts, by ID from admission and by sequence number from BEGIN, until they close.
+ * A leader's attempts, by sequence number and by ID. A leadership's commands apply in order or not
+ * at all, so each attempt has its sequence number from the proposal of its BEGIN.
  */
 final class Attempts {
-  private final Map<GroupId, Attempt> attemptsById = new HashMap<>();
-  private final SequenceMap<Attempt> attemptsBySequence = new SequenceMap<>();
+  private static final long NO_SEQUENCE = -1;
 
-  /** Apart from the others, so that no scan of the open groups pays for a long start queue. */
-  private final Map<GroupId, Attempt> waitingAttemptsById = new HashMap<>();
+  final RowRing<Attempt.Extras> rows;
+  final ShardState state;
+  final VenueLinks venueLinks;
+  final Network network;
+  final GroupView groupView = new GroupView();
 
-  @SuppressWarnings("unused") // Keeps the JIT compiler from removing the prefetching loads.
-  private int loadedSum;
+  /** Has the latest attempt of each hash, whose row links to the earlier ones. */
+  private final Long2LongHashMap sequenceByIdHash = new Long2LongHashMap(NO_SEQUENCE);
 
-  void add(Attempt attempt) {
-    attemptsById.put(attempt.group.id(), attempt);
+  private long nextSequence;
+
+  Attempts(ShardContext context, VenueLinks venueLinks) {
+    this.rows = Attempt.createRing(context.lane().getSettings().ringSize());
+    this.state = context.state();
+    this.venueLinks = venueLinks;
+    this.network = context.lane().getNetwork();
+    this.nextSequence = state.getNextSequence();
   }
 
-  /** Until {@link #endWait}, only {@link #findById} returns {@code attempt}. */
-  void startWait(Attempt attempt) {
-    remove(attempt);
-    waitingAttemptsById.put(attempt.group.id(), attempt);
+  /** Accounts for a proposed command that skips {@code count} sequence numbers. */
+  void skipSequences(long count) {
+    nextSequence += count;
   }
 
-  void endWait(Attempt attempt) {
-    waitingAttemptsById.remove(attempt.group.id());
-    add(attempt);
+  /** Adds the attempt whose BEGIN is proposed next. */
+  Attempt addProposedGroup(Group group, Encoded<Group> encodedGroup) {
+    return addAttempt(nextSequence++, group, encodedGroup);
   }
 
-  int getWaitingCount() {
-    return waitingAttemptsById.size();
+  Attempt addInheritedGroup(OpenGroup open) {
+    addAttempt(open.getSequence(), open.getGroup(), open.getEncodedGroup())
+        .setFlag(Flag.INHERITED, true);
+    return markBegun(open);
   }
 
-  /** Links the attempt with the ID of {@code open} to that replicated state, and returns it. */
-  Attempt attachOpenGroup(OpenGroup open) {
-    Attempt attempt = Objects.requireNonNull(attemptsById.get(open.getId()));
-    attempt.setOpenGroup(open);
-    attemptsBySequence.put(open.getSequence(), attempt);
+  Attempt markBegun(OpenGroup open) {
+    Attempt attempt = findAttempt(open.getSequence());
+    if (attempt == null || !attempt.getEncodedGroup().hasSameBytes(open.getEncodedGroup())) {
+      throw new IllegalStateException(
+          open.getId()
+              + " began with sequence "
+              + open.getSequence()
+              + ", which this leader did not propose for it");
+    }
+    attempt.setFlag(Flag.BEGUN, true);
     return attempt;
   }
 
-  void remove(Attempt attempt) {
-    attemptsById.remove(attempt.group.id());
-    if (attempt.hasBegun()) {
-      attemptsBySequence.remove(attempt.getSequence());
+  void removeAttempt(Attempt attempt) {
+    long latestSequence = sequenceByIdHash.remove(attempt.getIdHash());
+    if (latestSequence == attempt.getSequence()) {
+      latestSequence = attempt.getCollidingSequence();
+    } else {
+      Attempt later = getAttempt(latestSequence);
+      while (later.getCollidingSequence() != attempt.getSequence()) {
+        later = getAttempt(later.getCollidingSequence());
+      }
+      later.setCollidingSequence(attempt.getCollidingSequence());
     }
+    if (latestSequence != NO_SEQUENCE) {
+      sequenceByIdHash.put(attempt.getIdHash(), latestSequence);
+    }
+    attempt.removeRow();
   }
 
   @Nullable Attempt findById(GroupId id) {
-    Attempt attempt = attemptsById.get(id);
-    return attempt != null ? attempt : waitingAttemptsById.get(id);
+    Attempt attempt = findAttempt(sequenceByIdHash.get(id.computeHash()));
+    while (attempt != null && !attempt.getId().equals(id)) {
+      attempt = findAttempt(attempt.getCollidingSequence());
+    }
+    return attempt;
   }
 
+  /** Returns null before the group's BEGIN is applied, and after it has closed. */
   @Nullable Attempt findBySequence(long sequence) {
-    return attemptsBySequence.get(sequence);
+    Attempt attempt = findAttempt(sequence);
+    return attempt != null && attempt.hasFlag(Flag.BEGUN) ? attempt : null;
   }
 
-  Attempt getAttempt(OpenGroup open) {
-    return Objects.requireNonNull(findBySequence(open.getSequence()));
+  Attempt getAttempt(long sequence) {
+    return Objects.requireNonNull(findAttempt(sequence));
   }
 
-  Collection<Attempt> getAll() {
-    return attemptsById.values();
-  }
-
-  /** Loads attempts into the cache, one level of references per loop, so that misses overlap. */
-  void prefetchAttempts(LongArrayList sequences) {
-    @Nullable Object[] slots = attemptsBySequence.peekSlots(sequences);
-    int sum = 0;
-    for (Object slot : slots) {
-      sum += slot instanceof Attempt attempt && attempt.hasBegun() ? 1 : 0;
-    }
-    for (Object slot : slots) {
-      sum += slot instanceof Attempt attempt ? attempt.links.length + attempt.fills.size() : 0;
-    }
-    for (Object slot : slots) {
-      sum += slot instanceof Attempt attempt ? attempt.group.id().account() : 0;
-    }
-    loadedSum = sum;
+  /** Returns all attempts, in no particular order. */
+  Stream<Attempt> streamAttempts() {
+    return rows.streamRows().mapToObj(row -> new Attempt(this, row));
   }
 
   int size() {
-    return attemptsById.size();
+    return rows.getRowCount();
+  }
+
+  private Attempt addAttempt(long sequence, Group group, Encoded<Group> encodedGroup) {
+    Attempt attempt = new Attempt(this, rows.addRow(sequence));
+    attempt.setGroup(group, encodedGroup);
+    attempt.setCollidingSequence(sequenceByIdHash.put(attempt.getIdHash(), sequence));
+    return attempt;
+  }
+
+  private @Nullable Attempt findAttempt(long sequence) {
+    int row = rows.findRow(sequence);
+    return row == RowRing.NO_ROW ? null : new Attempt(this, row);
   }
 }

@@ -59,18 +59,18 @@ final class BookContention {
     }
   }
 
-  /** Counts the legs of {@code attempt}, and returns its most contended participant, or -1. */
-  int recordAttempt(Attempt attempt) {
-    int participant = -1;
+  /** Counts the legs of {@code group}, and returns its most contended venue, or -1. */
+  int recordGroup(Group group) {
+    int venue = -1;
     double maxConflictShare = MIN_CONFLICT_SHARE;
-    for (Leg leg : attempt.group.legs()) {
+    for (Leg leg : group.legs()) {
       double conflictShare = recordRequest(leg);
       if (conflictShare >= maxConflictShare) {
         maxConflictShare = conflictShare;
-        participant = attempt.findParticipant(leg.venue());
+        venue = leg.venue();
       }
     }
-    return participant;
+    return venue;
   }
 
   /** Records a request for {@code leg}, and returns its share, by lots, of its book's conflicts. */

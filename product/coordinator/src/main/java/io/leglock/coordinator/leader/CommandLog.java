@@ -5,12 +5,15 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.actor.Actor;
+import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Batches a leader's commands into Raft entries, which replicate whatever else is in flight.
@@ -26,11 +29,23 @@ final class CommandLog {
   private static final long SPACING_NS_PER_COMMAND = 50_000;
   private static final long MAX_SPACING_NS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private record Batch(long createdNs, List<Command> commands, List<Runnable> callbacks) {}
+  private static final class Batch {
+    final long createdNs;
+    final List<Runnable> callbacks = new ArrayList<>();
+    int commandCount;
+
+    /** Null while this is the open batch. */
+    @Nullable Encoded<Command> commands;
+
+    Batch(long createdNs) {
+      this.createdNs = createdNs;
+    }
+  }
 
   private final ShardContext context;
   private final int term;
-  private final Encoder encoder = new Encoder();
+  private final Encoder entry = new Encoder();
+  private final Encoder openCommands = new Encoder();
   private final ArrayDeque<Batch> waitingBatches = new ArrayDeque<>();
   private final ArrayDeque<Batch> proposedBatches = new ArrayDeque<>();
   private final AtomicLong entryCounter;
@@ -48,12 +63,13 @@ final class CommandLog {
 
   /** Commands are applied in the order of this call, or not at all once the leadership ends. */
   void append(Command command) {
-    getOpenBatch().commands().add(command);
+    getOpenBatch().commandCount++;
+    command.encode(openCommands);
   }
 
   /** Runs {@code callback} once an entry proposed after this call is applied in this leadership. */
   void runAfterApply(Runnable callback) {
-    getOpenBatch().callbacks().add(callback);
+    getOpenBatch().callbacks.add(callback);
     callbackCount++;
   }
 
@@ -75,8 +91,8 @@ final class CommandLog {
     Batch batch = proposedBatches.remove();
     long nowNs = context.lane().getNowNs();
     entryCounter.incrementAndGet();
-    entryMicrosCounter.addAndGet(TimeUnit.NANOSECONDS.toMicros(nowNs - batch.createdNs()));
-    List<Runnable> callbacks = batch.callbacks();
+    entryMicrosCounter.addAndGet(TimeUnit.NANOSECONDS.toMicros(nowNs - batch.createdNs));
+    List<Runnable> callbacks = batch.callbacks;
     callbackCount -= callbacks.size();
     callbacks.forEach(Runnable::run);
   }
@@ -93,7 +109,7 @@ final class CommandLog {
           nowNs
               + Math.min(
                   MAX_SPACING_NS,
-                  (batch.commands().size() - MAX_UNSPACED_COMMANDS) * SPACING_NS_PER_COMMAND);
+                  (batch.commandCount - MAX_UNSPACED_COMMANDS) * SPACING_NS_PER_COMMAND);
     }
   }
 
@@ -107,20 +123,26 @@ final class CommandLog {
   void poll() {
     proposeBatches();
     Batch oldest = proposedBatches.isEmpty() ? waitingBatches.peek() : proposedBatches.peek();
-    delayNs = oldest == null ? 0 : context.lane().getNowNs() - oldest.createdNs();
+    delayNs = oldest == null ? 0 : context.lane().getNowNs() - oldest.createdNs;
   }
 
   private boolean proposeBatch(Batch batch) {
-    CommandBatch entry = new CommandBatch(term, context.lane().getUnixTimeMs(), batch.commands());
-    return context.replica().propose(encoder.clear().write(entry).toByteArray());
+    CommandBatch.writeHeader(
+        entry.clear(), term, context.lane().getUnixTimeMs(), batch.commandCount);
+    Objects.requireNonNullElse(batch.commands, openCommands.toEncoded()).copyTo(entry);
+    return context.replica().propose(entry.toByteArray());
   }
 
   private Batch getOpenBatch() {
     Batch batch = waitingBatches.peekLast();
-    if (batch == null || batch.commands().size() >= MAX_BATCH_COMMANDS) {
-      batch = new Batch(context.lane().getNowNs(), new ArrayList<>(), new ArrayList<>());
-      waitingBatches.add(batch);
+    if (batch != null && batch.commandCount < MAX_BATCH_COMMANDS) {
+      return batch;
     }
-    return batch;
+    if (batch != null) {
+      batch.commands = Encoded.copyRemaining(openCommands.toEncoded().createDecoder());
+    }
+    openCommands.clear();
+    waitingBatches.add(new Batch(context.lane().getNowNs()));
+    return waitingBatches.getLast();
   }
 }

@@ -3,7 +3,6 @@ package io.leglock.coordinator.leader;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.NameFormat;
-import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.ArrayList;
@@ -80,13 +79,12 @@ public final class LeaderMetrics {
     getRefusalCounter(metrics, ErrorCode.NO_QUORUM, ErrorCode.NO_QUORUM.name()).incrementAndGet();
   }
 
-  void countOutcome(Outcome outcome, long latencyNs) {
-    AbortReason reason = outcome.abortReason();
-    if (reason != null) {
-      getAbortCounter(reason.code()).incrementAndGet();
-      countVenueFailure(reason.venue());
-      return;
-    }
+  void countAbort(AbortReason reason) {
+    getAbortCounter(reason.code()).incrementAndGet();
+    countVenueFailure(reason.venue());
+  }
+
+  void countCommit(long latencyNs) {
     int bucket = 0;
     while (bucket < LATENCY_BOUNDS_MS.length
         && latencyNs > TimeUnit.MILLISECONDS.toNanos(LATENCY_BOUNDS_MS[bucket])) {

@@ -3,6 +3,7 @@ package io.leglock.coordinator.leader;
 import io.leglock.consensus.Health;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.leader.Attempt.Flag;
 import io.leglock.coordinator.leader.Attempt.Proposal;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -141,8 +142,10 @@ final class LeadershipHandover {
   }
 
   private boolean isDrained() {
-    return attempts.getAll().stream()
-        .noneMatch(attempt -> attempt.proposal == Proposal.BEGIN && !attempt.isInherited);
+    return attempts
+        .streamAttempts()
+        .noneMatch(
+            attempt -> attempt.getProposal() == Proposal.BEGIN && !attempt.hasFlag(Flag.INHERITED));
   }
 
   private void enterStep(Step nextStep) {

@@ -76,7 +76,7 @@ final class RecoveryResponder {
     Attempt attempt = attempts.findBySequence(report.sequence());
     if (attempt == null || attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED) {
       replySender.run();
-    } else if (attempt.venues.equals(List.of(link.getVenue())) && log.hasCallbackCapacity()) {
+    } else if (attempt.listVenues().equals(List.of(link.getVenue())) && log.hasCallbackCapacity()) {
       if (report.hasAbortIntent()) {
         voting.abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.LOCK_EXPIRED, 0));
       }
@@ -101,7 +101,7 @@ final class RecoveryResponder {
       return;
     }
     Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt == null || !attempt.venues.contains(link.getVenue())) {
+    if (attempt == null || !attempt.listVenues().contains(link.getVenue())) {
       return;
     }
     OpenGroup open = attempt.getOpenGroup();

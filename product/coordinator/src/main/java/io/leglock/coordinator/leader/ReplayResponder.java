@@ -1,6 +1,7 @@
 package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.leader.Attempt.Mark;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.actor.Address;
@@ -57,10 +58,10 @@ final class ReplayResponder {
 
   private void voidAcknowledgements(VenueLink link) {
     link.advanceEpoch();
-    for (Attempt attempt : attempts.getAll()) {
+    for (Attempt attempt : attempts.streamAttempts().toList()) {
       int participant = attempt.findParticipant(link.getVenue());
       if (participant >= 0) {
-        attempt.acknowledgedMask &= ~(1 << participant);
+        attempt.setMark(Mark.ACKNOWLEDGED, participant, false);
       }
     }
   }

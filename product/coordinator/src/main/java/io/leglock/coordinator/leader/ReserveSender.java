@@ -2,9 +2,12 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.leader.Attempt.Mark;
 import io.leglock.coordinator.leader.Attempt.Proposal;
+import io.leglock.coordinator.leader.Attempt.Time;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.message.commit.Reserve;
 import java.util.concurrent.TimeUnit;
@@ -49,31 +52,32 @@ final class ReserveSender {
 
   /** Call it at the start of the lease. */
   void sendReserves(Attempt attempt) {
-    int contendedParticipant = contention.recordAttempt(attempt);
-    attempt.deferredParticipant = attempt.links.length > 1 ? contendedParticipant : -1;
-    for (int participant = 0; participant < attempt.links.length; participant++) {
-      if (participant != attempt.deferredParticipant) {
-        sendReserve(attempt, participant);
+    Group group = attempt.getGroup();
+    int contendedParticipant = attempt.findParticipant(contention.recordGroup(group));
+    attempt.setDeferredParticipant(attempt.getParticipantCount() > 1 ? contendedParticipant : -1);
+    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
+      if (participant != attempt.getDeferredParticipant()) {
+        sendReserve(attempt, group, participant);
       }
     }
-    if (attempt.deferredParticipant >= 0) {
+    if (attempt.getDeferredParticipant() >= 0) {
       deferrals.startTimer(attempt.getSequence(), lane.getNowNs());
     }
     firstChecks.startTimer(attempt.getSequence(), lane.getNowNs());
   }
 
   void sendDeferredReserve(Attempt attempt) {
-    if (attempt.reservedMask != attempt.getFullMask()) {
-      attempt.deferredSentNs = lane.getNowNs();
-      sendReserve(attempt, attempt.deferredParticipant);
+    if (!attempt.hasMarkForAll(Mark.RESERVE_SENT)) {
+      attempt.setTimeNs(Time.DEFERRED_RESERVE_SENT, lane.getNowNs());
+      sendReserve(attempt, attempt.getGroup(), attempt.getDeferredParticipant());
     }
   }
 
   /** Returns when {@code participant} was sent its first RESERVE. */
   long getSentNs(Attempt attempt, int participant) {
-    return participant == attempt.deferredParticipant
-        ? attempt.deferredSentNs
-        : attempt.leaseDeadlineNs - leaseNs;
+    return participant == attempt.getDeferredParticipant()
+        ? attempt.getTimeNs(Time.DEFERRED_RESERVE_SENT)
+        : attempt.getTimeNs(Time.LEASE_DEADLINE) - leaseNs;
   }
 
   /**
@@ -82,20 +86,21 @@ final class ReserveSender {
    */
   static boolean takeRepeatRefusal(Attempt attempt, int participant, AbortReason refusal) {
     if (refusal.code() != AbortCode.LOCK_EXPIRED
-        || !Attempt.hasParticipant(
-            attempt.repeatedMask & ~attempt.repeatRefusalMask, participant)) {
+        || !attempt.hasMark(Mark.RESERVE_REPEATED, participant)
+        || attempt.hasMark(Mark.REFUSAL_IGNORED, participant)) {
       return false;
     }
-    attempt.repeatRefusalMask |= 1 << participant;
+    attempt.setMark(Mark.REFUSAL_IGNORED, participant, true);
     return true;
   }
 
   void recordAbort(Attempt attempt, AbortReason reason) {
-    contention.recordRefusal(attempt.group, reason);
+    contention.recordRefusal(attempt.getGroup(), reason);
     if (reason.code() == AbortCode.LEASE_EXPIRED
-        && attempt.deferredParticipant >= 0
-        && (attempt.yesVoteMask | (1 << attempt.deferredParticipant)) == attempt.getFullMask()) {
-      contention.recordExpiredDeferral(attempt.group);
+        && attempt.getDeferredParticipant() >= 0
+        && (attempt.getMask(Mark.VOTED_YES) | (1 << attempt.getDeferredParticipant()))
+            == attempt.getFullMask()) {
+      contention.recordExpiredDeferral(attempt.getGroup());
     }
   }
 
@@ -108,36 +113,40 @@ final class ReserveSender {
 
   private void onDeferralEnd(long sequence) {
     Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt != null && attempt.proposal == Proposal.BEGIN) {
+    if (attempt != null && attempt.getProposal() == Proposal.BEGIN) {
       sendDeferredReserve(attempt);
     }
   }
 
-  private void sendReserve(Attempt attempt, int participant) {
-    attempt.reservedMask |= 1 << participant;
-    attempt.links[participant].sendBudgeted(createReserve(attempt, participant));
+  private void sendReserve(Attempt attempt, Group group, int participant) {
+    attempt.setMark(Mark.RESERVE_SENT, participant, true);
+    attempt.getLink(participant).sendBudgeted(createReserve(attempt, group, participant));
   }
 
   private void repeatOvertakenReserves(long sequence) {
     Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt == null || attempt.proposal != Proposal.BEGIN) {
+    if (attempt == null || attempt.getProposal() != Proposal.BEGIN) {
       return;
     }
-    for (int participant = 0; participant < attempt.links.length; participant++) {
-      if (!Attempt.hasParticipant(attempt.yesVoteMask | attempt.repeatedMask, participant)
-          && attempt.links[participant].shouldRepeatReserve(getSentNs(attempt, participant))) {
-        attempt.repeatedMask |= 1 << participant;
-        attempt.links[participant].repeatReserve(createReserve(attempt, participant));
+    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
+      if (!attempt.hasMark(Mark.VOTED_YES, participant)
+          && !attempt.hasMark(Mark.RESERVE_REPEATED, participant)
+          && attempt.getLink(participant).shouldRepeatReserve(getSentNs(attempt, participant))) {
+        attempt.setMark(Mark.RESERVE_REPEATED, participant, true);
+        attempt
+            .getLink(participant)
+            .repeatReserve(createReserve(attempt, attempt.getGroup(), participant));
       }
     }
-    if ((attempt.yesVoteMask | attempt.repeatedMask) != attempt.getFullMask()) {
+    if ((attempt.getMask(Mark.VOTED_YES) | attempt.getMask(Mark.RESERVE_REPEATED))
+        != attempt.getFullMask()) {
       laterChecks.startTimer(sequence, lane.getNowNs());
     }
   }
 
-  private Reserve createReserve(Attempt attempt, int participant) {
-    VenueOrder order = attempt.group.toVenueOrder(attempt.links[participant].getVenue());
-    long leaseLeftNs = Math.max(0, attempt.leaseDeadlineNs - lane.getNowNs());
+  private Reserve createReserve(Attempt attempt, Group group, int participant) {
+    VenueOrder order = group.toVenueOrder(attempt.getVenue(participant));
+    long leaseLeftNs = Math.max(0, attempt.getTimeNs(Time.LEASE_DEADLINE) - lane.getNowNs());
     int leaseLeftMs = (int) TimeUnit.NANOSECONDS.toMillis(leaseLeftNs) + 1;
     return new Reserve(
         shard,
@@ -146,6 +155,6 @@ final class ReserveSender {
         lane.getSettings().lockTtlMs(),
         TimeUnit.NANOSECONDS.toMillis(lane.getNowNs()),
         leaseLeftMs,
-        attempt.venues);
+        attempt.listVenues());
   }
 }

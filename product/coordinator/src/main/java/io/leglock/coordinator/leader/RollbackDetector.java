@@ -91,19 +91,22 @@ final class RollbackDetector {
   /**
    * Precedes each BEGIN. An unverified venue may hold a lock of a lost group and ask its peers
    * about it, so no new group may get that sequence number.
+   *
+   * @return how many sequence numbers the appended command skips, or 0
    */
-  void skipLostSequences() {
+  long skipLostSequences() {
     if (!hasBegunGroup) {
       hasBegunGroup = true;
       long nextSequence = context.state().getNextSequence();
       for (ShardProgress bound : boundByVenue.values()) {
         if (nextSequence - bound.nextSequence() < SequenceGaps.MIN_LENGTH) {
-          log.append(
-              new Command.SkipSequences(SequenceGaps.drawLength(context.lane().getRandom())));
-          return;
+          long count = SequenceGaps.drawLength(context.lane().getRandom());
+          log.append(new Command.SkipSequences(count));
+          return count;
         }
       }
     }
+    return 0;
   }
 
   Set<Integer> listUnverifiedVenues() {
@@ -126,8 +129,8 @@ final class RollbackDetector {
   /** Any venue of an undecided group may have executed it, so each gets time to say so. */
   boolean canAbort(Attempt attempt) {
     return isAwaitingLogons
-        ? attempt.venues.stream().allMatch(this::isVerified)
-        : hasVerifiedVenue(attempt.group);
+        ? attempt.listVenues().stream().allMatch(this::isVerified)
+        : hasVerifiedVenue(attempt.getGroup());
   }
 
   void poll() {

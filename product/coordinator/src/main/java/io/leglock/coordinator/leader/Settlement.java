@@ -2,7 +2,10 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.leader.Attempt.Flag;
+import io.leglock.coordinator.leader.Attempt.Mark;
 import io.leglock.coordinator.leader.Attempt.Proposal;
+import io.leglock.coordinator.leader.Attempt.Time;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.session.Watermarks;
 import io.leglock.coordinator.state.Command;
@@ -43,8 +46,8 @@ final class Settlement {
   /** Confirms a group whose COMMIT decision this leader proposed and has now applied. */
   void sendConfirms(Attempt attempt) {
     Confirm confirm = new Confirm(shard, attempt.getSequence());
-    for (VenueLink link : attempt.links) {
-      link.sendBudgeted(confirm);
+    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
+      attempt.getLink(participant).sendBudgeted(confirm);
     }
     resends.startTimer(attempt.getSequence(), lane.getNowNs());
   }
@@ -53,8 +56,9 @@ final class Settlement {
   void resumeCommit(Attempt attempt) {
     lane.getMetrics().countEvent("commit_decision_inherited");
     boolean hasOutcome = attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED;
-    attempt.proposal = hasOutcome ? Proposal.OUTCOME : Proposal.COMMIT;
-    for (VenueLink link : attempt.links) {
+    attempt.setProposal(hasOutcome ? Proposal.OUTCOME : Proposal.COMMIT);
+    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
+      VenueLink link = attempt.getLink(participant);
       sendCommit(attempt.getOpenGroup(), link, link.getRoute());
     }
     resends.startTimer(attempt.getSequence(), lane.getNowNs());
@@ -64,11 +68,11 @@ final class Settlement {
   void onResolved(Attempt attempt, int participant, Resolved resolved) {
     boolean isExecuted = resolved.verdict() == Verdict.COMMIT;
     proposeOutcome(attempt, participant, isExecuted);
-    boolean isCurrentEpoch = resolved.epoch() == attempt.links[participant].getEpoch();
-    if (attempt.proposal == Proposal.OUTCOME && isExecuted && isCurrentEpoch) {
-      attempt.acknowledgedMask |= 1 << participant;
-      if (attempt.acknowledgedMask == attempt.getFullMask()) {
-        attempt.proposal = Proposal.CLOSE;
+    boolean isCurrentEpoch = resolved.epoch() == attempt.getLink(participant).getEpoch();
+    if (attempt.getProposal() == Proposal.OUTCOME && isExecuted && isCurrentEpoch) {
+      attempt.setMark(Mark.ACKNOWLEDGED, participant, true);
+      if (attempt.hasMarkForAll(Mark.ACKNOWLEDGED)) {
+        attempt.setProposal(Proposal.CLOSE);
         log.append(new Command.Settle(attempt.getSequence()));
       }
     }
@@ -76,8 +80,8 @@ final class Settlement {
 
   /** Proposes the outcome of a COMMIT decision, unless one is already proposed. */
   void proposeOutcome(Attempt attempt, int participant, boolean isCommitted) {
-    if (attempt.proposal == Proposal.COMMIT) {
-      attempt.proposal = isCommitted ? Proposal.OUTCOME : Proposal.CLOSE;
+    if (attempt.getProposal() == Proposal.COMMIT) {
+      attempt.setProposal(isCommitted ? Proposal.OUTCOME : Proposal.CLOSE);
       AbortReason reason =
           isCommitted ? null : attempt.createAbortReason(AbortCode.LOCK_EXPIRED, participant);
       log.append(new Command.RecordOutcome(attempt.getSequence(), reason));
@@ -99,25 +103,27 @@ final class Settlement {
   }
 
   void addOpenGroups(Watermarks watermarks) {
-    for (Attempt attempt : attempts.getAll()) {
-      if (!attempt.hasBegun()) {
-        continue;
+    attempts
+        .streamAttempts()
+        .filter(attempt -> attempt.hasFlag(Flag.BEGUN))
+        .forEach(attempt -> addOpenGroup(watermarks, attempt));
+  }
+
+  private void addOpenGroup(Watermarks watermarks, Attempt attempt) {
+    boolean isOld = lane.getNowNs() - attempt.getTimeNs(Time.ADMITTED) >= MIN_UNSETTLED_AGE_NS;
+    boolean isUnsettled = isOld && attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED;
+    if (attempt.getParticipantCount() == 1) {
+      watermarks.addWitnessedGroup(attempt.getVenue(0), attempt.getSequence(), isOld);
+    }
+    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
+      int venue = attempt.getVenue(participant);
+      if (attempt.hasFlag(Flag.INHERITED) && attempt.getProposal() == Attempt.Proposal.BEGIN) {
+        watermarks.addUndecidedGroup(venue, attempt.getSequence());
       }
-      boolean isOld = lane.getNowNs() - attempt.admittedNs >= MIN_UNSETTLED_AGE_NS;
-      boolean isUnsettled = isOld && attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED;
-      if (attempt.links.length == 1) {
-        watermarks.addWitnessedGroup(attempt.links[0].getVenue(), attempt.getSequence(), isOld);
-      }
-      for (int participant = 0; participant < attempt.links.length; participant++) {
-        int venue = attempt.links[participant].getVenue();
-        if (attempt.isInherited && attempt.proposal == Attempt.Proposal.BEGIN) {
-          watermarks.addUndecidedGroup(venue, attempt.getSequence());
-        }
-        if (isUnsettled && Attempt.hasParticipant(attempt.acknowledgedMask, participant)) {
-          watermarks.addUnsettledGroup(venue, attempt.getSequence());
-        } else {
-          watermarks.addOpenGroup(venue, attempt.getSequence());
-        }
+      if (isUnsettled && attempt.hasMark(Mark.ACKNOWLEDGED, participant)) {
+        watermarks.addUnsettledGroup(venue, attempt.getSequence());
+      } else {
+        watermarks.addOpenGroup(venue, attempt.getSequence());
       }
     }
   }
@@ -131,10 +137,9 @@ final class Settlement {
     if (attempt == null) {
       return;
     }
-    for (int participant = 0; participant < attempt.links.length; participant++) {
-      VenueLink link = attempt.links[participant];
-      if (!Attempt.hasParticipant(attempt.acknowledgedMask, participant)
-          && link.isReadyForResend()) {
+    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
+      VenueLink link = attempt.getLink(participant);
+      if (!attempt.hasMark(Mark.ACKNOWLEDGED, participant) && link.isReadyForResend()) {
         lane.getMetrics().countEvent("commit_resent");
         sendCommit(attempt.getOpenGroup(), link, link.getRoute());
       }

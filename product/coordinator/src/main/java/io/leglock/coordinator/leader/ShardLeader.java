@@ -3,7 +3,9 @@ package io.leglock.coordinator.leader;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.leader.Attempt.Flag;
 import io.leglock.coordinator.leader.Attempt.Proposal;
+import io.leglock.coordinator.leader.Attempt.Time;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.session.VenueLinks;
 import io.leglock.coordinator.state.GroupListener;
@@ -11,16 +13,19 @@ import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.codec.Encoded;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.EncodedMessage;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Inquiry;
@@ -35,7 +40,6 @@ import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.VenueTiming;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +53,7 @@ public final class ShardLeader implements GroupListener {
   private final ShardContext context;
   private final LaneContext lane;
   private final int term;
-  private final Attempts attempts = new Attempts();
+  private final Attempts attempts;
   private final CommandLog log;
   private final RollbackDetector rollbackDetector;
   private final VenueLinks venueLinks;
@@ -65,6 +69,8 @@ public final class ShardLeader implements GroupListener {
   private final ReplayResponder replay;
   private final LeadershipHandover handover;
   private final StatusReader statusReader;
+  private final Encoder replyFields = new Encoder();
+  private final EncodedMessage encodedReply = new EncodedMessage();
   private long nextTickNs;
   private long nextHeartbeatNs;
   private long pollDeadlineNs = Long.MAX_VALUE;
@@ -83,6 +89,7 @@ public final class ShardLeader implements GroupListener {
     this.rollbackDetector =
         new RollbackDetector(context, log, term, isColdStart, this::abortInheritedGroups);
     this.venueLinks = new VenueLinks(context, term, rollbackDetector::listUnverifiedVenues);
+    this.attempts = new Attempts(context, venueLinks);
     this.metrics = new LeaderMetrics(lane.getMetrics(), context.shard());
     this.rateCounter = new RateCounter(lane);
     this.ratePermits = new RatePermits(context, term);
@@ -105,13 +112,9 @@ public final class ShardLeader implements GroupListener {
 
   /** Finishes an earlier leader's group, for which this leader never sends RESERVE. */
   private void inheritGroup(OpenGroup open) {
-    attempts.add(new Attempt(open.getGroup(), venueLinks));
-    Attempt attempt = attempts.attachOpenGroup(open);
-    attempt.admittedNs = lane.getNowNs();
-    attempt.isInherited = true;
-    if (open.getPhase() == OpenGroup.Phase.BEGUN) {
-      attempt.proposal = Proposal.BEGIN;
-    } else {
+    Attempt attempt = attempts.addInheritedGroup(open);
+    attempt.setTimeNs(Time.ADMITTED, lane.getNowNs());
+    if (open.getPhase() != OpenGroup.Phase.BEGUN) {
       settlement.resumeCommit(attempt);
     }
   }
@@ -119,9 +122,9 @@ public final class ShardLeader implements GroupListener {
   /** Without a verified venue, an undecided group may have a decision that a rollback lost. */
   private void abortInheritedGroups() {
     for (OpenGroup open : context.state().listOpenGroups()) {
-      Attempt attempt = attempts.getAttempt(open);
-      if (attempt.isInherited
-          && attempt.proposal == Proposal.BEGIN
+      Attempt attempt = attempts.getAttempt(open.getSequence());
+      if (attempt.hasFlag(Flag.INHERITED)
+          && attempt.getProposal() == Proposal.BEGIN
           && rollbackDetector.canAbort(attempt)) {
         voting.abortIfUndecided(attempt, AbortReason.of(AbortCode.LEADER_CHANGED));
       }
@@ -135,40 +138,46 @@ public final class ShardLeader implements GroupListener {
 
   @Override
   public void onBegun(OpenGroup open) {
-    Attempt attempt = attempts.attachOpenGroup(open);
+    Attempt attempt = attempts.markBegun(open);
     stageTimer.onBegun(attempt);
     voting.startVote(attempt);
   }
 
   @Override
   public void onCommitDecided(OpenGroup open) {
-    Attempt attempt = attempts.getAttempt(open);
+    Attempt attempt = attempts.getAttempt(open.getSequence());
     stageTimer.onCommitDecided(attempt);
     settlement.sendConfirms(attempt);
   }
 
   @Override
-  public void onOutcome(OpenGroup open, Encoded<Outcome> encodedOutcome, long decidedAtMs) {
-    Outcome outcome =
-        encodedOutcome
-            .toValue(Outcome::decode)
-            .withProvenance(new Provenance(decidedAtMs, open.getSubmitter()));
-    Attempt attempt = attempts.getAttempt(open);
-    admission.onOutcome(attempt.group, outcome);
-    stageTimer.onOutcome(attempt, outcome);
-    metrics.countOutcome(outcome, lane.getNowNs() - attempt.admittedNs);
-    attempt.requesters.forEach(requester -> requester.sendOutcome(outcome));
-    attempt.requesters.clear();
+  public void onOutcome(
+      OpenGroup open, @Nullable AbortReason abortReason, Encoded<Outcome> outcome) {
+    Attempt attempt = attempts.getAttempt(open.getSequence());
+    if (abortReason == null) {
+      stageTimer.onCommitted(attempt);
+      metrics.countCommit(lane.getNowNs() - attempt.getTimeNs(Time.ADMITTED));
+    } else {
+      admission.onAbort(attempt, abortReason);
+      metrics.countAbort(abortReason);
+    }
+    for (Requester requester : attempt.takeRequesters()) {
+      SubmitReply.writeFields(replyFields.clear(), requester.requestId(), outcome);
+      lane.getNetwork()
+          .send(
+              requester.client(),
+              encodedReply.wrap(MessageType.SUBMIT_REPLY, EncodedMessage.NO_SHARD, replyFields));
+    }
   }
 
   @Override
   public void onClosed(OpenGroup open) {
-    attempts.remove(attempts.getAttempt(open));
+    attempts.removeAttempt(attempts.getAttempt(open.getSequence()));
   }
 
   @Override
-  public void prefetchGroups(LongArrayList sequences) {
-    attempts.prefetchAttempts(sequences);
+  public int prefetchGroup(long sequence) {
+    return attempts.rows.prefetchRow(sequence);
   }
 
   public void onBatchApplied() {
@@ -182,8 +191,8 @@ public final class ShardLeader implements GroupListener {
   public void onVenueMessage(int venue, Address route, ShardMessage message) {
     VenueLink link = venueLinks.findLink(venue);
     if (link == null
-        || (message instanceof LogonReply reply
-            && !rollbackDetector.checkLogonReply(venue, reply))) {
+        || (message instanceof LogonReply logonReply
+            && !rollbackDetector.checkLogonReply(venue, logonReply))) {
       return;
     }
     link.onMessage(route, message);
@@ -279,7 +288,8 @@ public final class ShardLeader implements GroupListener {
     }
     log.poll();
     boolean isIdle =
-        attempts.size() + attempts.getWaitingCount() == 0
+        attempts.size() == 0
+            && !admission.hasWaitingSubmissions()
             && log.isEmpty()
             && !handover.isInProgress();
     pollDeadlineNs = isIdle ? Math.max(nextTickNs, nextHeartbeatNs) : nextTickNs;
@@ -303,13 +313,9 @@ public final class ShardLeader implements GroupListener {
     context.state().setListener(GroupListener.NONE);
     metrics.setGauges(0, 0, 0);
     admission.close();
-    for (Attempt attempt : attempts.getAll()) {
-      if (attempt.proposal == Proposal.NONE) {
-        admission.redirectRequesters(attempt);
-      } else {
-        attempt.requesters.forEach(
-            requester -> requester.sendError(ErrorCode.UNKNOWN, "the shard's leader changed"));
-      }
-    }
+    attempts
+        .streamAttempts()
+        .flatMap(attempt -> attempt.takeRequesters().stream())
+        .forEach(requester -> requester.sendError(ErrorCode.UNKNOWN, "the shard's leader changed"));
   }
 }

@@ -2,7 +2,7 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
-import io.leglock.protocol.group.Outcome;
+import io.leglock.coordinator.leader.Attempt.Time;
 import io.leglock.protocol.message.client.LeaderTiming;
 import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Stage;
@@ -46,29 +46,31 @@ final class StageTimer {
 
   void onBegun(Attempt attempt) {
     if (Stage.isSampled(attempt.getSequence())) {
-      attempt.sample = new Sample();
-      attempt.sample.begunNs = lane.getNowNs();
+      Sample sample = new Sample();
+      sample.begunNs = lane.getNowNs();
+      attempt.setSample(sample);
     }
   }
 
   void onVenueTiming(@Nullable Attempt attempt, VenueTiming timing) {
-    if (attempt != null && attempt.sample != null) {
-      attempt.sample.latestTiming = timing;
+    Sample sample = attempt == null ? null : attempt.findSample();
+    if (sample != null) {
+      sample.latestTiming = timing;
     }
   }
 
   /** Follows each answer of a venue, which may have completed a round trip. */
   void onAnswerHandled(Attempt attempt) {
-    Sample sample = attempt.sample;
+    Sample sample = attempt.findSample();
     if (sample == null) {
       return;
     }
-    if (sample.votedNs == 0 && attempt.proposal == Attempt.Proposal.COMMIT) {
+    if (sample.votedNs == 0 && attempt.getProposal() == Attempt.Proposal.COMMIT) {
       sample.votedNs = lane.getNowNs();
       sample.voteTiming = sample.latestTiming;
     } else if (sample.decidedNs != 0
         && sample.executedNs == 0
-        && attempt.proposal != Attempt.Proposal.COMMIT) {
+        && attempt.getProposal() != Attempt.Proposal.COMMIT) {
       sample.executedNs = lane.getNowNs();
       sample.confirmTiming = sample.latestTiming;
     }
@@ -76,26 +78,28 @@ final class StageTimer {
   }
 
   void onCommitDecided(Attempt attempt) {
-    if (attempt.sample != null) {
-      attempt.sample.decidedNs = lane.getNowNs();
+    Sample sample = attempt.findSample();
+    if (sample != null) {
+      sample.decidedNs = lane.getNowNs();
     }
   }
 
-  void onOutcome(Attempt attempt, Outcome outcome) {
-    Sample sample = attempt.sample;
-    if (sample == null || sample.executedNs == 0 || !outcome.isCommitted()) {
+  void onCommitted(Attempt attempt) {
+    Sample sample = attempt.findSample();
+    if (sample == null || sample.executedNs == 0) {
       return;
     }
-    recordStage(Stage.QUEUE, attempt.admittedNs - attempt.receivedNs);
-    recordStage(Stage.BEGIN_LOG, sample.begunNs - attempt.admittedNs);
+    recordStage(Stage.QUEUE, attempt.getTimeNs(Time.ADMITTED) - attempt.getTimeNs(Time.RECEIVED));
+    recordStage(Stage.BEGIN_LOG, sample.begunNs - attempt.getTimeNs(Time.ADMITTED));
     recordRoundTrip(VOTE_STAGES, sample.votedNs - sample.begunNs, sample.voteTiming);
     recordStage(Stage.DECISION_LOG, sample.decidedNs - sample.votedNs);
     recordRoundTrip(CONFIRM_STAGES, sample.executedNs - sample.decidedNs, sample.confirmTiming);
     recordStage(Stage.OUTCOME_LOG, lane.getNowNs() - sample.executedNs);
-    for (Requester requester : attempt.requesters) {
+    for (Requester requester : attempt.listRequesters()) {
       requester.sendReply(
           new LeaderTiming(
-              requester.requestId(), Math.max(0, lane.getNowNs() - attempt.receivedNs)));
+              requester.requestId(),
+              Math.max(0, lane.getNowNs() - attempt.getTimeNs(Time.RECEIVED))));
     }
   }
 

@@ -26,13 +26,13 @@ final class StartQueue {
           "the account exceeds its share of a full shard or venue",
           "FAIR_SHARE");
 
-  private static final Comparator<Attempt> BY_ARRIVAL =
-      Comparator.comparingLong(attempt -> attempt.arrivalIndex);
-  private static final Comparator<Attempt> BY_DEADLINE =
-      Comparator.comparingLong(attempt -> attempt.startDeadlineNs);
+  private static final Comparator<Submission> BY_ARRIVAL =
+      Comparator.comparingLong(submission -> submission.arrivalIndex);
+  private static final Comparator<Submission> BY_DEADLINE =
+      Comparator.comparingLong(submission -> submission.startDeadlineNs);
 
-  private final TreeSet<Attempt> attempts = new TreeSet<>(BY_ARRIVAL);
-  private final TreeSet<Attempt> attemptsByDeadline =
+  private final TreeSet<Submission> submissions = new TreeSet<>(BY_ARRIVAL);
+  private final TreeSet<Submission> submissionsByDeadline =
       new TreeSet<>(BY_DEADLINE.thenComparing(BY_ARRIVAL));
   private final Resource resource;
   private final Priority priority;
@@ -49,22 +49,22 @@ final class StartQueue {
   boolean requestEntry(long nowNs) {
     boolean isOverloaded =
         nowNs < closedUntilNs
-            || attempts.size()
+            || submissions.size()
                 >= (priority == Priority.FLOODING_ACCOUNT ? FLOOD_CAPACITY : CAPACITY)
-            || (!attempts.isEmpty() && nowNs - lastEmptyNs > MAX_BACKLOG_NS);
+            || (!submissions.isEmpty() && nowNs - lastEmptyNs > MAX_BACKLOG_NS);
     if (isOverloaded) {
       closedUntilNs = nowNs + RECOVERY_NS;
     }
     return !isOverloaded;
   }
 
-  void addAttempt(Attempt attempt, long nowNs) {
-    if (attempts.isEmpty()) {
+  void addSubmission(Submission submission, long nowNs) {
+    if (submissions.isEmpty()) {
       lastEmptyNs = nowNs;
       updateShortage();
     }
-    attempts.add(attempt);
-    attemptsByDeadline.add(attempt);
+    submissions.add(submission);
+    submissionsByDeadline.add(submission);
   }
 
   Priority getPriority() {
@@ -76,27 +76,27 @@ final class StartQueue {
   }
 
   boolean isEmpty() {
-    return attempts.isEmpty();
+    return submissions.isEmpty();
   }
 
   boolean hasOutage() {
     return resource.findOutage() != null;
   }
 
-  Attempt takeNewestAttempt() {
-    return removeAttempt(attempts.last());
+  Submission takeNewestSubmission() {
+    return removeSubmission(submissions.last());
   }
 
-  @Nullable Attempt takeExpiredAttempt(long maxDeadlineNs) {
-    return isEmpty() || attemptsByDeadline.first().startDeadlineNs > maxDeadlineNs
+  @Nullable Submission takeExpiredSubmission(long maxDeadlineNs) {
+    return isEmpty() || submissionsByDeadline.first().startDeadlineNs > maxDeadlineNs
         ? null
-        : removeAttempt(attemptsByDeadline.first());
+        : removeSubmission(submissionsByDeadline.first());
   }
 
-  private Attempt removeAttempt(Attempt attempt) {
-    attempts.remove(attempt);
-    attemptsByDeadline.remove(attempt);
-    return attempt;
+  private Submission removeSubmission(Submission submission) {
+    submissions.remove(submission);
+    submissionsByDeadline.remove(submission);
+    return submission;
   }
 
   /** Returns the error for a group that may not wait here, or whose timeout passed here. */

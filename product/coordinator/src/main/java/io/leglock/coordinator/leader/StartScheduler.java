@@ -2,7 +2,6 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
-import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.session.VenueLinks;
 import io.leglock.coordinator.throttle.Priority;
 import io.leglock.protocol.group.Group;
@@ -24,26 +23,27 @@ final class StartScheduler {
   private static final int MAX_QUEUED_GROUPS = 65_536;
 
   private final LaneContext lane;
-  private final Attempts attempts;
   private final VenueLinks venueLinks;
   private final FloodDetector floodDetector;
-  private final BiConsumer<Attempt, @Nullable Refusal> waitEndHandler;
+  private final BiConsumer<Submission, @Nullable Refusal> waitEndHandler;
   private final ShardResource shard;
   private final Int2ObjectHashMap<VenueResource> venues = new Int2ObjectHashMap<>();
   private final Map<Resource, StartQueue> ordinaryQueues = new LinkedHashMap<>();
   private final Map<Resource, StartQueue> floodQueues = new LinkedHashMap<>();
   private long nextArrivalIndex;
+  private int queuedCount;
 
-  /** {@code waitEndHandler} gets each queued attempt with its refusal, or null if it may start. */
+  /**
+   * {@code waitEndHandler} gets each queued submission with its refusal, or null if it may start.
+   */
   StartScheduler(
       ShardContext context,
       CommandLog log,
       Attempts attempts,
       VenueLinks venueLinks,
       FloodDetector floodDetector,
-      BiConsumer<Attempt, @Nullable Refusal> waitEndHandler) {
+      BiConsumer<Submission, @Nullable Refusal> waitEndHandler) {
     this.lane = context.lane();
-    this.attempts = attempts;
     this.venueLinks = venueLinks;
     this.floodDetector = floodDetector;
     this.waitEndHandler = waitEndHandler;
@@ -75,29 +75,28 @@ final class StartScheduler {
 
   /** Returns null if a new group may wait in {@code queue}. */
   @Nullable Refusal requestEntry(StartQueue queue) {
-    return queue.requestEntry(lane.getNowNs()) && attempts.getWaitingCount() < MAX_QUEUED_GROUPS
+    return queue.requestEntry(lane.getNowNs()) && queuedCount < MAX_QUEUED_GROUPS
         ? null
         : queue.getRefusal();
   }
 
-  void enqueueAttempt(StartQueue queue, Attempt attempt) {
-    attempt.arrivalIndex = nextArrivalIndex++;
-    attempts.startWait(attempt);
-    queue.addAttempt(attempt, lane.getNowNs());
+  void enqueueSubmission(StartQueue queue, Submission submission) {
+    submission.arrivalIndex = nextArrivalIndex++;
+    queuedCount++;
+    queue.addSubmission(submission, lane.getNowNs());
   }
 
   /** Takes the tokens and the session budget of an attempt that starts. */
   void acquireCapacity(Attempt attempt) {
     shard.countStart();
-    for (VenueLink link : attempt.links) {
-      link.acquireGroupCapacity();
+    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
+      attempt.getLink(participant).acquireGroupCapacity();
     }
-    attempt.hasBudget = true;
   }
 
   void poll(long tickDelayNs) {
     shard.poll(tickDelayNs);
-    if (attempts.getWaitingCount() == 0) {
+    if (queuedCount == 0) {
       return;
     }
     for (StartQueue queue : listQueues()) {
@@ -111,9 +110,9 @@ final class StartScheduler {
   }
 
   private void endWaits(StartQueue queue, long maxDeadlineNs) {
-    Attempt attempt;
-    while ((attempt = queue.takeExpiredAttempt(maxDeadlineNs)) != null) {
-      endWait(attempt, queue.getRefusal());
+    Submission submission;
+    while ((submission = queue.takeExpiredSubmission(maxDeadlineNs)) != null) {
+      endWait(submission, queue.getRefusal());
     }
   }
 
@@ -122,19 +121,19 @@ final class StartScheduler {
     while (!queue.isEmpty()
         && hasRoom(queue.getResource(), queue.getPriority())
         && hasRoom(shard, queue.getPriority())) {
-      Attempt attempt = queue.takeNewestAttempt();
-      StartQueue nextQueue = findQueue(attempt.group, Priority.QUEUED_GROUP);
+      Submission submission = queue.takeNewestSubmission();
+      StartQueue nextQueue = findQueue(submission.group, Priority.QUEUED_GROUP);
       if (nextQueue == null) {
-        endWait(attempt, null);
+        endWait(submission, null);
       } else {
-        nextQueue.addAttempt(attempt, lane.getNowNs());
+        nextQueue.addSubmission(submission, lane.getNowNs());
       }
     }
   }
 
-  private void endWait(Attempt attempt, @Nullable Refusal refusal) {
-    attempts.endWait(attempt);
-    waitEndHandler.accept(attempt, refusal);
+  private void endWait(Submission submission, @Nullable Refusal refusal) {
+    queuedCount--;
+    waitEndHandler.accept(submission, refusal);
   }
 
   /** Returns a copy in priority order, because draining one queue can create another. */

@@ -2,6 +2,7 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.leader.Attempt.Flag;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -58,13 +59,13 @@ final class StatusReader {
     } else if (context.archive().isDropped(id.epochDay())) {
       requester.sendError(ErrorCode.TRADE_DATE_DROPPED, TradeDateAdmission.describeDrop(id));
     } else if (attempt != null
-        && attempt.hasBegun()
+        && attempt.hasFlag(Flag.BEGUN)
         && rollbackDetector.precedesColdStart(attempt)) {
       requester.sendError(
           ErrorCode.UNKNOWN,
           "the group was open when the shard's replicas restarted, and its venues have not answered yet");
-    } else if (attempt != null && attempt.hasBegun()) {
-      requester.sendStatus(attempt.group, null);
+    } else if (attempt != null && attempt.hasFlag(Flag.BEGUN)) {
+      requester.sendStatus(attempt.getGroup(), null);
     } else if (!rollbackDetector.canReportNotFound()) {
       requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
     } else {

@@ -2,9 +2,12 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.leader.Attempt.Flag;
+import io.leglock.coordinator.leader.Attempt.Mark;
 import io.leglock.coordinator.leader.Attempt.Proposal;
+import io.leglock.coordinator.leader.Attempt.Time;
 import io.leglock.coordinator.state.Command;
-import io.leglock.protocol.codec.Encoded;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
@@ -14,6 +17,7 @@ import io.leglock.protocol.group.Units;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Vote;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -30,6 +34,7 @@ final class Voting {
 
   private final TimeoutQueue leases;
   private final ReserveSender reserves;
+  private final Encoder outcomeBytes = new Encoder();
 
   Voting(ShardContext context, CommandLog log, Attempts attempts) {
     this.shard = context.shard();
@@ -42,46 +47,49 @@ final class Voting {
 
   /** Starts the vote on a group whose BEGIN this leader proposed and has now applied. */
   void startVote(Attempt attempt) {
-    boolean isLate = lane.getNowNs() > attempt.startDeadlineNs;
-    if (isLate || attempt.isRefused) {
+    boolean isLate = lane.getNowNs() > attempt.getTimeNs(Time.START_DEADLINE);
+    if (isLate || attempt.hasFlag(Flag.REFUSED)) {
       abortIfUndecided(
           attempt, AbortReason.of(isLate ? AbortCode.START_TIMEOUT : AbortCode.NOT_ADMITTED));
       return;
     }
     // No lock is older than the first RESERVE, so a lease that starts here ends before every TTL.
-    attempt.leaseDeadlineNs = leases.startTimer(attempt.getSequence(), lane.getNowNs());
+    attempt.setTimeNs(
+        Time.LEASE_DEADLINE, leases.startTimer(attempt.getSequence(), lane.getNowNs()));
     reserves.sendReserves(attempt);
   }
 
   void onVote(Attempt attempt, int participant, Vote vote) {
-    if (attempt.proposal != Proposal.BEGIN
-        || Attempt.hasParticipant(attempt.yesVoteMask, participant)) {
+    if (attempt.getProposal() != Proposal.BEGIN || attempt.hasMark(Mark.VOTED_YES, participant)) {
       return;
     }
-    attempt.links[participant].onReserveAnswered(reserves.getSentNs(attempt, participant));
+    attempt.getLink(participant).onReserveAnswered(reserves.getSentNs(attempt, participant));
     AbortReason refusal = vote.refusal();
     if (refusal != null && ReserveSender.takeRepeatRefusal(attempt, participant, refusal)) {
       return;
     }
     if (refusal != null) {
       abortIfUndecided(attempt, refusal);
-    } else if (lane.getNowNs() >= attempt.leaseDeadlineNs) {
+    } else if (lane.getNowNs() >= attempt.getTimeNs(Time.LEASE_DEADLINE)) {
       abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.LEASE_EXPIRED, participant));
     } else {
-      attempt.yesVoteMask |= 1 << participant;
-      attempt.addFills(vote.fills());
-      if (attempt.yesVoteMask == attempt.getFullMask()) {
+      attempt.setMark(Mark.VOTED_YES, participant, true);
+      outcomeBytes.clear();
+      vote.fills().forEach(outcomeBytes::write);
+      attempt.addFills(outcomeBytes.toEncoded());
+      if (attempt.hasMarkForAll(Mark.VOTED_YES)) {
         decideCommit(attempt);
-      } else if (attempt.yesVoteMask == attempt.reservedMask) {
+      } else if (attempt.getMask(Mark.VOTED_YES) == attempt.getMask(Mark.RESERVE_SENT)) {
         reserves.sendDeferredReserve(attempt);
       }
     }
   }
 
   private void decideCommit(Attempt attempt) {
-    Group group = attempt.group;
-    for (int index = 0; index < attempt.fills.size(); index++) {
-      Fill fill = attempt.fills.get(index);
+    Group group = attempt.getGroup();
+    List<Fill> fills = attempt.listFills();
+    for (int index = 0; index < fills.size(); index++) {
+      Fill fill = fills.get(index);
       if (fill.legIndex() >= group.legs().size()) {
         abortIfUndecided(attempt, AbortReason.of(AbortCode.VENUE_REFUSED));
         return;
@@ -90,19 +98,20 @@ final class Voting {
       // outcome.
       Units units = lane.getPolicy().markets().getUnits(group.legs().get(fill.legIndex()));
       if (!Objects.equals(units, fill.units())) {
-        attempt.fills.set(index, fill.withUnits(units));
+        fills.set(index, fill.withUnits(units));
       }
     }
-    AbortCode exceededLimit = PreTradeLimits.checkFills(group, attempt.fills, lane.getPolicy());
+    AbortCode exceededLimit = PreTradeLimits.checkFills(group, fills, lane.getPolicy());
     if (exceededLimit != null) {
       abortIfUndecided(attempt, AbortReason.of(exceededLimit));
       return;
     }
-    attempt.proposal = Proposal.COMMIT;
-    attempt.fills.sort(BY_LEG);
+    attempt.setProposal(Proposal.COMMIT);
+    fills.sort(BY_LEG);
     log.append(
         new Command.DecideCommit(
-            attempt.getSequence(), Encoded.of(Outcome.ofCommit(attempt.fills))));
+            attempt.getSequence(),
+            outcomeBytes.clear().write(Outcome.ofCommit(fills)).toEncoded()));
   }
 
   /**
@@ -110,17 +119,17 @@ final class Voting {
    * that sent the RESERVEs may propose COMMIT, and this one has not and now never will.
    */
   void abortIfUndecided(Attempt attempt, AbortReason reason) {
-    if (attempt.proposal != Proposal.BEGIN) {
+    if (attempt.getProposal() != Proposal.BEGIN) {
       return;
     }
-    attempt.proposal = Proposal.CLOSE;
+    attempt.setProposal(Proposal.CLOSE);
     reserves.recordAbort(attempt, reason);
     log.append(new Command.DecideAbort(attempt.getSequence(), reason));
-    for (int participant = 0; participant < attempt.links.length; participant++) {
-      if (Attempt.hasParticipant(attempt.reservedMask, participant)) {
-        attempt.links[participant].sendBudgeted(new Release(shard, attempt.getSequence()));
-      } else if (attempt.hasBudget) {
-        attempt.links[participant].cancelGroupBudget();
+    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
+      if (attempt.hasMark(Mark.RESERVE_SENT, participant)) {
+        attempt.getLink(participant).sendBudgeted(new Release(shard, attempt.getSequence()));
+      } else if (!attempt.hasFlag(Flag.REFUSED)) {
+        attempt.getLink(participant).cancelGroupBudget();
       }
     }
   }
@@ -132,8 +141,8 @@ final class Voting {
 
   private void onLeaseEnd(long sequence) {
     Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt != null && attempt.proposal == Proposal.BEGIN) {
-      int firstMissingVoter = Integer.numberOfTrailingZeros(~attempt.yesVoteMask);
+    if (attempt != null && attempt.getProposal() == Proposal.BEGIN) {
+      int firstMissingVoter = Integer.numberOfTrailingZeros(~attempt.getMask(Mark.VOTED_YES));
       abortIfUndecided(
           attempt, attempt.createAbortReason(AbortCode.LEASE_EXPIRED, firstMissingVoter));
     }

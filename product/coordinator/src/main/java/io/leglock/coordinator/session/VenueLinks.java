@@ -63,15 +63,6 @@ public final class VenueLinks {
     }
   }
 
-  /** Returns the link to each of {@code venues}, in the same order. */
-  public VenueLink[] getLinks(List<Integer> venues) {
-    VenueLink[] selected = new VenueLink[venues.size()];
-    for (int index = 0; index < selected.length; index++) {
-      selected[index] = getLink(venues.get(index));
-    }
-    return selected;
-  }
-
   /**
    * Sends what is due, and returns the time of the next heartbeat.
    *

@@ -34,12 +34,13 @@ public sealed interface Command extends Encodable {
     return -1;
   }
 
+  /** The command may wrap the bytes of {@code in}, which must not change. */
   static Command decode(Decoder in) {
     int code = in.readInt();
     return switch (code) {
-      case Begin.VERSION_1_CODE -> new Begin(Encoded.decode(in), OpenGroup.UNKNOWN_SUBMITTER);
-      case Begin.CODE -> new Begin(Encoded.decode(in), Encoded.decode(in));
-      case DecideCommit.CODE -> new DecideCommit(in.readLong(), Encoded.decode(in));
+      case Begin.VERSION_1_CODE -> new Begin(Encoded.wrapNext(in), OpenGroup.UNKNOWN_SUBMITTER);
+      case Begin.CODE -> new Begin(Encoded.wrapNext(in), Encoded.wrapNext(in));
+      case DecideCommit.CODE -> new DecideCommit(in.readLong(), Encoded.wrapNext(in));
       case DecideAbort.CODE -> new DecideAbort(in.readLong(), AbortReason.decode(in));
       case RecordOutcome.CODE ->
           new RecordOutcome(in.readLong(), in.readNullable(AbortReason::decode));

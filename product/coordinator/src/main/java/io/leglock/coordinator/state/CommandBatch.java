@@ -14,7 +14,13 @@ public record CommandBatch(int term, long unixTimeMs, List<Command> commands) im
 
   @Override
   public void encode(Encoder out) {
-    out.write(FORMAT).writeInt(term).writeLong(unixTimeMs).writeList(commands);
+    writeHeader(out, term, unixTimeMs, commands.size());
+    commands.forEach(out::write);
+  }
+
+  /** Writes what precedes the commands. */
+  public static Encoder writeHeader(Encoder out, int term, long unixTimeMs, int commandCount) {
+    return out.write(FORMAT).writeInt(term).writeLong(unixTimeMs).writeInt(commandCount);
   }
 
   public static CommandBatch decode(Decoder in) {

@@ -10,11 +10,13 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.paxos.Acceptor;
+import io.leglock.protocol.table.RowRing;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
- * The replicated state of a group that some venue may still ask about.
+ * The replicated state of a group that some venue may still ask about. An instance is an accessor
+ * of one row, and is valid until the group closes.
  *
  * <pre>
  * BEGUN          -> COMMIT_DECIDED | closed as aborted
@@ -34,72 +36,146 @@ public final class OpenGroup implements Encodable {
 
   private static final Phase[] PHASES = Phase.values();
 
-  private final long sequence;
-  final Encoded<Group> group;
-  final Encoded<Submitter> submitter;
-  final int beginTerm;
-  Phase phase = Phase.BEGUN;
-  Acceptor acceptor = Acceptor.INITIAL;
+  private static final int DECIDED_AT_MS = 0;
+  private static final int BEGIN_TERM = 8;
+  private static final int PHASE = 12;
+  private static final int FIELD_BYTES = 16;
 
-  /** The outcome if the COMMIT decision stands, and null before that decision. */
-  @Nullable Encoded<Outcome> commitOutcome;
+  private static final int SUBMITTER = 0;
+  private static final int GROUP = 1;
+  private static final int COMMIT_OUTCOME = 2;
 
-  /** The time of the COMMIT decision, so that a lost OUTCOME is logged again unchanged. */
-  long decidedAtMs = CommandBatch.NO_TIME;
+  /** The attachment is the acceptor, once a ballot has changed it. */
+  private final RowRing<Acceptor> rows;
 
-  OpenGroup(long sequence, Encoded<Group> group, Encoded<Submitter> submitter, int beginTerm) {
-    this.sequence = sequence;
-    this.group = group;
-    this.submitter = submitter;
-    this.beginTerm = beginTerm;
+  private final int row;
+
+  OpenGroup(RowRing<Acceptor> rows, int row) {
+    this.rows = rows;
+    this.row = row;
+  }
+
+  /** A row takes 192 bytes, which suffice for six legs with a UUID and eight fills. */
+  static RowRing<Acceptor> createRing(int ringSize) {
+    return new RowRing<>(ringSize, FIELD_BYTES, 24, 80, 52);
+  }
+
+  static OpenGroup addRow(
+      RowRing<Acceptor> rows,
+      long sequence,
+      Encoded<Group> group,
+      Encoded<Submitter> submitter,
+      int beginTerm) {
+    int row = rows.addRow(sequence);
+    rows.setEncoded(row, GROUP, group);
+    rows.setEncoded(row, SUBMITTER, submitter);
+    rows.setInt(row, BEGIN_TERM, beginTerm);
+    rows.setLong(row, DECIDED_AT_MS, CommandBatch.NO_TIME);
+    return new OpenGroup(rows, row);
+  }
+
+  void removeRow() {
+    rows.removeRow(row);
   }
 
   public long getSequence() {
-    return sequence;
+    return rows.getSequence(row);
   }
 
   /** Decodes only the ID, with which a group starts. */
   public GroupId getId() {
-    return GroupId.decode(group.createDecoder());
+    return getEncodedGroup().toValue(GroupId::decode);
+  }
+
+  public Encoded<Group> getEncodedGroup() {
+    return rows.getEncoded(row, GROUP);
   }
 
   public Group getGroup() {
-    return group.toValue(Group::decode);
+    return getEncodedGroup().toValue(Group::decode);
+  }
+
+  Encoded<Submitter> getEncodedSubmitter() {
+    return rows.getEncoded(row, SUBMITTER);
   }
 
   public Submitter getSubmitter() {
-    return submitter.toValue(Submitter::decode);
+    return getEncodedSubmitter().toValue(Submitter::decode);
+  }
+
+  int getBeginTerm() {
+    return rows.getInt(row, BEGIN_TERM);
   }
 
   public Phase getPhase() {
-    return phase;
+    return PHASES[rows.getByte(row, PHASE)];
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  void setPhase(Phase phase) {
+    rows.setByte(row, PHASE, phase.ordinal());
   }
 
   public Acceptor getAcceptor() {
-    return acceptor;
+    return Objects.requireNonNullElse(
+        rows.getAttachment(row),
+        getPhase() == Phase.BEGUN ? Acceptor.INITIAL : Acceptor.COMMIT_DECIDED);
+  }
+
+  void setAcceptor(Acceptor acceptor) {
+    rows.setAttachment(row, acceptor);
+  }
+
+  /** Returns the outcome if the COMMIT decision stands. Before that decision it is empty. */
+  Encoded<Outcome> getCommitOutcome() {
+    return rows.getEncoded(row, COMMIT_OUTCOME);
+  }
+
+  void setCommitOutcome(Encoded<Outcome> outcome) {
+    rows.setEncoded(row, COMMIT_OUTCOME, outcome);
   }
 
   public List<Fill> getFills() {
-    return commitOutcome == null ? List.of() : commitOutcome.toValue(Outcome::decode).fills();
+    return getPhase() == Phase.BEGUN
+        ? List.of()
+        : getCommitOutcome().toValue(Outcome::decode).fills();
+  }
+
+  /** Returns the time of the COMMIT decision, so that a lost OUTCOME is logged again unchanged. */
+  long getDecidedAtMs() {
+    return rows.getLong(row, DECIDED_AT_MS);
+  }
+
+  void setDecidedAtMs(long decidedAtMs) {
+    rows.setLong(row, DECIDED_AT_MS, decidedAtMs);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(sequence).write(group).write(submitter).writeInt(beginTerm);
-    out.writeEnum(phase).write(acceptor).writeNullable(commitOutcome).writeLong(decidedAtMs);
+    out.writeLong(getSequence()).write(getEncodedGroup()).write(getEncodedSubmitter());
+    out.writeInt(getBeginTerm()).writeEnum(getPhase()).write(getAcceptor());
+    out.writeNullable(getPhase() == Phase.BEGUN ? null : getCommitOutcome())
+        .writeLong(getDecidedAtMs());
   }
 
-  static OpenGroup decode(Decoder in, int snapshotVersion) {
+  /** Adds the next group of a snapshot to {@code rows}. */
+  static OpenGroup restoreRow(RowRing<Acceptor> rows, Decoder in, int snapshotVersion) {
     OpenGroup open =
-        new OpenGroup(
+        addRow(
+            rows,
             in.readLong(),
-            Encoded.decode(in),
-            snapshotVersion >= 3 ? Encoded.decode(in) : UNKNOWN_SUBMITTER,
+            Encoded.wrapNext(in),
+            snapshotVersion >= 3 ? Encoded.wrapNext(in) : UNKNOWN_SUBMITTER,
             in.readInt());
-    open.phase = in.readEnum(PHASES);
-    open.acceptor = Acceptor.decode(in);
-    open.commitOutcome = in.readNullable(Encoded::decode);
-    open.decidedAtMs = snapshotVersion >= 3 ? in.readLong() : CommandBatch.NO_TIME;
+    open.setPhase(in.readEnum(PHASES));
+    Acceptor acceptor = Acceptor.decode(in);
+    if (!acceptor.equals(open.getAcceptor())) {
+      open.setAcceptor(acceptor);
+    }
+    if (in.readBoolean()) {
+      open.setCommitOutcome(Encoded.wrapNext(in));
+    }
+    open.setDecidedAtMs(snapshotVersion >= 3 ? in.readLong() : CommandBatch.NO_TIME);
     return open;
   }
 }

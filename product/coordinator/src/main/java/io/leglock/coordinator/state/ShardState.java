@@ -12,7 +12,7 @@ import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
-import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.GroupView;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Submitter;
@@ -22,10 +22,10 @@ import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
+import io.leglock.protocol.table.RowRing;
 import io.leglock.storage.archive.ArchivedGroup;
 import io.leglock.storage.archive.ShardArchive;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -46,8 +46,9 @@ public final class ShardState {
 
   private final ShardArchive archive;
   private final Metrics metrics;
-  private final GroupPrefetcher prefetcher = new GroupPrefetcher();
-  private SequenceMap<OpenGroup> openGroups = new SequenceMap<>();
+  private final RowRing<Acceptor> openGroups;
+  private final GroupView groupView = new GroupView();
+  private final Encoder archivedOutcome = new Encoder();
   private final SortedMap<Integer, Halt> haltByAccount = new TreeMap<>();
   private long lastHaltId;
   private HaltHistory haltHistory = new HaltHistory();
@@ -71,7 +72,11 @@ public final class ShardState {
   Consumer<Command> recoveryListener = applied -> {};
   private GroupListener listener = GroupListener.NONE;
 
-  public ShardState(ShardArchive archive, Metrics metrics) {
+  @SuppressWarnings("unused") // Keeps the JIT compiler from removing the prefetching loads.
+  private int loadedSum;
+
+  public ShardState(ShardArchive archive, int ringSize, Metrics metrics) {
+    this.openGroups = OpenGroup.createRing(ringSize);
     this.archive = archive;
     this.metrics = metrics;
   }
@@ -86,7 +91,7 @@ public final class ShardState {
 
   public void applyBatch(CommandBatch batch) {
     batchTimeMs = batch.unixTimeMs();
-    listener.prefetchGroups(prefetcher.prefetchGroups(batch.commands(), openGroups));
+    prefetchRows(batch.commands());
     for (Command command : batch.commands()) {
       if (stop == null || command.appliesWhileStopped()) {
         command.applyTo(this, batch.term());
@@ -94,11 +99,21 @@ public final class ShardState {
     }
   }
 
+  /** A loop that only loads lets the cache misses overlap. */
+  private void prefetchRows(List<Command> commands) {
+    int sum = 0;
+    for (Command command : commands) {
+      long sequence = command.sequence();
+      if (sequence >= 0) {
+        sum += openGroups.prefetchRow(sequence) + listener.prefetchGroup(sequence);
+      }
+    }
+    loadedSum = sum;
+  }
+
   void beginGroup(Encoded<Group> group, Encoded<Submitter> submitter, int term) {
     maxPendingCount = Math.max(maxPendingCount, gaps.countGroupsBelow(nextSequence) - outcomeCount);
-    OpenGroup open = new OpenGroup(nextSequence++, group, submitter, term);
-    openGroups.put(open.getSequence(), open);
-    listener.onBegun(open);
+    listener.onBegun(OpenGroup.addRow(openGroups, nextSequence++, group, submitter, term));
   }
 
   void skipSequences(long count) {
@@ -113,14 +128,13 @@ public final class ShardState {
       return;
     }
     // Only the leader that sent the RESERVEs knows that it has sent no early RELEASE.
-    if (term != open.beginTerm) {
+    if (term != open.getBeginTerm()) {
       abortGroup(open, AbortReason.of(AbortCode.LEADER_CHANGED));
       return;
     }
-    open.phase = Phase.COMMIT_DECIDED;
-    open.acceptor = Acceptor.COMMIT_DECIDED;
-    open.commitOutcome = outcome;
-    open.decidedAtMs = batchTimeMs;
+    open.setPhase(Phase.COMMIT_DECIDED);
+    open.setCommitOutcome(outcome);
+    open.setDecidedAtMs(batchTimeMs);
     listener.onCommitDecided(open);
   }
 
@@ -141,19 +155,19 @@ public final class ShardState {
       abortGroup(open, abortReason);
       return;
     }
-    open.phase = Phase.COMMITTED;
-    Group group = open.getGroup();
-    archiveOutcome(open, group.id(), Objects.requireNonNull(open.commitOutcome));
-    extendReplays(group);
+    open.setPhase(Phase.COMMITTED);
+    groupView.wrap(open.getEncodedGroup().createDecoder());
+    archiveOutcome(open, groupView.getId(), null, open.getCommitOutcome());
+    for (int legIndex = 0; legIndex < groupView.getLegCount(); legIndex++) {
+      extendReplay(groupView.getVenue(legIndex));
+    }
   }
 
-  private void extendReplays(Group group) {
-    for (Leg leg : group.legs()) {
-      if (leg.venue() >= replayEndByVenue.length) {
-        replayEndByVenue = Arrays.copyOf(replayEndByVenue, leg.venue() + 1);
-      }
-      replayEndByVenue[leg.venue()] = outcomeCount;
+  private void extendReplay(int venue) {
+    if (venue >= replayEndByVenue.length) {
+      replayEndByVenue = Arrays.copyOf(replayEndByVenue, venue + 1);
     }
+    replayEndByVenue[venue] = outcomeCount;
   }
 
   /**
@@ -162,21 +176,17 @@ public final class ShardState {
    */
   void restoreOutcome(FinalGroup lost) {
     long sequence = lost.sequence();
-    OpenGroup open = openGroups.get(sequence);
-    if (open != null && open.getId().equals(lost.group().id())) {
-      openGroups.remove(sequence);
-    } else {
-      open = null;
+    Group group = lost.group();
+    OpenGroup open = findOpenGroup(sequence);
+    if (open != null && open.getId().equals(group.id())) {
+      group = open.getGroup().legs().equals(group.legs()) ? open.getGroup() : group;
+      open.removeRow();
     }
     if (sequence >= nextSequence) {
       gaps.addGap(nextSequence, sequence - nextSequence);
       nextSequence = sequence + 1;
     }
     maxPendingCount = Math.max(maxPendingCount, gaps.countGroupsBelow(sequence) - outcomeCount);
-    Group group =
-        open != null && open.getGroup().legs().equals(lost.group().legs())
-            ? open.getGroup()
-            : lost.group();
     Provenance provenance = getProvenance(lost);
     FinalGroup restored =
         new FinalGroup(sequence, group, lost.outcome().withProvenance(provenance));
@@ -190,14 +200,17 @@ public final class ShardState {
                 outcomeCount - sequence,
                 maxDecidedAtMs - provenance.decidedAtMs()));
     outcomeCount++;
-    extendReplays(group);
+    group.listVenues().forEach(this::extendReplay);
   }
 
   /** Also closes the group, whose open copy would have the incomplete legs. */
   void completeGroup(FinalGroup group) {
     completedGroups.putGroup(group);
-    openGroups.remove(group.sequence());
-    extendReplays(group.group());
+    OpenGroup open = findOpenGroup(group.sequence());
+    if (open != null) {
+      open.removeRow();
+    }
+    group.group().listVenues().forEach(this::extendReplay);
   }
 
   public CompletedGroups getCompletedGroups() {
@@ -216,16 +229,13 @@ public final class ShardState {
 
   /** Makes the next leader send the fills. A closed group's lock would be released. */
   void reopenCommittedGroup(FinalGroup committed) {
-    if (openGroups.get(committed.sequence()) == null) {
+    if (findOpenGroup(committed.sequence()) == null) {
+      Encoded<Submitter> submitter = Encoded.of(getProvenance(committed).submitter());
       OpenGroup open =
-          new OpenGroup(
-              committed.sequence(),
-              Encoded.of(committed.group()),
-              Encoded.of(getProvenance(committed).submitter()),
-              0);
-      open.phase = Phase.COMMITTED;
-      open.commitOutcome = Encoded.of(Outcome.ofCommit(committed.outcome().fills()));
-      openGroups.put(open.getSequence(), open);
+          OpenGroup.addRow(
+              openGroups, committed.sequence(), Encoded.of(committed.group()), submitter, 0);
+      open.setPhase(Phase.COMMITTED);
+      open.setCommitOutcome(Encoded.of(Outcome.ofCommit(committed.outcome().fills())));
     }
   }
 
@@ -258,7 +268,7 @@ public final class ShardState {
   void joinBallot(long sequence, Ballot ballot, @Nullable Verdict value) {
     OpenGroup open = findInPhase(sequence, Phase.COMMIT_DECIDED);
     if (open != null) {
-      open.acceptor = open.acceptor.joinBallot(ballot, value);
+      open.setAcceptor(open.getAcceptor().joinBallot(ballot, value));
     }
   }
 
@@ -274,8 +284,7 @@ public final class ShardState {
 
   void changeTradeDate(TradeDateChange change) {
     boolean hasOpenGroup =
-        openGroups.listValues().stream()
-            .anyMatch(open -> open.getId().epochDay() == change.epochDay());
+        listOpenGroups().stream().anyMatch(open -> open.getId().epochDay() == change.epochDay());
     if (tradeDates.tryApplyChange(change, hasOpenGroup)) {
       dropPartitions();
     }
@@ -295,7 +304,7 @@ public final class ShardState {
   }
 
   public List<TradeDateStatus> listTradeDates() {
-    return tradeDates.listStatuses(openGroups.listValues());
+    return tradeDates.listStatuses(listOpenGroups());
   }
 
   /** Returns how many outcomes are applied, which is the position of the next one. */
@@ -330,60 +339,69 @@ public final class ShardState {
     return stop;
   }
 
+  public @Nullable OpenGroup findOpenGroup(long sequence) {
+    int row = openGroups.findRow(sequence);
+    return row == RowRing.NO_ROW ? null : new OpenGroup(openGroups, row);
+  }
+
   private @Nullable OpenGroup findInPhase(long sequence, Phase phase) {
-    OpenGroup open = openGroups.get(sequence);
-    return open != null && open.phase == phase ? open : null;
+    OpenGroup open = findOpenGroup(sequence);
+    return open != null && open.getPhase() == phase ? open : null;
   }
 
   private void abortGroup(OpenGroup open, AbortReason reason) {
-    archiveOutcome(open, open.getGroup().id(), Encoded.of(Outcome.ofAbort(reason)));
+    archiveOutcome(open, open.getId(), reason, Encoded.of(Outcome.ofAbort(reason)));
     closeGroup(open);
   }
 
-  private void archiveOutcome(OpenGroup open, GroupId id, Encoded<Outcome> outcome) {
-    if (open.phase != Phase.COMMITTED || open.decidedAtMs == CommandBatch.NO_TIME) {
-      open.decidedAtMs = batchTimeMs;
+  /**
+   * An entry of release 0.1.0 gives the bytes that it gave then, which other replicas may have
+   * stored.
+   */
+  private void archiveOutcome(
+      OpenGroup open, GroupId id, @Nullable AbortReason abortReason, Encoded<Outcome> outcome) {
+    if (abortReason != null || open.getDecidedAtMs() == CommandBatch.NO_TIME) {
+      open.setDecidedAtMs(batchTimeMs);
     }
-    maxDecidedAtMs = Math.max(maxDecidedAtMs, open.decidedAtMs);
+    maxDecidedAtMs = Math.max(maxDecidedAtMs, open.getDecidedAtMs());
+    archivedOutcome.clear();
+    if (batchTimeMs != CommandBatch.NO_TIME) {
+      Provenance.writeParts(archivedOutcome, open.getDecidedAtMs(), open.getEncodedSubmitter());
+    }
+    Encoded<Outcome> archived = outcome.copyTo(archivedOutcome).toEncoded();
     long recordIndex = tradeDates.addOutcome(id.epochDay(), outcomeCount);
     if (venueBounds.precedesColdStart(open.getSequence())) {
       hasDivergedArchive |= archive.contradictsIndex(id, recordIndex);
     }
-    archive.appendIfAbsent(id, recordIndex, out -> writeRecord(out, open, outcome));
+    archive.appendIfAbsent(id, recordIndex, out -> writeRecord(out, open, archived));
     outcomeCount++;
-    listener.onOutcome(open, outcome, open.decidedAtMs);
+    listener.onOutcome(open, abortReason, archived);
   }
 
-  /**
-   * Writes an {@link ArchivedGroup} without decoding its parts. An entry of release 0.1.0 gives the
-   * bytes that it gave then, which other replicas may have stored.
-   */
+  /** Writes an {@link ArchivedGroup} without decoding its parts. */
   private void writeRecord(Encoder out, OpenGroup open, Encoded<Outcome> outcome) {
-    open.group.copyTo(out.writeLong(open.getSequence()));
-    if (batchTimeMs == CommandBatch.NO_TIME) {
-      outcome.copyTo(out);
-      return;
+    outcome.copyTo(open.getEncodedGroup().copyTo(out.writeLong(open.getSequence())));
+    if (batchTimeMs != CommandBatch.NO_TIME) {
+      ArchivedGroup.writeKeys(
+          out, outcomeCount - open.getSequence(), maxDecidedAtMs - open.getDecidedAtMs());
     }
-    outcome.copyTo(Provenance.writeParts(out, open.decidedAtMs, open.submitter));
-    ArchivedGroup.writeKeys(
-        out, outcomeCount - open.getSequence(), maxDecidedAtMs - open.decidedAtMs);
   }
 
   private void closeGroup(OpenGroup open) {
-    openGroups.remove(open.getSequence());
     listener.onClosed(open);
+    open.removeRow();
   }
 
   /** Returns whether the group was aborted, or committed and acknowledged by every venue. */
   public boolean isClosed(long sequence) {
-    return sequence < nextSequence && openGroups.get(sequence) == null;
+    return sequence < nextSequence && findOpenGroup(sequence) == null;
   }
 
   /** Returns the open groups in sequence order. */
   public List<OpenGroup> listOpenGroups() {
-    List<OpenGroup> groups = openGroups.listValues();
-    groups.sort(Comparator.comparingLong(OpenGroup::getSequence));
-    return groups;
+    return Arrays.stream(openGroups.listSequences())
+        .mapToObj(sequence -> new OpenGroup(openGroups, openGroups.findRow(sequence)))
+        .toList();
   }
 
   /**
@@ -475,9 +493,8 @@ public final class ShardState {
     maxDecidedAtMs = version >= 3 ? in.readLong() : 0;
     nextSequence = in.readLong();
     maxPendingCount = in.readLong();
-    openGroups = new SequenceMap<>();
-    in.readList(group -> OpenGroup.decode(group, version))
-        .forEach(open -> openGroups.put(open.getSequence(), open));
+    listOpenGroups().forEach(OpenGroup::removeRow);
+    in.readList(group -> OpenGroup.restoreRow(openGroups, group, version));
     haltByAccount.clear();
     lastHaltNs = null;
     in.readList(halt -> version >= 3 ? Halt.decode(halt) : new Halt(halt.readOptionalIndex(), 0))

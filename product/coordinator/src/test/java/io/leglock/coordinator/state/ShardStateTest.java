@@ -32,7 +32,7 @@ class ShardStateTest {
       Encoded.of(Outcome.ofCommit(List.of(new Fill(0, 1, 1), new Fill(1, 1, 1))));
 
   private final ShardArchive archive = ArchiveStore.createInMemory().openArchive(0);
-  private final ShardState state = new ShardState(archive, new Metrics());
+  private final ShardState state = new ShardState(archive, 4, new Metrics());
 
   @Test
   void appliesACommitFromAnotherTermAsAbort() {
@@ -68,7 +68,7 @@ class ShardStateTest {
     Command outcome = new Command.RecordOutcome(0, null);
     applyCommands(1, outcome);
 
-    ShardState restored = new ShardState(archive, new Metrics());
+    ShardState restored = new ShardState(archive, 4, new Metrics());
     restored.restoreSnapshot(snapshot);
     restored.applyBatch(new CommandBatch(1, TIME_MS, List.of(outcome)));
     assertThat(archive.getSize()).isOne();
@@ -87,7 +87,7 @@ class ShardStateTest {
         createBegin("a", 0, 1),
         new Command.DecideAbort(0, AbortReason.of(AbortCode.START_TIMEOUT)));
     ShardState restored =
-        new ShardState(ArchiveStore.createInMemory().openArchive(0), new Metrics());
+        new ShardState(ArchiveStore.createInMemory().openArchive(0), 4, new Metrics());
     assertThatThrownBy(() -> restored.restoreSnapshot(state.encodeSnapshot()))
         .hasMessageContaining("covers 1 outcomes, but the archive has 0");
   }

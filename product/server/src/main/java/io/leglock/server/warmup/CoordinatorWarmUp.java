@@ -51,7 +51,7 @@ public final class CoordinatorWarmUp {
 
   /** The log limits are low enough to cause checkpoints and a snapshot transfer. */
   private static final ShardSettings SETTINGS =
-      new ShardSettings(50, new ConsensusSettings(16 << 10, 16, 1 << 20));
+      new ShardSettings(50, 256, new ConsensusSettings(16 << 10, 16, 1 << 20));
 
   private static final String TOKEN = "warm-up";
   private static final Catalog CATALOG = new Catalog(6, 1_000, 1_000);

@@ -44,6 +44,9 @@ public final class CoordinatorProcess extends NodeProcess {
               new Grant("simulation", List.of(AccountRange.ALL), true)),
           List.of());
 
+  /** So few rows that every run wraps the rings and uses overflow rows. */
+  private static final int RING_SIZE = 8;
+
   private final List<CoordinatorLane> lanes = new ArrayList<>();
   private final Map<Integer, ShardArchive> archives = new TreeMap<>();
 
@@ -141,7 +144,7 @@ public final class CoordinatorProcess extends NodeProcess {
             address,
             cluster.getTopology(),
             POLICY,
-            new ShardSettings(shape.lockTtlMs(), shape.consensus()),
+            new ShardSettings(shape.lockTtlMs(), RING_SIZE, shape.consensus()),
             cluster.getNetwork().createLink(address),
             log,
             shard -> archives.computeIfAbsent(shard, unused -> openArchive(shard, store)),

@@ -1,6 +1,7 @@
 package io.leglock.protocol.message.client;
 
 import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.MessageType;
@@ -16,6 +17,11 @@ public record SubmitReply(long requestId, Outcome outcome) implements ClientRepl
   @Override
   public void encode(Encoder out) {
     out.writeLong(requestId).write(outcome);
+  }
+
+  /** Writes what {@link #encode} would, given an encoded {@code outcome}. */
+  public static void writeFields(Encoder out, long requestId, Encoded<Outcome> outcome) {
+    outcome.copyTo(out.writeLong(requestId));
   }
 
   public static SubmitReply decode(Decoder in) {
