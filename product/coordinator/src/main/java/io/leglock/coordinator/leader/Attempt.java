@@ -170,6 +170,11 @@ final class Attempt {
     setBit(FLAGS, flag.ordinal(), value);
   }
 
+  /** Returns whether this leader set aside session budget at the group's venues. */
+  boolean hasBudget() {
+    return !hasFlag(Flag.REFUSED) && !hasFlag(Flag.INHERITED);
+  }
+
   long getTimeNs(Time time) {
     return rows.getLong(row, TIMES + time.ordinal() * Long.BYTES);
   }

@@ -53,8 +53,10 @@ final class Attempts {
   }
 
   Attempt addInheritedGroup(OpenGroup open) {
-    addAttempt(open.getSequence(), open.getGroup(), open.getEncodedGroup())
-        .setFlag(Flag.INHERITED, true);
+    Attempt attempt = addAttempt(open.getSequence(), open.getGroup(), open.getEncodedGroup());
+    attempt.setFlag(Flag.INHERITED, true);
+    // The watermarks need a link to each venue, even one that this node's config does not list yet.
+    attempt.listVenues().forEach(venueLinks::getLink);
     return markBegun(open);
   }
 

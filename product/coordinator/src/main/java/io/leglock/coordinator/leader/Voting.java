@@ -128,7 +128,7 @@ final class Voting {
     for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
       if (attempt.hasMark(Mark.RESERVE_SENT, participant)) {
         attempt.getLink(participant).sendBudgeted(new Release(shard, attempt.getSequence()));
-      } else if (!attempt.hasFlag(Flag.REFUSED)) {
+      } else if (attempt.hasBudget()) {
         attempt.getLink(participant).cancelGroupBudget();
       }
     }
