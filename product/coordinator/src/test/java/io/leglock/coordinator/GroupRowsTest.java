@@ -216,6 +216,8 @@ class GroupRowsTest {
     script.startNextTerm();
     script.advanceTime(100);
     script.answerLogons();
+    // The leader waits 300 ms for the logon of the missing venue.
+    script.advanceTime(200);
     script.commitLog();
 
     assertThat(((StatusReply) readStatus(0)).outcome().abortReason())
