@@ -75,7 +75,7 @@ public final class JvmOptions {
           "-XX:MaxTenuringThreshold=1",
           PRE_TOUCH);
 
-  /** Nearly every group waits for this venue's pauses, so they must be rare and short. */
+  /** For a venue whose operator sets {@code highLoad}. Its pauses must be rare and short. */
   private static final List<String> BUSY_VENUE =
       joinLists(
           PARALLEL_GC,

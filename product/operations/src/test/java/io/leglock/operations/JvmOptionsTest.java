@@ -2,10 +2,12 @@ package io.leglock.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.runtime.config.ProcessConfig;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +24,16 @@ class JvmOptionsTest {
     Process process = new ProcessBuilder(arguments).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,-XX:+UseSerialGC", "true,-XX:+UseParallelGC"})
+  void selectsAVenuesOptionsByHighLoadAndNotBySimulatedDemand(boolean highLoad, String expected) {
+    Map<String, Object> settings =
+        Map.of("highLoad", highLoad, "books", Map.of("expectedLegsPerSecond", 200_000));
+    ProcessConfig venue =
+        new ProcessConfig("V00", "127.0.0.1", 1, 2, 0, null, false, null, settings);
+    assertThat(JvmOptions.listProcessOptions(venue)).contains(expected);
   }
 
   @Test
