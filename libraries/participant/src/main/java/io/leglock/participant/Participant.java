@@ -1,5 +1,6 @@
 package io.leglock.participant;
 
+import io.leglock.participant.lock.OpenLocks;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.link.Outbox;
 import io.leglock.participant.link.PeerPacer;
@@ -264,7 +265,7 @@ public final class Participant implements Actor {
       int index = shards.size();
       Shard shard =
           new Shard(
-              index, new ShardLink(index, topology, outbox), state.finishedGroups(), incarnation);
+              index, new ShardLink(index, topology, outbox), new OpenLocks(states.size()), state.finishedGroups(), incarnation);
       shards.add(shard);
       state
           .openLocks()

@@ -72,20 +72,18 @@ public final class LedgerWriter {
   }
 
   /** Appends terms that {@link #encodeTerms} returned. */
-  public void appendEncodedTerms(
-      EntryType type, int shard, long sequence, byte[] buffer, int offset, int length) {
+  public void appendEncodedTerms(EntryType type, int shard, long sequence, byte[] encodedTerms) {
     appendKey(type, shard, sequence);
-    batch.writeRaw(buffer, offset, length);
+    batch.writeRaw(encodedTerms, 0, encodedTerms.length);
   }
 
-  /** Returns the ledger form of {@code terms}, valid until the next call. */
-  public Encoder encodeTerms(LockTerms terms) {
+  public byte[] encodeTerms(LockTerms terms) {
     LockTermsCodec.encode(terms, termsBuffer.clear());
-    return termsBuffer;
+    return termsBuffer.toByteArray();
   }
 
-  public LockTerms decodeTerms(Decoder encodedTerms) {
-    return LockTermsCodec.decode(encodedTerms, venue);
+  public LockTerms decodeTerms(byte[] encodedTerms) {
+    return LockTermsCodec.decode(new Decoder(encodedTerms), venue);
   }
 
   public void appendAcceptor(int shard, long sequence, Acceptor acceptor) {

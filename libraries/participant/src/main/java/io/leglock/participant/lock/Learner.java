@@ -66,7 +66,6 @@ public final class Learner {
       }
       if (!page.droppedEpochDays().isEmpty()) {
         for (Lock lock : shard.openLocks.listLocks()) {
-          shard.openLocks.retainLock(lock);
           lock.isTradeDateDropped |=
               page.droppedEpochDays().contains(lockTable.decodeTerms(lock).order().id().epochDay());
         }

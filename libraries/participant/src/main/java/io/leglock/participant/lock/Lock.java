@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
  * RESERVED -> IN_DOUBT              the TTL ended, or the venue restarted
  * IN_DOUBT -> EXECUTED | EXPIRED
  * </pre>
- *
- * <p>An instance is a temporary copy of a row. Call {@link OpenLocks#retainLock} before changing a
- * field of a lock that stays open.
  */
 public final class Lock {
   public final Shard shard;
   public final long sequence;
+
+  /** In ledger form: one array is far cheaper for the collector to copy than a dozen objects. */
+  final byte[] encodedTerms;
 
   public final Liquidity.Hold hold;
 
@@ -40,9 +40,10 @@ public final class Lock {
   /** Non-null while the lock is IN_DOUBT. */
   @Nullable Proposer proposer;
 
-  Lock(Shard shard, long sequence, Liquidity.Hold hold, long expiryNs) {
+  Lock(Shard shard, long sequence, byte[] encodedTerms, Liquidity.Hold hold, long expiryNs) {
     this.shard = shard;
     this.sequence = sequence;
+    this.encodedTerms = encodedTerms;
     this.hold = hold;
     this.expiryNs = expiryNs;
   }

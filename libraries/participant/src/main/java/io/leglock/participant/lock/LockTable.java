@@ -42,15 +42,15 @@ public final class LockTable {
   }
 
   LockTerms decodeTerms(Lock lock) {
-    return ledger.decodeTerms(lock.shard.openLocks.readTerms(lock));
+    return ledger.decodeTerms(lock.encodedTerms);
   }
 
   public Lock addReservedLock(
       Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs, long nowNs) {
     Lock lock = registerLock(shard, sequence, terms, hold, expiryNs);
-    shard.openLocks.startTtl(lock);
+    shard.openLocks.addReservedLock(lock);
     ledger.recordTime(nowNs);
-    shard.openLocks.appendTerms(lock, EntryType.RESERVED, ledger);
+    ledger.appendEncodedTerms(EntryType.RESERVED, shard.index, sequence, lock.encodedTerms);
     return lock;
   }
 
@@ -58,7 +58,7 @@ public final class LockTable {
   public Lock restoreLock(Shard shard, long sequence, Checkpoint.OpenLock stored, long nowNs) {
     Liquidity.Hold hold = liquidity.restore(stored.terms.order(), stored.terms.fills(), nowNs);
     Lock lock = registerLock(shard, sequence, stored.terms, hold, nowNs);
-    shard.openLocks.retainLock(lock);
+    shard.openLocks.addRestoredLock(lock);
     lock.state = stored.state;
     lock.acceptor = stored.acceptor;
     metrics.countEvent("lock_restored");
@@ -66,14 +66,12 @@ public final class LockTable {
   }
 
   void markInDoubt(Lock lock, long nowNs) {
-    lock.shard.openLocks.retainLock(lock);
-    changeState(lock, LockEvent.IN_DOUBT, EntryType.IN_DOUBT, nowNs);
+        changeState(lock, LockEvent.IN_DOUBT, EntryType.IN_DOUBT, nowNs);
   }
 
   void updateAcceptor(Lock lock, Acceptor acceptor) {
     if (!acceptor.equals(lock.acceptor)) {
-      lock.shard.openLocks.retainLock(lock);
-      lock.acceptor = acceptor;
+            lock.acceptor = acceptor;
       ledger.appendAcceptor(lock.shard.index, lock.sequence, acceptor);
     }
   }
@@ -167,7 +165,7 @@ public final class LockTable {
 
   private Lock registerLock(
       Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs) {
-    Lock lock = shard.openLocks.addLock(sequence, ledger.encodeTerms(terms), hold, expiryNs);
+    Lock lock = new Lock(shard, sequence, ledger.encodeTerms(terms), hold, expiryNs);
     shard.nextLockSequence = Math.max(shard.nextLockSequence, sequence + 1);
     lockMetrics.openLocks.lazySet(++openLockCount);
     return lock;

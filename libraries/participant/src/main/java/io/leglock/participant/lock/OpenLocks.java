@@ -1,10 +1,7 @@
 package io.leglock.participant.lock;
 
-import io.leglock.participant.Liquidity;
-import io.leglock.participant.ledger.EntryType;
-import io.leglock.participant.ledger.LedgerWriter;
-import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encoder;
+import org.agrona.BitUtil;
+import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.table.RowRing;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,129 +11,88 @@ import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's open locks, as rows. A lock has a persistent {@link Lock} object only from {@link
- * #retainLock} on, which recovery needs and the usual lock never reaches.
+ * One shard's open locks, by sequence number. A row holds only the key, so that recent groups share
+ * cache lines. Wider rows were slower; see journal/venue-rows.md.
  */
 public final class OpenLocks {
-  private static final int RING_SIZE = 2_048;
-  private static final int EXPIRY_NS = 0;
-  private static final int TERMS = 0;
+  /** Shared by all shards: one TTL of 50 ms at 300,000 groups per second. */
+  public static final int TOTAL_RING_SIZE = 1 << 14;
 
-  /** Makes a row 128 bytes long. */
-  private static final int INLINE_TERMS_BYTES = 108;
-
-  private final RowRing<Liquidity.Hold> rows =
-      new RowRing<>(RING_SIZE, Long.BYTES, INLINE_TERMS_BYTES);
-  private final Long2ObjectHashMap<Lock> retainedLocks = new Long2ObjectHashMap<>();
+  private final RowRing<Lock> rows;
 
   /**
-   * Sequence numbers. A cluster has one TTL, so arrival order is expiry order. Finished locks leave
-   * from the head. Every open lock is here or retained.
+   * The sequence numbers whose TTL runs. A cluster has one TTL, so arrival order is expiry order.
+   * Those of finished locks are removed at the head.
    */
   private final LongArrayQueue ttlQueue = new LongArrayQueue();
 
-  private final Shard shard;
+  /** The open locks that are not in {@link #ttlQueue}. */
+  private final Long2ObjectHashMap<Lock> expiredLocks = new Long2ObjectHashMap<>();
 
-  OpenLocks(Shard shard) {
-    this.shard = shard;
+  public OpenLocks(int shardCount) {
+    rows = new RowRing<>(BitUtil.findNextPositivePowerOfTwo(TOTAL_RING_SIZE / shardCount), /* fieldBytes= */ 0);
   }
 
   public @Nullable Lock findLock(long sequence) {
     int row = rows.findRow(sequence);
-    if (row == RowRing.NO_ROW) {
-      return null;
-    }
-    Lock retained = retainedLocks.isEmpty() ? null : retainedLocks.get(sequence);
-    return retained == null ? createLock(row) : retained;
+    return row == RowRing.NO_ROW ? null : rows.getAttachment(row);
   }
 
-  /** Adds a row. The caller must then call {@link #startTtl} or {@link #retainLock}. */
-  Lock addLock(long sequence, Encoder terms, Liquidity.Hold hold, long expiryNs) {
-    int row = rows.addRow(sequence);
-    rows.setLong(row, EXPIRY_NS, expiryNs);
-    rows.setString(row, TERMS, terms.getBuffer(), 0, terms.getLength());
-    rows.setAttachment(row, hold);
-    return createLock(row);
-  }
-
-  void startTtl(Lock lock) {
+  /** Adds a lock that {@link #pollExpiredLock} returns at the end of its TTL. */
+  void addReservedLock(Lock lock) {
+    rows.setAttachment(rows.addRow(lock.sequence), lock);
     ttlQueue.addLong(lock.sequence);
   }
 
-  /** Makes {@link #findLock} return {@code lock}, so that changes to its fields persist. */
-  void retainLock(Lock lock) {
-    retainedLocks.put(lock.sequence, lock);
+  /** Adds a lock whose TTL does not run. */
+  void addRestoredLock(Lock lock) {
+    rows.setAttachment(rows.addRow(lock.sequence), lock);
+    expiredLocks.put(lock.sequence, lock);
   }
 
   void removeLock(Lock lock) {
-    rows.removeRow(getRow(lock));
-    retainedLocks.remove(lock.sequence);
+    rows.removeRow(rows.findRow(lock.sequence));
+    if (!expiredLocks.isEmpty()) {
+      expiredLocks.remove(lock.sequence);
+    }
   }
 
-  /** Returns the earliest end of a running TTL, or {@link Long#MAX_VALUE} if none runs. */
+  /** Returns the earliest end of a running TTL, or {@link Actor#NO_DEADLINE} if none runs. */
   long findNextExpiryNs() {
     for (; !ttlQueue.isEmpty(); ttlQueue.pollLong()) {
-      int row = rows.findRow(ttlQueue.peekLong());
-      if (row != RowRing.NO_ROW) {
-        return rows.getLong(row, EXPIRY_NS);
+      Lock lock = findLock(ttlQueue.peekLong());
+      if (lock != null) {
+        return lock.expiryNs;
       }
     }
-    return Long.MAX_VALUE;
+    return Actor.NO_DEADLINE;
   }
 
   /** Returns each lock whose TTL has ended by {@code nowNs} once, and then null. */
   @Nullable Lock pollExpiredLock(long nowNs) {
-    return findNextExpiryNs() <= nowNs ? findLock(ttlQueue.pollLong()) : null;
+    if (findNextExpiryNs() > nowNs) {
+      return null;
+    }
+    Lock lock = Objects.requireNonNull(findLock(ttlQueue.pollLong()));
+    expiredLocks.put(lock.sequence, lock);
+    return lock;
   }
 
   List<Lock> listLocks() {
     return listLocksBelow(Long.MAX_VALUE);
   }
 
-  /** Avoids a scan of the ring, which would cost a quiet venue a cache miss for each row. */
+  /** Does not scan the ring, which is nearly empty at a quiet venue. */
   List<Lock> listLocksBelow(long endSequence) {
-    List<Lock> locks = new ArrayList<>(retainedLocks.values());
+    List<Lock> locks = new ArrayList<>(expiredLocks.values());
     locks.removeIf(lock -> lock.sequence >= endSequence);
     ttlQueue.forEachLong(
         sequence -> {
-          int row = sequence < endSequence ? rows.findRow(sequence) : RowRing.NO_ROW;
-          if (row != RowRing.NO_ROW && !retainedLocks.containsKey(sequence)) {
-            locks.add(createLock(row));
+          Lock lock = sequence < endSequence ? findLock(sequence) : null;
+          if (lock != null) {
+            locks.add(lock);
           }
         });
     return locks;
-  }
-
-  Decoder readTerms(Lock lock) {
-    int row = getRow(lock);
-    return new Decoder(
-        rows.getStringBuffer(row, TERMS),
-        rows.getStringOffset(row, TERMS),
-        rows.getStringLength(row, TERMS));
-  }
-
-  void appendTerms(Lock lock, EntryType type, LedgerWriter ledger) {
-    int row = getRow(lock);
-    ledger.appendEncodedTerms(
-        type,
-        shard.index,
-        lock.sequence,
-        rows.getStringBuffer(row, TERMS),
-        rows.getStringOffset(row, TERMS),
-        rows.getStringLength(row, TERMS));
-  }
-
-  private int getRow(Lock lock) {
-    int row = rows.findRow(lock.sequence);
-    if (row == RowRing.NO_ROW) {
-      throw new IllegalStateException(
-          "lock of shard " + shard.index + ", sequence " + lock.sequence + " is already final");
-    }
-    return row;
-  }
-
-  private Lock createLock(int row) {
-    Liquidity.Hold hold = Objects.requireNonNull(rows.getAttachment(row));
-    return new Lock(shard, rows.getSequence(row), hold, rows.getLong(row, EXPIRY_NS));
   }
 }

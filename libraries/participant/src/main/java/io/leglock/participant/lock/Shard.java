@@ -17,7 +17,7 @@ public final class Shard {
   public final int index;
   public final ShardLink link;
   public final Replay replay;
-  public final OpenLocks openLocks = new OpenLocks(this);
+  public final OpenLocks openLocks;
   public final FinishedGroups finishedGroups;
 
   /** The earliest time at which the next watermark is applied. */
@@ -26,9 +26,10 @@ public final class Shard {
   /** Above the sequence number of every lock that this process has held. */
   long nextLockSequence;
 
-  public Shard(int index, ShardLink link, FinishedGroups finishedGroups, long incarnation) {
+  public Shard(int index, ShardLink link, OpenLocks openLocks, FinishedGroups finishedGroups, long incarnation) {
     this.index = index;
     this.link = link;
+    this.openLocks = openLocks;
     this.finishedGroups = finishedGroups;
     this.replay = new Replay(index, incarnation, finishedGroups.getWatermark(), link);
   }
