@@ -1,5 +1,6 @@
 package io.leglock.participant;
 
+import io.leglock.participant.lock.ConfirmBatch;
 import io.leglock.participant.lock.OpenLocks;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.link.Outbox;
@@ -73,6 +74,7 @@ public final class Participant implements Actor {
   private final LockTimers timers;
   private final ReserveQueue reserves;
   private final VenueAcceptor acceptor;
+  private final ConfirmBatch confirms;
   private final WitnessLink witnessLink;
   private final Learner learner;
   private final InputBacklog backlog = new InputBacklog();
@@ -122,6 +124,7 @@ public final class Participant implements Actor {
     timers = new LockTimers(context);
     reserves = new ReserveQueue(context, new Voter(context, backlog), liquidity);
     acceptor = new VenueAcceptor(lockTable, witnessLink, metrics);
+    confirms = new ConfirmBatch(acceptor, outbox);
     learner = new Learner(lockTable, metrics);
     restoreShards(
         Checkpoint.readState(log, venue, topology.shards().size()), topology, incarnation, nowNs);
@@ -167,8 +170,20 @@ public final class Participant implements Actor {
       return;
     }
     Shard shard = shards.get(shardMessage.shard());
+    boolean isFromShard = sender.role() == Address.Role.COORDINATOR;
+    if (isFromShard && message instanceof Confirm confirm) {
+      confirms.addConfirm(shard, sender, confirm.sequence(), nowNs);
+      return;
+    }
+    if (isFromShard && message.getType() == MessageType.RESERVE) {
+      ReserveView reserve = ReserveView.of(message);
+      long ageNs = backlog.measureAgeNs(reserve, shard.link.getTransitTimer(), nowNs);
+      reserves.onReserve(new PendingReserve(shard, sender, reserve, nowNs, ageNs), nowNs);
+      return;
+    }
+    confirms.answerConfirms(nowNs);
     GroupMessage reply =
-        sender.role() == Address.Role.COORDINATOR
+        isFromShard
             ? handleShardMessage(shard, sender, message, nowNs)
             : handleRecoveryMessage(shard, sender, message, nowNs);
     if (reply != null) {
@@ -183,6 +198,7 @@ public final class Participant implements Actor {
 
   @Override
   public long poll(long nowNs) {
+    confirms.answerConfirms(nowNs);
     long deadlineNs = reserves.poll(nowNs);
     deadlineNs = Math.min(deadlineNs, timers.poll(shards, nowNs));
     if (replaying) {
@@ -200,14 +216,7 @@ public final class Participant implements Actor {
   /** Handles what only a shard may send, and returns the reply if there is one. */
   private @Nullable GroupMessage handleShardMessage(
       Shard shard, Address sender, Message message, long nowNs) {
-    if (message.getType() == MessageType.RESERVE) {
-      ReserveView reserve = ReserveView.of(message);
-      long ageNs = backlog.measureAgeNs(reserve, shard.link.getTransitTimer(), nowNs);
-      reserves.onReserve(new PendingReserve(shard, sender, reserve, nowNs, ageNs), nowNs);
-      return null;
-    } else if (message instanceof Confirm confirm) {
-      return acceptor.answerConfirm(shard, confirm.sequence(), nowNs);
-    } else if (message instanceof Release release) {
+    if (message instanceof Release release) {
       return learner.answerRelease(shard, release.sequence(), nowNs);
     } else if (message instanceof Execution execution) {
       return learner.answerExecution(shard, execution, nowNs);
