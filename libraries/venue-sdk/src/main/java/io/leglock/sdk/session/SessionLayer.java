@@ -144,7 +144,7 @@ public final class SessionLayer {
       if (logon.term() > termsByShard[shard]) {
         session.transferToTerm(logon.term());
       }
-      windowUsage += session.getWindowUsage(nowNs);
+      windowUsage += throttle.getWindowUsage(session, nowNs);
     }
     if (logon.term() < termsByShard[shard]) {
       // It is still answered, because a shard that was rolled back has lost its terms too.

@@ -23,6 +23,7 @@ final class SessionThrottle {
 
   private static final long DISCONNECT_NS = 1_000_000_000;
 
+  private final SlidingWindow window = new SlidingWindow();
   private final Set<Session> backloggedSessions = new LinkedHashSet<>();
   private final BiConsumer<Address, Message> receiver;
   private final Network network;
@@ -52,15 +53,19 @@ final class SessionThrottle {
     settings = newSettings;
   }
 
+  int getWindowUsage(Session session, long nowNs) {
+    return window.getUsage(session, nowNs);
+  }
+
   void admitMessage(Session session, Address sender, int term, GroupMessage body, long nowNs) {
-    Queue<Session.QueuedMessage> backlog = session.getBacklog();
+    int backlogSize = session.getBacklogSize();
     if (session.isClosed(nowNs)) {
       countReject(sender);
-    } else if (backlog.isEmpty() && session.tryAcquire(settings.windowLimit(), nowNs)) {
+    } else if (backlogSize == 0 && window.tryAcquire(session, settings.windowLimit(), nowNs)) {
       receiver.accept(sender, body);
     } else if (settings.overflow() == Overflow.QUEUE
-        && backlog.size() < MAX_BACKLOG_WINDOWS * settings.windowLimit()) {
-      backlog.add(new Session.QueuedMessage(sender, term, (GroupMessage) body.toRecord()));
+        && backlogSize < MAX_BACKLOG_WINDOWS * settings.windowLimit()) {
+      session.getBacklog().add(new Session.QueuedMessage(sender, term, (GroupMessage) body.toRecord()));
       backloggedSessions.add(session);
     } else {
       rejectMessage(sender, body);
@@ -76,23 +81,20 @@ final class SessionThrottle {
     network.send(sender, new Throttled(body.shard(), body.sequence()));
   }
 
-  /** Delivers the queued messages that fit their windows, and returns when the next one will. */
+  /** Delivers the queued messages that fit their windows, and returns when the next one may. */
   long drainBacklogs(long nowNs) {
-    long deadlineNs = Actor.NO_DEADLINE;
     for (Iterator<Session> sessions = backloggedSessions.iterator(); sessions.hasNext(); ) {
       Session session = sessions.next();
       Queue<Session.QueuedMessage> backlog = session.getBacklog();
-      while (!backlog.isEmpty() && session.tryAcquire(settings.windowLimit(), nowNs)) {
+      while (!backlog.isEmpty() && window.tryAcquire(session, settings.windowLimit(), nowNs)) {
         Session.QueuedMessage message = backlog.remove();
         receiver.accept(message.sender(), message.body());
       }
       if (backlog.isEmpty()) {
         sessions.remove();
-      } else {
-        deadlineNs = Math.min(deadlineNs, session.getNextExpiryNs());
       }
     }
-    return deadlineNs;
+    return backloggedSessions.isEmpty() ? Actor.NO_DEADLINE : window.getNextExpiryNs();
   }
 
   private void countReject(Address sender) {
