@@ -1,16 +1,16 @@
 package io.leglock.participant;
 
-import io.leglock.participant.lock.ConfirmBatch;
-import io.leglock.participant.lock.OpenLocks;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.link.Outbox;
 import io.leglock.participant.link.PeerPacer;
 import io.leglock.participant.link.ShardLink;
 import io.leglock.participant.lock.Checkpoint;
+import io.leglock.participant.lock.ConfirmBatch;
 import io.leglock.participant.lock.Learner;
 import io.leglock.participant.lock.Lock;
 import io.leglock.participant.lock.LockTable;
 import io.leglock.participant.lock.LockTimers;
+import io.leglock.participant.lock.OpenLocks;
 import io.leglock.participant.lock.OverdueLockQueue;
 import io.leglock.participant.lock.Shard;
 import io.leglock.participant.lock.SyncDelaySampler;
@@ -163,13 +163,12 @@ public final class Participant implements Actor {
       return;
     }
     ShardMessage shardMessage = message.asShardMessage();
-    if (sender.role() == Address.Role.CLIENT
-        || shardMessage == null
-        || shardMessage.shard() >= shards.size()) {
+    int shardIndex = shardMessage == null ? -1 : shardMessage.shard();
+    if (sender.role() == Address.Role.CLIENT || shardIndex < 0 || shardIndex >= shards.size()) {
       metrics.countEvent("venue_unexpected_message");
       return;
     }
-    Shard shard = shards.get(shardMessage.shard());
+    Shard shard = shards.get(shardIndex);
     boolean isFromShard = sender.role() == Address.Role.COORDINATOR;
     if (isFromShard && message instanceof Confirm confirm) {
       confirms.addConfirm(shard, sender, confirm.sequence(), nowNs);
@@ -274,7 +273,11 @@ public final class Participant implements Actor {
       int index = shards.size();
       Shard shard =
           new Shard(
-              index, new ShardLink(index, topology, outbox), new OpenLocks(states.size()), state.finishedGroups(), incarnation);
+              index,
+              new ShardLink(index, topology, outbox),
+              new OpenLocks(states.size()),
+              state.finishedGroups(),
+              incarnation);
       shards.add(shard);
       state
           .openLocks()

@@ -71,7 +71,8 @@ public final class Checkpoint implements LedgerVisitor {
         ledger.appendKey(EntryType.ABORT_INTENT, shard.index, sequence);
       }
       for (Lock lock : shard.openLocks.listLocks()) {
-        ledger.appendEncodedTerms(EntryType.OPEN_LOCK, shard.index, lock.sequence, lock.encodedTerms);
+        ledger.appendEncodedTerms(
+            EntryType.OPEN_LOCK, shard.index, lock.sequence, lock.encodedTerms);
         if (lock.state == LockEvent.IN_DOUBT) {
           ledger.appendKey(EntryType.OPEN_LOCK_IN_DOUBT, shard.index, lock.sequence);
         }

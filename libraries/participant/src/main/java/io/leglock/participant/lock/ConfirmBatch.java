@@ -48,6 +48,7 @@ public final class ConfirmBatch {
     for (int index = 0; index < confirmCount; index++) {
       Lock lock = shards[index].openLocks.findLock(sequences[index]);
       if (lock != null) {
+        // Reading the class loads the hold, whose fields only the venue knows.
         checksum += lock.expiryNs + (lock.hold.getClass().isArray() ? 1 : 0);
       }
     }

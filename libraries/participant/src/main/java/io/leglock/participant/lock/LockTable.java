@@ -66,12 +66,12 @@ public final class LockTable {
   }
 
   void markInDoubt(Lock lock, long nowNs) {
-        changeState(lock, LockEvent.IN_DOUBT, EntryType.IN_DOUBT, nowNs);
+    changeState(lock, LockEvent.IN_DOUBT, EntryType.IN_DOUBT, nowNs);
   }
 
   void updateAcceptor(Lock lock, Acceptor acceptor) {
     if (!acceptor.equals(lock.acceptor)) {
-            lock.acceptor = acceptor;
+      lock.acceptor = acceptor;
       ledger.appendAcceptor(lock.shard.index, lock.sequence, acceptor);
     }
   }

@@ -1,11 +1,11 @@
 package io.leglock.participant.lock;
 
-import org.agrona.BitUtil;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.table.RowRing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.agrona.BitUtil;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,9 @@ public final class OpenLocks {
   private final Long2ObjectHashMap<Lock> expiredLocks = new Long2ObjectHashMap<>();
 
   public OpenLocks(int shardCount) {
-    rows = new RowRing<>(BitUtil.findNextPositivePowerOfTwo(TOTAL_RING_SIZE / shardCount), /* fieldBytes= */ 0);
+    rows =
+        new RowRing<>(
+            BitUtil.findNextPositivePowerOfTwo(TOTAL_RING_SIZE / shardCount), /* fieldBytes= */ 0);
   }
 
   public @Nullable Lock findLock(long sequence) {

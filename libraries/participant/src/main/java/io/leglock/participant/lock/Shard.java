@@ -26,7 +26,12 @@ public final class Shard {
   /** Above the sequence number of every lock that this process has held. */
   long nextLockSequence;
 
-  public Shard(int index, ShardLink link, OpenLocks openLocks, FinishedGroups finishedGroups, long incarnation) {
+  public Shard(
+      int index,
+      ShardLink link,
+      OpenLocks openLocks,
+      FinishedGroups finishedGroups,
+      long incarnation) {
     this.index = index;
     this.link = link;
     this.openLocks = openLocks;

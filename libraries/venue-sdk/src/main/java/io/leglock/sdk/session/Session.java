@@ -1,12 +1,10 @@
 package io.leglock.sdk.session;
-import org.jspecify.annotations.Nullable;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.commit.GroupMessage;
-import io.leglock.protocol.message.session.LogonReply;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /** The throttle state of one session: its window usage, and the messages that wait. */
 final class Session {

@@ -14,10 +14,8 @@ import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueConfig;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -30,10 +28,10 @@ public final class SessionLayer {
   private static final long WINDOWS_PER_SECOND = 1_000_000_000 / LogonReply.WINDOW_NS;
 
   private final int[] termsByShard;
-  private final List<List<Session>> sessionsByShard = new ArrayList<>();
+  private final Session[][] sessionsByShard;
   private final Int2ObjectHashMap<Session> sessionsByPeer = new Int2ObjectHashMap<>();
   private final SessionThrottle throttle;
-  private final BiConsumer<Address, Message> receiver;
+  private final Network receiver;
   private final IntPredicate isAccepting;
   private final Function<Logon, ShardProgress> progressSource;
   private final Network network;
@@ -44,14 +42,14 @@ public final class SessionLayer {
   /**
    * Creates the sessions of {@code shardCount} shards.
    *
-   * @param receiver gets the admitted messages, without their session envelope
+   * @param receiver gets the admitted messages, with their sender and no session envelope
    * @param isAccepting whether the venue takes new locks from a shard
    * @param progressSource what the venue has seen of a shard
    */
   public SessionLayer(
       int shardCount,
       VenueConfig.Throttle settings,
-      BiConsumer<Address, Message> receiver,
+      Network receiver,
       IntPredicate isAccepting,
       Function<Logon, ShardProgress> progressSource,
       Network network,
@@ -64,9 +62,7 @@ public final class SessionLayer {
     this.network = network;
     this.metrics = metrics;
     this.messageCounter = metrics.getCounter("session_messages");
-    for (int shard = 0; shard < shardCount; shard++) {
-      sessionsByShard.add(new ArrayList<>());
-    }
+    this.sessionsByShard = new Session[shardCount][0];
     updateSettings(settings);
   }
 
@@ -77,11 +73,11 @@ public final class SessionLayer {
     throttle.updateSettings(settings);
     for (int shard = 0; shard < shardCount; shard++) {
       int sessionCount = (settings.sessionCount() + shardCount - 1 - shard) / shardCount;
-      List<Session> sessions = sessionsByShard.get(shard);
-      while (sessions.size() < sessionCount) {
-        sessions.add(new Session());
+      Session[] sessions = Arrays.copyOf(sessionsByShard[shard], sessionCount);
+      for (int index = sessionsByShard[shard].length; index < sessionCount; index++) {
+        sessions[index] = new Session();
       }
-      sessions.subList(sessionCount, sessions.size()).clear();
+      sessionsByShard[shard] = sessions;
     }
     metrics
         .getGauge("session_capacity_per_second")
@@ -90,21 +86,19 @@ public final class SessionLayer {
 
   public void onArrival(Address sender, Message message, long nowNs) {
     ShardMessage shardMessage = message.asShardMessage();
-    boolean knownShard =
-        shardMessage != null
-            && shardMessage.shard() >= 0
-            && shardMessage.shard() < termsByShard.length;
+    int shard = shardMessage == null ? -1 : shardMessage.shard();
+    boolean knownShard = shard >= 0 && shard < termsByShard.length;
     boolean fromShard = knownShard && sender.role() == Address.Role.COORDINATOR;
     boolean fromPeer = knownShard && sender.role() == Address.Role.VENUE;
     if (fromShard && message instanceof SessionMessage sessionMessage) {
-      onSessionMessage(sender, sessionMessage, nowNs);
+      onSessionMessage(sender, shard, sessionMessage, nowNs);
     } else if (fromShard && message instanceof Logon logon) {
       onLogon(sender, logon, nowNs);
     } else if ((fromShard && message instanceof ReplayPage)
         || (fromPeer && message instanceof Throttled)
         || (sender.role() == Address.Role.VENUE && message instanceof PeerHeartbeat)) {
       // Session administration is not counted, so two venues never reject each other's rejects.
-      receiver.accept(sender, message);
+      receiver.send(sender, message);
     } else if (fromPeer && message instanceof GroupMessage body) {
       Session session = sessionsByPeer.computeIfAbsent(sender.index(), unused -> new Session());
       throttle.admitMessage(session, sender, 0, body, nowNs);
@@ -120,25 +114,24 @@ public final class SessionLayer {
     return throttle.drainBacklogs(nowNs);
   }
 
-  private void onSessionMessage(Address sender, SessionMessage message, long nowNs) {
-    int shard = message.shard();
+  private void onSessionMessage(Address sender, int shard, SessionMessage message, long nowNs) {
     if (message.term() < termsByShard[shard]) {
       metrics.countEvent("session_stale_term");
       return;
     }
     unpublishedMessageCount++;
-    List<Session> sessions = sessionsByShard.get(shard);
-    if (message.session() < 0 || message.session() >= sessions.size()) {
+    Session[] sessions = sessionsByShard[shard];
+    if (message.session() < 0 || message.session() >= sessions.length) {
       throttle.rejectMessage(sender, message.body());
     } else {
-      Session session = sessions.get(message.session());
+      Session session = sessions[message.session()];
       throttle.admitMessage(session, sender, message.term(), message.body(), nowNs);
     }
   }
 
   private void onLogon(Address sender, Logon logon, long nowNs) {
     int shard = logon.shard();
-    List<Session> sessions = sessionsByShard.get(shard);
+    Session[] sessions = sessionsByShard[shard];
     int windowUsage = 0;
     for (Session session : sessions) {
       if (logon.term() > termsByShard[shard]) {
@@ -151,7 +144,7 @@ public final class SessionLayer {
       metrics.countEvent("session_stale_term");
     } else {
       termsByShard[shard] = logon.term();
-      receiver.accept(sender, logon);
+      receiver.send(sender, logon);
     }
     network.send(
         sender,
@@ -160,7 +153,7 @@ public final class SessionLayer {
             termsByShard[shard],
             logon.sentNs(),
             isAccepting.test(shard),
-            sessions.size(),
+            sessions.length,
             throttle.getSettings().windowLimit(),
             windowUsage,
             progressSource.apply(logon)));

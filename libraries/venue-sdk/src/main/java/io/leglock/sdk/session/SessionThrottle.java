@@ -3,7 +3,6 @@ package io.leglock.sdk.session;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
-import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.metrics.Metrics;
@@ -14,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 
 /** Applies the window limit and the overflow policy to the messages of any session. */
 final class SessionThrottle {
@@ -25,7 +23,7 @@ final class SessionThrottle {
 
   private final SlidingWindow window = new SlidingWindow();
   private final Set<Session> backloggedSessions = new LinkedHashSet<>();
-  private final BiConsumer<Address, Message> receiver;
+  private final Network receiver;
   private final Network network;
   private final Metrics metrics;
   private final AtomicLong coordinatorRejects;
@@ -33,10 +31,7 @@ final class SessionThrottle {
   private VenueConfig.Throttle settings;
 
   SessionThrottle(
-      VenueConfig.Throttle settings,
-      BiConsumer<Address, Message> receiver,
-      Network network,
-      Metrics metrics) {
+      VenueConfig.Throttle settings, Network receiver, Network network, Metrics metrics) {
     this.settings = settings;
     this.receiver = receiver;
     this.network = network;
@@ -62,10 +57,12 @@ final class SessionThrottle {
     if (session.isClosed(nowNs)) {
       countReject(sender);
     } else if (backlogSize == 0 && window.tryAcquire(session, settings.windowLimit(), nowNs)) {
-      receiver.accept(sender, body);
+      receiver.send(sender, body);
     } else if (settings.overflow() == Overflow.QUEUE
         && backlogSize < MAX_BACKLOG_WINDOWS * settings.windowLimit()) {
-      session.getBacklog().add(new Session.QueuedMessage(sender, term, (GroupMessage) body.toRecord()));
+      session
+          .getBacklog()
+          .add(new Session.QueuedMessage(sender, term, (GroupMessage) body.toRecord()));
       backloggedSessions.add(session);
     } else {
       rejectMessage(sender, body);
@@ -88,7 +85,7 @@ final class SessionThrottle {
       Queue<Session.QueuedMessage> backlog = session.getBacklog();
       while (!backlog.isEmpty() && window.tryAcquire(session, settings.windowLimit(), nowNs)) {
         Session.QueuedMessage message = backlog.remove();
-        receiver.accept(message.sender(), message.body());
+        receiver.send(message.sender(), message.body());
       }
       if (backlog.isEmpty()) {
         sessions.remove();

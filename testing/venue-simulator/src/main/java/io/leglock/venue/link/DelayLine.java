@@ -2,6 +2,7 @@ package io.leglock.venue.link;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageBuffer;
 import io.leglock.protocol.metrics.Metrics;
@@ -10,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -40,7 +40,10 @@ final class DelayLine {
   private final MessageAccessor accessor;
   private final DeliverySchedule schedule;
   private final Metrics metrics;
-  private final BiConsumer<Address, Message> receiver;
+
+  /** Not a {@code BiConsumer}, whose bridge method casts; see {@link Message#asShardMessage}. */
+  private final Network receiver;
+
   private int messageCount;
 
   DelayLine(
@@ -49,7 +52,7 @@ final class DelayLine {
       SplittableRandom random,
       Metrics metrics,
       MessageAccessor accessor,
-      BiConsumer<Address, Message> receiver) {
+      Network receiver) {
     this.schedule = new DeliverySchedule(settings, ticks, random);
     this.accessor = accessor;
     this.metrics = metrics;
@@ -64,7 +67,7 @@ final class DelayLine {
   /** Returns the delay that {@code message} got. */
   long addMessage(Address peer, Message message, long nowNs) {
     if (!schedule.hasDelay()) {
-      receiver.accept(peer, message);
+      receiver.send(peer, message);
     } else if (messageCount == CAPACITY) {
       metrics.countEvent("delay_line_overflow");
     } else {
@@ -83,7 +86,7 @@ final class DelayLine {
       MessageBuffer messages = bucket.messages();
       messageCount -= messages.getMessageCount();
       for (int index = 0; index < messages.getMessageCount(); index++) {
-        receiver.accept(messages.getPeer(index), accessor.getMessage(messages, index));
+        receiver.send(messages.getPeer(index), accessor.getMessage(messages, index));
       }
       if (freeBuffers.size() < MAX_FREE_BUFFER_COUNT) {
         messages.clear();

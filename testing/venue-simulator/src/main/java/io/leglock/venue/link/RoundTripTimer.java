@@ -9,7 +9,6 @@ import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Stage;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the injected delay and the wait for the engine to the participant's {@link VenueTiming}. */
@@ -85,15 +84,15 @@ final class RoundTripTimer {
     if (type != MessageType.VOTE && type != MessageType.RESOLVED) {
       return null;
     }
-    long sequence =
-        message instanceof EncodedMessage encoded
-            ? encoded.readSequence()
-            : Objects.requireNonNull(message.asGroupMessage()).sequence();
-    return Stage.isSampled(sequence)
-        ? new Key(
-            Objects.requireNonNull(message.asShardMessage()).shard(),
-            sequence,
-            type == MessageType.VOTE)
-        : null;
+    GroupMessage answer = message.asGroupMessage();
+    if (answer != null) {
+      return createSampledKey(answer.shard(), answer.sequence(), type);
+    }
+    EncodedMessage encoded = (EncodedMessage) message;
+    return createSampledKey(encoded.shard(), encoded.readSequence(), type);
+  }
+
+  private static @Nullable Key createSampledKey(int shard, long sequence, MessageType type) {
+    return Stage.isSampled(sequence) ? new Key(shard, sequence, type == MessageType.VOTE) : null;
   }
 }
