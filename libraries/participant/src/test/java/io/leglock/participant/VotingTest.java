@@ -7,11 +7,15 @@ import static io.leglock.participant.ledger.LockEvent.RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.participant.lock.ConfirmBatch;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Confirm;
+import io.leglock.protocol.message.commit.Prepare;
+import io.leglock.protocol.message.commit.Resolved;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +45,20 @@ class VotingTest extends GroupScript {
     assertThat(venue.liquidity.heldCount).isZero();
     assertThat(venue.metrics.getCounter("repeated_reserves")).hasValue(2);
     assertThat(venue.participant.poll(venue.nowNs)).isEqualTo(Actor.NO_DEADLINE);
+  }
+
+  @Test
+  void executesEveryConfirmBeforeALaterPrepare() {
+    int groupCount = ConfirmBatch.CAPACITY + 2;
+    for (int sequence = 0; sequence < groupCount; sequence++) {
+      assertThat(venue.requestVote(sequence, 0, 1)).isNull();
+    }
+    for (int sequence = groupCount - 1; sequence >= 0; sequence--) {
+      venue.participant.onMessage(LEADER, new Confirm(0, sequence), venue.nowNs);
+    }
+    assertThat(venue.deliver(PEER, new Prepare(0, 0, PEER_BALLOT)))
+        .containsExactly(new Resolved(0, 0, Verdict.COMMIT, 0));
+    assertThat(venue.liquidity.executedCount).isEqualTo(groupCount);
   }
 
   @Test

@@ -92,6 +92,17 @@ class SessionLayerTest {
   }
 
   @Test
+  void expiryInOneSessionFreesNoCapacityInAnother() {
+    sessions.updateSettings(new Throttle(3, 2, Overflow.QUEUE));
+    sendConfirms(1, 0, 0, 1, 2);
+    sendConfirms(1, 1, 50 * MS, 3, 4, 5);
+    assertThat(sessions.poll(100 * MS)).isEqualTo(150 * MS);
+    assertThat(admittedSequences).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(sessions.poll(150 * MS)).isEqualTo(Actor.NO_DEADLINE);
+    assertThat(admittedSequences).endsWith(5L);
+  }
+
+  @Test
   void queueDeliversInOrderAndIsDiscardedByATakeover() {
     sessions.updateSettings(new Throttle(3, 2, Overflow.QUEUE));
     sendConfirms(1, 0, 0, 1, 2, 3);
