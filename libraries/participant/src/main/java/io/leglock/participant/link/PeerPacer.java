@@ -9,8 +9,9 @@ import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayQueue;
 
@@ -37,7 +38,11 @@ public final class PeerPacer {
 
   private static final int HEARTBEATS_PER_FULL_WINDOW = 16;
 
-  private final Map<Address, PeerSession> activeSessions = new LinkedHashMap<>();
+  private final Map<Address, PeerSession> sessionsByPeer = new HashMap<>();
+
+  /** The sessions with queued messages. A poll reads no other, since each costs cache misses. */
+  private final Set<PeerSession> backloggedSessions = new LinkedHashSet<>();
+
   private final Map<Address, Integer> windowLimitByPeer = new HashMap<>();
   private final Network network;
   private final Metrics metrics;
@@ -55,16 +60,17 @@ public final class PeerPacer {
 
   /** Queues {@code message}, or drops it if the queue is full: the ballot's owner retransmits. */
   public void enqueue(Address peer, Message message) {
-    PeerSession session = activeSessions.computeIfAbsent(peer, PeerSession::new);
+    PeerSession session = sessionsByPeer.computeIfAbsent(peer, PeerSession::new);
     if (!session.selectQueue(message).tryAdd(message)) {
       metrics.countEvent("peer_queue_overflow");
     }
+    backloggedSessions.add(session);
   }
 
   /** A reply reveals no state, so it does not wait for the ledger. */
   public void onHeartbeat(Address peer, PeerHeartbeat heartbeat, long nowNs) {
     windowLimitByPeer.put(peer, Math.max(1, heartbeat.windowLimit()));
-    PeerSession session = activeSessions.get(peer);
+    PeerSession session = sessionsByPeer.get(peer);
     if (!heartbeat.isReply()) {
       network.send(
           peer, new PeerHeartbeat(heartbeat.sentNs(), /* isReply= */ true, ownWindowLimit));
@@ -75,21 +81,20 @@ public final class PeerPacer {
 
   /** Returns whether the throttle is delaying messages to {@code peer}. */
   public boolean isBacklogged(Address peer) {
-    PeerSession session = activeSessions.get(peer);
+    PeerSession session = sessionsByPeer.get(peer);
     return session != null && session.hasQueuedMessages();
   }
 
   /** Sends what the throttles allow, and returns the next deadline. */
   public long poll(long nowNs) {
     long deadlineNs = Actor.NO_DEADLINE;
-    for (Iterator<PeerSession> sessions = activeSessions.values().iterator();
-        sessions.hasNext(); ) {
+    for (Iterator<PeerSession> sessions = backloggedSessions.iterator(); sessions.hasNext(); ) {
       PeerSession session = sessions.next();
       session.sendWithinLimit(nowNs);
-      if (session.getWindowUsage() == 0) {
-        sessions.remove();
-      } else if (session.hasQueuedMessages()) {
+      if (session.hasQueuedMessages()) {
         deadlineNs = Math.min(deadlineNs, session.getNextExpiryNs());
+      } else {
+        sessions.remove();
       }
     }
     return deadlineNs;
@@ -103,8 +108,7 @@ public final class PeerPacer {
     final LongArrayQueue unconfirmedSendTimesNs = new LongArrayQueue();
     final LongArrayQueue confirmationTimesNs = new LongArrayQueue();
 
-    /** The first message is followed by a heartbeat, so that both venues learn the limits. */
-    int messagesUntilHeartbeat = 1;
+    int messagesUntilHeartbeat;
 
     PeerSession(Address peer) {
       this.peer = peer;
@@ -133,6 +137,7 @@ public final class PeerPacer {
     }
 
     void confirmUntil(long sentNs, long nowNs) {
+      removeExpired(unconfirmedSendTimesNs, HOLD_WITHOUT_REPLY_NS, nowNs);
       while (!unconfirmedSendTimesNs.isEmpty() && unconfirmedSendTimesNs.peekLong() <= sentNs) {
         unconfirmedSendTimesNs.pollLong();
         confirmationTimesNs.addLong(nowNs);
@@ -142,6 +147,10 @@ public final class PeerPacer {
     void sendWithinLimit(long nowNs) {
       removeExpired(unconfirmedSendTimesNs, HOLD_WITHOUT_REPLY_NS, nowNs);
       removeExpired(confirmationTimesNs, HOLD_AFTER_REPLY_NS, nowNs);
+      if (getWindowUsage() == 0) {
+        // A heartbeat follows a window's first message, so that both venues learn the limits.
+        messagesUntilHeartbeat = 1;
+      }
       int windowLimit = windowLimitByPeer.getOrDefault(peer, ownWindowLimit);
       sendQueued(outcomes, windowLimit, nowNs);
       sendQueued(ballotMessages, windowLimit, nowNs);
