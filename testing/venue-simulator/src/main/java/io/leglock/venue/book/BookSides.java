@@ -9,7 +9,7 @@ import java.util.Arrays;
  * <p>Level 0 is the best price that any mid allows. Makers spread a side's depth evenly over the
  * ten levels next to the mid. Other levels hold only locked lots, which makers cannot cancel.
  *
- * <p>An operation usually reads one row of 32 bytes and one level; see journal/flat-books.md.
+ * <p>An operation usually reads one row of 32 bytes and one level; see journal/venue-rows.md.
  */
 final class BookSides {
   static final long CENTER_TICKS = 10_000;
