@@ -163,13 +163,18 @@ public final class ContentionModel {
               LEDGER_SYNC_NS,
               (network, log) ->
                   new TwoThreadVenue(
-                      settings.latency(),
+                      new VenueSetup(
+                          venue,
+                          topology,
+                          settings.toConfig(),
+                          random,
+                          new Metrics(),
+                          Runnable::run,
+                          nowNs),
                       network,
-                      random.nextLong(),
-                      (output, engineMetrics) ->
+                      (setup, output) ->
                           new VenueEngine(
-                              new VenueSetup(
-                                  venue, topology, settings.toConfig(), random, engineMetrics, Runnable::run, nowNs),
+                              setup,
                               Market::open,
                               ParticipantSettings.DEFAULT,
                               output,

@@ -5,8 +5,8 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.venue.settings.VenueSettings;
 import io.leglock.sdk.VenueEngine;
+import io.leglock.sdk.VenueSetup;
 import io.leglock.venue.link.LatencyInjector;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,23 +30,24 @@ final class TwoThreadVenue implements Actor {
 
   private record Item(Address peer, Message message, long sentNs) {}
 
-  final Metrics metrics = new Metrics();
+  final Metrics metrics;
   double cpuFactor = 1;
 
   private final ArrayDeque<Item> input = new ArrayDeque<>();
   private final ArrayDeque<Item> output = new ArrayDeque<>();
-  private final AtomicLong openLocks = metrics.getGauge("locks_open");
+  private final AtomicLong openLocks;
   private final VenueEngine engine;
   private final LatencyInjector injector;
   private long chargedLockCount;
   private long busyUntilNs;
 
   TwoThreadVenue(
-      VenueSettings.Latency latency,
+      VenueSetup setup,
       Network network,
-      long seed,
-      BiFunction<Network, Metrics, VenueEngine> engineFactory) {
-    engine = engineFactory.apply(this::queueOutput, metrics);
+      BiFunction<VenueSetup, Network, VenueEngine> engineFactory) {
+    metrics = setup.metrics();
+    openLocks = metrics.getGauge("locks_open");
+    engine = engineFactory.apply(setup, this::queueOutput);
     Actor mailbox =
         new Actor() {
           @Override
@@ -62,7 +63,7 @@ final class TwoThreadVenue implements Actor {
             return NO_DEADLINE;
           }
         };
-    injector = new LatencyInjector(latency, TICK_NS, network, mailbox, false, seed, metrics);
+    injector = new LatencyInjector(setup, TICK_NS, network, mailbox, false);
   }
 
   @Override
@@ -79,7 +80,7 @@ final class TwoThreadVenue implements Actor {
     if (busyUntilNs <= nowNs) {
       while (!output.isEmpty()) {
         Item item = output.remove();
-        injector.sendMessage(item.peer(), item.message(), nowNs);
+        injector.forwardMessage(item.peer(), item.message(), nowNs);
       }
       busyUntilNs = Math.max(busyUntilNs, nowNs - TimedCluster.STEP_NS);
       runEngineIteration(nowNs);
