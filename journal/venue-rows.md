@@ -34,7 +34,7 @@ The view also saves the socket thread from building records, which this benchmar
 books, an operation reads one row of 32 bytes and one level, where it followed three references before.
 
 A prototype had gone from 3.5 to 1.3 µs and to 84 bytes. It passed slots to the books. The product
-keeps the documented `Liquidity` interface, whose orders, fills and holds are 57% of the remaining
+keeps the documented `Liquidity` interface, whose orders, fills and holds are 61% of the remaining
 allocation.
 
 ## Batches and fewer objects per message
