@@ -1,6 +1,7 @@
 package io.leglock.protocol.actor;
 
 import io.leglock.protocol.group.NameFormat;
+import java.util.Arrays;
 
 /**
  * The identity of an actor.
@@ -17,8 +18,24 @@ public record Address(Role role, int index, int lane) {
     CLIENT
   }
 
+  private static final int CACHED_NODE_COUNT = 32;
+  private static final int CACHED_LANE_COUNT = 32;
+  private static final Address[] COORDINATORS = new Address[CACHED_NODE_COUNT * CACHED_LANE_COUNT];
+
+  static {
+    Arrays.setAll(
+        COORDINATORS,
+        slot -> new Address(Role.COORDINATOR, slot / CACHED_LANE_COUNT, slot % CACHED_LANE_COUNT));
+  }
+
+  /**
+   * Returns a shared instance for the usual indexes. An address waits in queues with its message,
+   * so a new one would cost each reader a cache miss; see journal/venue-rows.md.
+   */
   public static Address ofCoordinator(int node, int lane) {
-    return new Address(Role.COORDINATOR, node, lane);
+    return node >= 0 && node < CACHED_NODE_COUNT && lane >= 0 && lane < CACHED_LANE_COUNT
+        ? COORDINATORS[node * CACHED_LANE_COUNT + lane]
+        : new Address(Role.COORDINATOR, node, lane);
   }
 
   public static Address ofVenue(int venue) {
