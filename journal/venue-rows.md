@@ -68,7 +68,7 @@ such as `EventExecutor.inEventLoop`, where debug information had put it wrongly.
 async-profiler's `features=pcaddr` and the machine code at the sampled addresses gave the cause. The
 samples followed a load of `Address.role`. `Router` created an `Address` for each message. It waited in
 the delay line, the mailbox and the outbox, and was a cache miss for each later reader.
-`shared-addresses.patch` makes `Address.ofCoordinator` return shared instances, and those self times
+`Address.ofCoordinator` now returns shared instances, and those self times
 left the profile. The benchmark could not show this, since it has one sender.
 
 ## Real processes

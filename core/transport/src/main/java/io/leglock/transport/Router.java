@@ -30,14 +30,15 @@ final class Router {
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(LinkActivity.TICK_MS);
 
   /**
-   * Small writes leave in rounds, and each delays the next round by this much. A host with few busy
-   * peers hardly waits, and one with many has a bounded packet rate: see
-   * journal/network-roofline.md.
+   * Small writes leave in rounds, and each delays the next round by this much. An idle host never
+   * waits, and a busy one has a bounded packet rate: see journal/packet-rate.md.
    */
-  private static final long ROUND_NS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(75);
+  private static final long ROUND_NS_PER_WRITE = TimeUnit.MILLISECONDS.toNanos(1);
 
-  private static final long MAX_ROUND_NS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final int PACKET_BYTES = 1_400;
+  private static final long MAX_ROUND_NS = TimeUnit.MICROSECONDS.toNanos(3_500);
+
+  /** About one TLS record. */
+  private static final int FULL_WRITE_BYTES = 16_000;
 
   final Address self;
   final PeerDirectory directory;
@@ -252,9 +253,9 @@ final class Router {
     return self.role() == Role.VENUE && peer.role() == Role.COORDINATOR;
   }
 
-  /** Replication batches by itself, and a full packet gains nothing from waiting. */
+  /** Replication batches by itself, and a full write gains nothing from waiting. */
   private boolean awaitsRound(Peer peer) {
-    return peer.output.getByteCount() < PACKET_BYTES
+    return peer.output.getByteCount() < FULL_WRITE_BYTES
         && (self.role() != Role.COORDINATOR || peer.address.role() != Role.COORDINATOR);
   }
 
