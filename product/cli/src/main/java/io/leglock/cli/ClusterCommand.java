@@ -47,7 +47,7 @@ final class ClusterCommand {
 
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config =
-        Provisioner.provisionHosts(directory, size.createSpec(hostCount), hosts, basePort);
+        Provisioner.provisionHosts(directory, size.createSpecForHosts(hostCount), hosts, basePort);
     hosts.forEach(host -> HostBundles.writeBundle(directory, config, host));
     if (hostCount < config.shards().get(0).nodes().size()) {
       System.err.println(
@@ -70,7 +70,7 @@ final class ClusterCommand {
     ClusterDirectory directory = option.getDirectory().withCallerToken(null);
     boolean isNewCluster = !directory.hasConfig() && selection.selectsAll();
     if (isNewCluster) {
-      Provisioner.provisionLocal(directory, size.createSpec(1));
+      Provisioner.provisionLocal(directory, size.createLocalSpec());
     }
     try (LocalCluster cluster = LocalCluster.openDetached(directory)) {
       ClusterConfig config = cluster.getConfig();

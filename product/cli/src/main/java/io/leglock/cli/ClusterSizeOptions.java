@@ -13,6 +13,8 @@ import picocli.CommandLine.Option;
 
 /** The options that size a new cluster. */
 final class ClusterSizeOptions {
+  private static final int HOST_LANE_COUNT = 6;
+
   @Option(names = "--venues", paramLabel = "N", description = "Venues (default: 4).")
   private @Nullable Integer venueCount;
 
@@ -31,13 +33,14 @@ final class ClusterSizeOptions {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Shards, fixed for the life of the cluster (default: nodes x lanes).")
+      description = "Shards, fixed for the life of the cluster (default: nodes x lanes; with --hosts, 6"
+ + " or the node count if higher).")
   private @Nullable Integer shardCount;
 
   @Option(names = "--replicas", paramLabel = "N", description = "Replicas per shard (default: 3).")
   private @Nullable Integer replicaCount;
 
-  @Option(names = "--lanes", paramLabel = "N", description = "Event loops per node (default: 2).")
+  @Option(names = "--lanes", paramLabel = "N", description = "Event loops per node (default: 2; with --hosts, 6).")
   private @Nullable Integer laneCount;
 
   @Option(names = "--lock-ttl-ms", paramLabel = "MS", description = "Lock TTL (default: 50).")
@@ -69,10 +72,24 @@ final class ClusterSizeOptions {
       description = "Overrides a field of --scenario, such as workload.rate=50000.")
   private Map<String, String> scenarioOverrides = new LinkedHashMap<>();
 
-  /** Without {@code --nodes}, the result has at least {@code minNodeCount} nodes. */
-  ClusterSpec createSpec(int minNodeCount) {
-    ClusterSpec spec =
-        new ClusterSpec().setNodeCount(Math.max(ClusterSpec.DEFAULT_NODE_COUNT, minNodeCount));
+  ClusterSpec createLocalSpec() {
+    return applyOptions(new ClusterSpec(), /* minNodeCount= */ 1);
+  }
+
+  /** Defaults to the layout that commits most at peak; see journal/packet-rate.md. */
+  ClusterSpec createSpecForHosts(int coordinatorHostCount) {
+    int defaultNodeCount = Math.max(ClusterSpec.DEFAULT_NODE_COUNT, coordinatorHostCount);
+    return applyOptions(
+        new ClusterSpec()
+            .setNodeCount(defaultNodeCount)
+            .setLaneCount(HOST_LANE_COUNT)
+            .setShardCount(
+                Math.max(HOST_LANE_COUNT, Objects.requireNonNullElse(nodeCount, defaultNodeCount))),
+        coordinatorHostCount);
+  }
+
+  private ClusterSpec applyOptions(ClusterSpec defaults, int minNodeCount) {
+    ClusterSpec spec = defaults;
     if (scenarioFile != null) {
       spec = readScenarioSpec(scenarioFile, minNodeCount);
     } else if (!scenarioOverrides.isEmpty()) {

@@ -72,7 +72,7 @@ class OperationsEndToEndTest {
   void runsFromHostBundlesOverTls() throws IOException {
     List<String> hostNames = List.of("127.0.0.2", "127.0.0.3", "127.0.0.4");
     Path hostFile = Files.write(root.resolve("hosts.txt"), hostNames);
-    int basePort = PortAllocator.findFreePorts(8, Set.of());
+    int basePort = PortAllocator.findFreePorts(12, Set.of());
     CliCluster operator = new CliCluster(root.resolve("operator"));
     operator.runCommand(
         "cluster init --tls --base-port " + basePort + " " + CliCluster.SIZE_OPTIONS,
