@@ -33,14 +33,18 @@ final class ClusterSizeOptions {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Shards, fixed for the life of the cluster (default: nodes x lanes; with --hosts, 6"
- + " or the node count if higher).")
+      description =
+          "Shards, fixed for the life of the cluster (default: nodes x lanes; with --hosts, 6"
+              + " or the node count if higher).")
   private @Nullable Integer shardCount;
 
   @Option(names = "--replicas", paramLabel = "N", description = "Replicas per shard (default: 3).")
   private @Nullable Integer replicaCount;
 
-  @Option(names = "--lanes", paramLabel = "N", description = "Event loops per node (default: 2; with --hosts, 6).")
+  @Option(
+      names = "--lanes",
+      paramLabel = "N",
+      description = "Event loops per node (default: 2; with --hosts, 6).")
   private @Nullable Integer laneCount;
 
   @Option(names = "--lock-ttl-ms", paramLabel = "MS", description = "Lock TTL (default: 50).")

@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each entry costs every replica a sync, several packets and several wake-ups. So the next entry
  * waits in proportion to the last one's size, up to a limit. A lightly loaded leader never waits.
- * See journal/network-roofline.md.
+ * See journal/packet-rate.md.
  */
 final class CommandLog {
   private static final int MAX_BATCH_COMMANDS = 2_048;
 
   private static final int MAX_UNSPACED_COMMANDS = 8;
   private static final long SPACING_NS_PER_COMMAND = 50_000;
-  private static final long MAX_SPACING_NS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MAX_SPACING_NS = TimeUnit.MICROSECONDS.toNanos(3_500);
 
   private static final class Batch {
     final long createdNs;
