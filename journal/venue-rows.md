@@ -9,7 +9,7 @@ these hosts, so [cache misses](venue-cache-misses.md) dominate. The steps below 
 ## Method
 
 `experiments/venue-engine/EngineBenchmark` drives the engine on its own thread, in virtual time, with
-the mix of `peak.yaml` at 150,000 groups/s. It has no socket, disk, peer or audit. `CompareBuilds`
+the mix of `peak.yaml` at 150,000 groups/s. It has no socket, disk, peer or audit. `CompareVenueBuilds`
 alternates 61 rounds of 15,000 groups between builds in one JVM, with a busy venue's collector, heap and
 no-speculation options. A ratio is the median of the rounds' ratios, and each table lists three JVMs
 with different orders of the builds. Every build committed 99.79%.

@@ -4,7 +4,7 @@ import java.util.*;
 import java.util.concurrent.*;
 
 /** Alternates rounds of EngineBenchmark between builds. Arguments: round count, class directories. */
-public final class CompareBuilds {
+public final class CompareVenueBuilds {
   private static final int WARM_UP_ROUND_COUNT = 30;
 
   @SuppressWarnings("unchecked")
