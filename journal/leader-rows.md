@@ -10,6 +10,9 @@ A leader [allocated 5 KB for a group](leader-cpu.md) and decoded it four times. 
 one row serves from admission to settlement. IDs are found through a primitive table of hashes, with a chain through the rows.
 `CommandLog` encodes on append, and the archive and the reply copy the outcome's bytes. `SequenceMap` and `GroupPrefetcher` are gone.
 
+Against `8d38d42` in one JVM, `LeaderBenchmark` takes 0.89, 0.87 and 0.85 of the time (three JVMs, 35 alternating rounds each). A prototype
+had halved it. Runs in separate JVMs first suggested a halving too, and then no gain, and both were noise.
+
 A review by a non-author found two faults, both with inherited groups. Aborting one returned session budget that was never set
 aside, and one at a venue that the config lacked crashed the heartbeat. `GroupRowsTest` keeps both.
 

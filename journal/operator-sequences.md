@@ -26,6 +26,8 @@ On eb8b1b84, 196 of seeds 1 to 200 passed. All four failures were faults of the 
 On a903007a, 199 passed. Seed 127 went further: a rebuilt group renumbered its remaining legs, and a later replay wrote the wrong
 `legIndex` to a venue's new ledger. The group now keeps the mask of its submitted indexes.
 
+On 6845d803, seeds 1 to 204 all passed.
+
 ## Stale copies of ledgers
 
 No ledger shows that another's copy lacks a one-venue group or a group's only execution, and copies of one age agree. Only

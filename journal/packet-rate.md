@@ -68,3 +68,25 @@ Three coordinator machines, 15 s a run, in percent committed and µs of coordina
 
 Fewer lanes use less CPU, but a lane that leads 50,000 groups/s needs 0.8 cores on these hosts, and admission then refuses 5 to 26%.
 So `cluster init --hosts` now creates six of each. A local cluster keeps two lanes, since its nodes share their cores.
+
+## The cost on one machine
+
+Three alternating pairs of 15 s on a quiet 32-core machine, in percent committed; p50 / p99 in ms. The second commit has the
+rows and the longer rounds but not the longer log spacing, and lacks the first one's shorter rounds on loopback. The skeleton committed 99.8%; 37 / 60 to 64.
+
+| Run | `8d38d42` | `0bb58303` |
+|---|---|---|
+| `peak` | 99.4, 99.6, 99.8; 41 to 45 / 66 to 77 | 99.2, 99.3, 99.2; 50 to 52 / 73 to 75 |
+| `ordered-sessions` | 99.1, 99.4, 99.1; 40 to 43 / 67 to 72 | 97.6, 98.4, 98.7; 48 / 75 to 79 |
+| `peak` on 16 cores | 36, 46, 40 | 68, 58, 66 |
+
+So where packets are cheap, the rounds cost about 7 ms and 0.3 to 1 point. We accept that, because users run separate machines.
+A round that adapts to the measured round trip could have both, and was not tried.
+
+## Mechanisms measured again
+
+| Mechanism | Without it | Kept |
+|---|---|---|
+| Standby connections | `coordinator-down` at 50,000 groups/s on one machine, three alternating pairs: the longest lock took 1,324 to 1,611 ms instead of 236 to 309. The restart was 0.2 to 0.7 s faster. | Yes |
+| Prefetching an entry's rows | `LeaderBenchmark` took 1.04, 1.07 and 1.07 times as long | Yes |
+| `asShardMessage` in place of casts | Not measured again: an `EncodedMessage` now needs it to say whether it has a shard | Yes |

@@ -41,7 +41,7 @@ also sends no unrequested report of an adopted outcome to a backlogged peer. Lon
 | Variant | `throttled-peer`, 5 and 8 venues | The same faults in `chaos --seed 2` |
 |---|---|---|
 | First in, first out | 598 to 1,400 (nine runs) | 401 to 1,465 |
-| Outcomes last in, first out (chosen) | 558 to 720 | 489 to 1,104, and once 1,882 |
+| Outcomes last in, first out (chosen) | 558 to 720 | 411 to 1,104, and once 1,882 (16 runs) |
 | Every message last in, first out, and retransmissions to backlogged peers | 552 to 940, and once 1,732 | Not run |
 
-All of these runs passed. The 1,882 ms shows that little margin is left when both venues of a group are in doubt.
+Ten more chaos runs were void, because we deleted their data too early. All the others passed. The 1,882 ms shows that little margin is left when both venues of a group are in doubt.
