@@ -69,6 +69,19 @@ Three coordinator machines, 15 s a run, in percent committed and µs of coordina
 Fewer lanes use less CPU, but a lane that leads 50,000 groups/s needs 0.8 cores on these hosts, and admission then refuses 5 to 26%.
 So `cluster init --hosts` now creates six of each. A local cluster keeps two lanes, since its nodes share their cores.
 
+## Result
+
+Commit `06212d17` on three coordinator machines, alternating with the skeleton for 15 s each: percent committed; p99 in ms.
+
+| Groups/s | Leglock | Skeleton |
+|---|---|---|
+| 150,000 | 93.0, 93.2, 93.0; 144, 137, 116 | 98.2, 97.8, 99.2; 109, 110, 95 |
+| 300,000 | 59.7, 55.2, 57.5; 816, 792, 655 | 94.7, 97.0, 97.4; 122, 118, 103 |
+
+One saturated leader commits 49,800 groups/s, with a flat profile. The hot venue's engine takes 3.9 to 4.7 µs a group. One
+`peak-faults` run committed 89.1%. The results of two more, of three of `8d38d42`, and of one run each of `overload`,
+`deadline-race` and `retry-storm` were lost with their machines before anyone read them.
+
 ## The cost on one machine
 
 Three alternating pairs of 15 s on a quiet 32-core machine, in percent committed; p50 / p99 in ms. The second commit has the
