@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * V03}). It is thread-safe.
  */
 public final class LocalCluster implements AutoCloseable {
-  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+  public static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
 

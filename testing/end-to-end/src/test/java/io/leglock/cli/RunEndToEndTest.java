@@ -4,21 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leglock.operations.ClusterSpec;
+import io.leglock.operations.Polling;
 import io.leglock.operations.PortAllocator;
 import io.leglock.operations.Provisioner;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs small scenarios on real processes. The long timeouts keep results independent of speed. */
 class RunEndToEndTest {
@@ -37,6 +43,10 @@ class RunEndToEndTest {
       {"venue": "V01", "symbol": "S0002", "side": "SELL", "quantity": 1, "limitPrice": "%d"}]}\
       """;
 
+  private static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2");
+  private static final int PORT_COUNT = 16;
+
+  private final int basePort = PortAllocator.findFreePorts(PORT_COUNT, Set.of());
   @TempDir Path directory;
 
   @Test
@@ -80,30 +90,18 @@ class RunEndToEndTest {
 
   @Test
   void mergesTheLoadFaultsAndAuditOfTwoHosts() throws IOException {
-    Path scenario =
-        Files.writeString(
-            directory.resolve("small.yaml"),
-            SMALL_SCENARIO
-                + """
+    List<List<String>> commands =
+        createHostCommands(
+            """
             faults:
               - {action: pause, target: busiest_leader, atSeconds: 1, durationMs: 100}
               - {action: pause, target: all_coordinators, atSeconds: 4, durationMs: 100}
               - {action: retry_storm, atSeconds: 5, groupCount: 100, repeatCount: 3}
-            """);
-    Path hosts =
-        Files.writeString(
-            directory.resolve("hosts.txt"),
-            "127.0.0.1 coordinator venue client\n127.0.0.2 coordinator venue client\n");
-    Path credentials = directory.resolve("credentials");
-    Provisioner.provisionLocal(new ClusterDirectory(credentials), new ClusterSpec().setTls(true));
-    String command =
-        "run %s --duration 4 --hosts %s --credentials %s --base-port %d --host $H --output %s/$H --data %<s/data-$H"
-            .formatted(
-                scenario, hosts, credentials, PortAllocator.findFreePorts(16, Set.of()), directory);
+            """,
+            "--duration 4");
 
     List<CompletableFuture<CliProcess.Result>> results =
-        Stream.of("127.0.0.1", "127.0.0.2")
-            .map(host -> List.of(command.replace("$H", host).split(" ")))
+        commands.stream()
             .map(
                 arguments ->
                     CompletableFuture.supplyAsync(
@@ -123,6 +121,45 @@ class RunEndToEndTest {
     assertThat(report.get("committed").asInt()).isPositive();
     assertThat(directory.resolve("127.0.0.2/cluster/logs/C1.log")).isNotEmptyFile();
     assertThat(directory.resolve("data-127.0.0.2/cluster/data")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TERM, 1, it received SIGTERM",
+    "KILL, 1, its connection was lost",
+    "STOP, 0, it sent no heartbeat for 10 s"
+  })
+  void namesTheSignaledHostAndEndsPausedServers(String signal, int hostIndex, String expectedCause)
+      throws IOException, InterruptedException {
+    List<Process> runners = new ArrayList<>();
+    try {
+      for (List<String> command :
+          createHostCommands(
+              "faults: [{action: pause, target: all_venues}, {action: pause, target: all_coordinators, atSeconds: 0.1}]",
+              "--duration 100 --host-timeout 10")) {
+        runners.add(CliProcess.createBuilder(command).start());
+      }
+      for (Process runner : runners) {
+        assertThat(runner.errorReader().lines().filter(line -> line.contains("pause")).limit(2))
+            .hasSize(2);
+      }
+      List<ProcessHandle> children = runners.stream().flatMap(Process::children).toList();
+      Process survivor = runners.get(1 - hostIndex);
+
+      CliProcess.sendSignal(signal, runners.get(hostIndex).pid());
+
+      String expectedMessage =
+          "leglock: %s failed in phase \"load\": %s".formatted(HOSTS.get(hostIndex), expectedCause);
+      assertThat(survivor.errorReader().lines()).anyMatch(line -> line.startsWith(expectedMessage));
+      assertThat(survivor.waitFor()).isEqualTo(2);
+      if (signal.equals("STOP")) {
+        CliProcess.sendSignal("CONT", runners.get(hostIndex).pid());
+      }
+      assertThat(runners.get(hostIndex).waitFor()).isNotZero();
+      Polling.waitUntilClear(Duration.ofMinutes(1), () -> findLeakedResource(children));
+    } finally {
+      runners.forEach(Process::destroyForcibly);
+    }
   }
 
   @Test
@@ -157,6 +194,38 @@ class RunEndToEndTest {
 
       assertThat(report.get("offered")).isEqualTo(report.at("/audited/groups"));
     }
+  }
+
+  private @Nullable String findLeakedResource(List<ProcessHandle> processes) {
+    for (String host : HOSTS) {
+      for (int port = basePort; port < basePort + PORT_COUNT; port++) {
+        try {
+          new ServerSocket(port, 1, InetAddress.getByName(host)).close();
+        } catch (IOException e) {
+          return host + ":" + port + " is in use";
+        }
+      }
+    }
+    // A zombie is alive, but has no command.
+    return processes.stream()
+        .flatMap(process -> process.info().commandLine().stream())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private List<List<String>> createHostCommands(String extraYaml, String options)
+      throws IOException {
+    Path scenario = Files.writeString(directory.resolve("small.yaml"), SMALL_SCENARIO + extraYaml);
+    Path hosts =
+        Files.write(
+            directory.resolve("hosts.txt"),
+            HOSTS.stream().map(host -> host + " coordinator venue client").toList());
+    Path credentials = directory.resolve("credentials");
+    Provisioner.provisionLocal(new ClusterDirectory(credentials), new ClusterSpec().setTls(true));
+    String command =
+        "run %s %s --hosts %s --credentials %s --base-port %d --host $H --output %s/$H --data %<s/data-$H"
+            .formatted(scenario, options, hosts, credentials, basePort, directory);
+    return HOSTS.stream().map(host -> List.of(command.replace("$H", host).split(" "))).toList();
   }
 
   private JsonNode runScenario(String extraYaml, String... options) throws IOException {

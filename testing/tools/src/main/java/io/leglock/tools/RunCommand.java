@@ -75,12 +75,20 @@ final class RunCommand implements Callable<Integer> {
         description = "The first port on each host (default: 7000).")
     private int basePort;
 
+    @Option(
+        names = "--host-timeout",
+        paramLabel = "SECONDS",
+        defaultValue = "60",
+        description = "The run fails if a host sends no heartbeat for this long (default: 60).")
+    private int hostTimeoutSeconds;
+
     RunHosts readHosts() throws IOException {
       return RunHosts.readFile(
           Objects.requireNonNull(file),
           name,
           basePort,
-          new ClusterDirectory(Objects.requireNonNull(credentials)));
+          new ClusterDirectory(Objects.requireNonNull(credentials)),
+          hostTimeoutSeconds);
     }
   }
 

@@ -11,11 +11,15 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,10 +32,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The hosts of one run, each connected to the first. They exchange values only at barriers that
  * every host reaches by itself. A failure of any host fails all, and interrupts the thread that
- * created the group. It is thread-safe.
+ * created the group. A host also fails if its heartbeats stop, or if it exceeds the timeout of a
+ * phase. It is thread-safe, and does no I/O under its lock.
  */
 public final class HostGroup implements Closeable {
   private static final String FAILURE_KEY = "failure";
+  private static final int DISCONNECT_TIMEOUT_SECONDS = 3;
+  private static final int MAX_LISTED_HOST_COUNT = 20;
+
+  /** In host timeouts. The more specific timeouts within a phase expire first. */
+  private static final int PHASE_MARGIN_FACTOR = 3;
+
   private static final ObjectMapper MAPPER = PartialResult.MAPPER;
 
   /**
@@ -41,37 +52,61 @@ public final class HostGroup implements Closeable {
 
   private final List<String> names;
   private final int index;
+  private final Duration hostTimeout;
   private final SocketGroup sockets = new SocketGroup(Duration.ofDays(365));
-  private final Map<Integer, Link> links = new ConcurrentHashMap<>();
-  private final Map<String, SortedMap<Integer, Message>> arrivalsByKey = new HashMap<>();
+  private final Map<Integer, HostConnection> connections = new ConcurrentHashMap<>();
+  private final List<CompletableFuture<Void>> connectionTasks = new ArrayList<>();
+  private final Map<String, SortedMap<Integer, Message>> arrivalsByKey = new LinkedHashMap<>();
   private final Map<String, CompletableFuture<List<JsonNode>>> barriersByKey = new HashMap<>();
+  private final CompletableFuture<String> firstFailure = new CompletableFuture<>();
   private @Nullable Thread owner = Thread.currentThread();
+  private String phase = "join";
   private @Nullable String failure;
 
-  /** Creates the member {@code index} of {@code names}. A group of one needs no connection. */
-  public HostGroup(List<String> names, int index) {
+  /**
+   * Creates the member {@code index} of {@code names}. A group of one needs no connection, and has
+   * no timeouts.
+   *
+   * @param hostTimeout for how long a host may send no heartbeat
+   */
+  public HostGroup(List<String> names, int index, Duration hostTimeout) {
     this.names = names;
     this.index = index;
+    this.hostTimeout = hostTimeout;
   }
 
-  /** Returns once every host has connected to the first, which listens on {@code address}. */
+  /**
+   * Returns once every host has connected to the first, which listens on {@code address}. The phase
+   * "setup" then begins.
+   */
   public void connectHosts(InetSocketAddress address, Credentials credentials, Duration timeout)
       throws IOException, InterruptedException {
-    CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS)
-        .execute(() -> requireLinks(timeout));
+    schedulePhaseTimeout(timeout);
     if (index != 0) {
-      Link link = Link.connectSender(address, credentials, names.get(index), "", sockets);
-      links.put(0, link);
-      startThread(() -> receiveMessages(0, link));
-      awaitHosts("connected");
+      addConnection(0, Link.connectSender(address, credentials, names.get(index), "", sockets));
+      beginPhase("setup", Duration.ZERO);
       return;
     }
     try (ServerSocket listener = new ServerSocket()) {
       listener.bind(address, names.size());
-      startThread(() -> acceptHosts(listener, credentials));
-      awaitHosts("connected");
+      HostConnection.startThread(() -> acceptHosts(listener, credentials));
+      beginPhase("setup", Duration.ZERO);
     } catch (BindException e) {
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Waits until every host has finished the current phase, and begins the phase {@code name}, which
+   * is used once. Its timeout is {@code maxDuration} plus a margin.
+   */
+  public void beginPhase(String name, Duration maxDuration) {
+    awaitHosts(getPhaseEndKey());
+    synchronized (this) {
+      phase = name;
+    }
+    if (names.size() > 1) {
+      schedulePhaseTimeout(maxDuration.plus(hostTimeout.multipliedBy(PHASE_MARGIN_FACTOR)));
     }
   }
 
@@ -120,27 +155,33 @@ public final class HostGroup implements Closeable {
     owner = null;
   }
 
-  /** Fails every host unless one has already failed, and returns the first failure. */
-  public synchronized String reportFailure(String reason) {
-    if (failure != null) {
-      return failure;
+  /** The result completes with the first failure that this host learns of. */
+  public CompletableFuture<String> getFirstFailure() {
+    return firstFailure.copy();
+  }
+
+  /**
+   * Fails every host unless one has already failed, and disconnects. Returns the failure that the
+   * first host saw first or, if it is unreachable, that this host did.
+   */
+  public String reportFailure(String reason) {
+    CompletableFuture<Void> disconnection;
+    synchronized (this) {
+      failHost(index, reason);
+      disconnection = CompletableFuture.allOf(connectionTasks.toArray(CompletableFuture<?>[]::new));
     }
-    failure = reason;
-    sendMessage(new Message(FAILURE_KEY, true, List.of(TextNode.valueOf(reason))));
-    barriersByKey
-        .values()
-        .forEach(barrier -> barrier.completeExceptionally(new IOException(reason)));
-    if (owner != null) {
-      owner.interrupt();
-    }
+    // Closing a socket with unread heartbeats resets it, which discards the unsent messages.
+    disconnection.completeOnTimeout(null, DISCONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     sockets.close();
-    return reason;
+    synchronized (this) {
+      return Objects.requireNonNull(failure);
+    }
   }
 
   @Override
   public void close() {
     expectExits();
-    sockets.close();
+    reportFailure("it left the run");
   }
 
   private static <T> List<T> awaitValues(CompletableFuture<List<JsonNode>> barrier, Class<T> type) {
@@ -153,15 +194,69 @@ public final class HostGroup implements Closeable {
     }
   }
 
-  private void requireLinks(Duration timeout) {
-    List<String> missingNames =
-        (index == 0 ? IntStream.range(1, names.size()) : IntStream.of(0))
-            .filter(peer -> !links.containsKey(peer))
-            .mapToObj(names::get)
-            .toList();
-    if (!missingNames.isEmpty()) {
-      reportFailure("no connection with " + missingNames + " within " + timeout.toSeconds() + " s");
+  private synchronized String getPhaseEndKey() {
+    return "end of " + phase;
+  }
+
+  private synchronized void schedulePhaseTimeout(Duration timeout) {
+    String timedPhase = phase;
+    CompletableFuture.delayedExecutor(
+            timeout.toMillis(), TimeUnit.MILLISECONDS, HostConnection::startThread)
+        .execute(() -> onPhaseTimeout(timedPhase, timeout));
+  }
+
+  /** Only the first host knows which hosts are late, so a connected host leaves it to that one. */
+  private synchronized void onPhaseTimeout(String timedPhase, Duration timeout) {
+    if (!phase.equals(timedPhase)) {
+      return;
     }
+    String limit = " within " + timeout.toSeconds() + " s";
+    if (index == 0) {
+      String key =
+          arrivalsByKey.isEmpty() || arrivalsByKey.containsKey(getPhaseEndKey())
+              ? getPhaseEndKey()
+              : arrivalsByKey.keySet().iterator().next();
+      Set<Integer> arrivedHosts = arrivalsByKey.getOrDefault(key, new TreeMap<>()).keySet();
+      failHosts(
+          IntStream.range(0, names.size()).filter(host -> !arrivedHosts.contains(host)),
+          "did not reach the barrier \"" + key + "\"" + limit);
+    } else if (connections.isEmpty()) {
+      failHost(0, "it accepted no connection from " + names.get(index) + limit);
+      sockets.close();
+    }
+  }
+
+  private void failHost(int host, String reason) {
+    failHosts(IntStream.of(host), reason);
+  }
+
+  private synchronized void failHosts(IntStream hosts, String reason) {
+    List<String> failedNames = hosts.mapToObj(names::get).toList();
+    int listedCount = Math.min(failedNames.size(), MAX_LISTED_HOST_COUNT);
+    failGroup(
+        "%s%s failed in phase \"%s\": %s"
+            .formatted(
+                String.join(", ", failedNames.subList(0, listedCount)),
+                listedCount < failedNames.size()
+                    ? " and " + (failedNames.size() - listedCount) + " more"
+                    : "",
+                phase,
+                reason));
+  }
+
+  private synchronized void failGroup(String message) {
+    if (failure != null) {
+      return;
+    }
+    failure = message;
+    sendMessage(new Message(FAILURE_KEY, true, List.of(TextNode.valueOf(message))));
+    barriersByKey
+        .values()
+        .forEach(barrier -> barrier.completeExceptionally(new IOException(message)));
+    if (owner != null) {
+      owner.interrupt();
+    }
+    firstFailure.complete(message);
   }
 
   private void acceptHosts(ServerSocket listener, Credentials credentials) {
@@ -171,12 +266,12 @@ public final class HostGroup implements Closeable {
         if (sockets.getSocketCount() > 2 * names.size()) {
           sockets.closeSocket(socket);
         } else {
-          startThread(() -> serveHost(socket, credentials));
+          HostConnection.startThread(() -> serveHost(socket, credentials));
         }
       }
     } catch (IOException e) {
       if (!listener.isClosed()) {
-        reportFailure(names.get(0) + " cannot accept a connection: " + e.getMessage());
+        failHost(0, "cannot accept a connection: " + e.getMessage());
       }
     }
   }
@@ -188,33 +283,51 @@ public final class HostGroup implements Closeable {
           names.indexOf(
               link.acceptSender(
                   (name, position) ->
-                      names.indexOf(name) > 0 && !links.containsKey(names.indexOf(name))
+                      names.indexOf(name) > 0 && !connections.containsKey(names.indexOf(name))
                           ? null
                           : "host "
                               + name
                               + " has already connected, or is not in the first host's list"));
-      links.put(peer, link);
-      receiveMessages(peer, link);
+      addConnection(peer, link);
     } catch (IOException | IllegalArgumentException refused) {
       sockets.closeSocket(socket);
     }
   }
 
-  private void receiveMessages(int peer, Link link) {
+  private synchronized void addConnection(int peer, Link link) throws IOException {
+    HostConnection connection = new HostConnection(link, hostTimeout);
+    if (failure != null || connections.putIfAbsent(peer, connection) != null) {
+      throw new IOException("the run has failed, or " + names.get(peer) + " has already connected");
+    }
+    connectionTasks.add(connection.startThreads(() -> receiveMessages(peer, connection)));
+  }
+
+  private void receiveMessages(int peer, HostConnection connection) {
     try {
       while (true) {
-        onMessage(peer, MAPPER.readValue(link.receiveMessage(), Message.class));
+        Message message = MAPPER.readValue(connection.receiveMessage(), Message.class);
+        if (message.key().equals(FAILURE_KEY)) {
+          onFailureMessage(message.values().get(0).asText());
+          return;
+        }
+        onMessage(peer, message);
       }
+    } catch (SocketTimeoutException e) {
+      failHost(peer, "it sent no heartbeat for " + hostTimeout.toSeconds() + " s");
     } catch (IOException | RuntimeException e) {
-      reportFailure("lost the connection with " + names.get(peer) + ": " + e);
+      failHost(peer, "its connection was lost: " + Objects.requireNonNullElse(e.getMessage(), e));
+    }
+  }
+
+  private synchronized void onFailureMessage(String message) {
+    failGroup(message);
+    if (index != 0) {
+      // This host's own failure may be only an effect of the one that the first host saw.
+      failure = message;
     }
   }
 
   private synchronized void onMessage(int sender, Message message) {
-    if (message.key().equals(FAILURE_KEY)) {
-      reportFailure(message.values().get(0).asText());
-      return;
-    }
     Message notice = message;
     if (index == 0) {
       SortedMap<Integer, Message> arrivals =
@@ -235,19 +348,12 @@ public final class HostGroup implements Closeable {
   }
 
   private void sendMessage(Message message) {
-    links.forEach(
-        (peer, link) -> {
-          try {
-            link.sendMessage(MAPPER.writeValueAsBytes(message));
-          } catch (IOException e) {
-            reportFailure("cannot send to " + names.get(peer) + ": " + e);
-          }
-        });
-  }
-
-  private static void startThread(Runnable task) {
-    Thread thread = new Thread(task, "host-link");
-    thread.setDaemon(true);
-    thread.start();
+    try {
+      byte[] bytes = MAPPER.writeValueAsBytes(message);
+      boolean isLast = message.key().equals(FAILURE_KEY);
+      connections.values().forEach(connection -> connection.enqueueMessage(bytes, isLast));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

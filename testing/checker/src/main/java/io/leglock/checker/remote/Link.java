@@ -9,7 +9,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.NoRouteToHostException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import jdk.net.ExtendedSocketOptions;
@@ -32,7 +35,9 @@ final class Link {
   static final String CHECKER_ROLE = "leglock-checker";
   static final int HANDSHAKE_TIMEOUT_MS = 60_000;
   private static final int KEEPALIVE_SECONDS = 5;
-  private static final int RETRY_DELAY_MS = 100;
+  private static final int CONNECT_TIMEOUT_MS = 10_000;
+  private static final int MIN_RETRY_DELAY_MS = 100;
+  private static final int MAX_RETRY_DELAY_MS = 1_000;
   private static final int CHUNK_BYTES = 32 << 10;
 
   final BlockOutput output;
@@ -104,8 +109,12 @@ final class Link {
     return name;
   }
 
+  void setReadTimeout(Duration timeout) throws IOException {
+    socket.setSoTimeout(Math.toIntExact(timeout.toMillis()));
+  }
+
   /** Sends a message of any length: a block with the length, then blocks with the bytes. */
-  synchronized void sendMessage(byte[] bytes) throws IOException {
+  void sendMessage(byte[] bytes) throws IOException {
     output.writeBlock(new ByteWriter().putVarint(bytes.length));
     for (int offset = 0; offset < bytes.length; offset += CHUNK_BYTES) {
       ByteWriter block = new ByteWriter();
@@ -126,14 +135,14 @@ final class Link {
 
   private static Socket connectSocket(InetSocketAddress address, SocketGroup sockets)
       throws IOException, InterruptedException {
-    while (true) {
+    for (int delayMs = MIN_RETRY_DELAY_MS; ; delayMs = Math.min(2 * delayMs, MAX_RETRY_DELAY_MS)) {
       Socket socket = sockets.register(new Socket());
       try {
-        socket.connect(address);
+        socket.connect(address, CONNECT_TIMEOUT_MS);
         return socket;
-      } catch (ConnectException notListening) {
+      } catch (ConnectException | NoRouteToHostException | SocketTimeoutException unreachable) {
         sockets.closeSocket(socket);
-        Thread.sleep(RETRY_DELAY_MS);
+        Thread.sleep(delayMs);
       }
     }
   }

@@ -3,20 +3,28 @@ package io.leglock.checker.remote;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HostGroupTest {
+  private static final Credentials CREDENTIALS = new Credentials("token", null);
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
+
   private interface HostTask<T> {
     T run(HostGroup group, int index) throws InterruptedException;
   }
@@ -64,17 +72,90 @@ class HostGroupTest {
                     assertThatThrownBy(() -> Thread.sleep(120_000))
                         .isInstanceOf(InterruptedException.class);
                   }
-                  return group.reportFailure("host " + index + " failed");
+                  return group.reportFailure("error " + index);
                 }))
-        .containsOnly("host 2 failed");
+        .containsOnly("host-2 failed in phase \"setup\": error 2");
+  }
+
+  /** The phase lasts three host timeouts, so this also needs the heartbeats. */
+  @Test
+  void namesTheConnectedHostThatExceedsThePhaseTimeout() throws Exception {
+    assertThat(
+            runHosts(
+                3,
+                SHORT_TIMEOUT,
+                (group, index) -> {
+                  group.beginPhase("load", Duration.ZERO);
+                  if (index != 1) {
+                    assertThatThrownBy(() -> group.beginPhase("audit", Duration.ZERO))
+                        .isInstanceOf(UncheckedIOException.class);
+                  }
+                  return group.getFirstFailure().join();
+                }))
+        .containsOnly(
+            "host-1 failed in phase \"load\": did not reach the barrier \"end of load\" within 6 s");
+  }
+
+  @Test
+  void namesThePausedHostThatAcceptsNoMoreBytes() throws Exception {
+    InetSocketAddress address = findFreeAddress();
+    try (SocketGroup sockets = new SocketGroup(LONG_TIMEOUT);
+        HostGroup group = new HostGroup(listNames(2), 0, SHORT_TIMEOUT)) {
+      group.expectExits();
+      FutureTask<Link> pausedHost =
+          new FutureTask<>(
+              () -> {
+                Link link = Link.connectSender(address, CREDENTIALS, "host-1", "", sockets);
+                for (String key : List.of("end of join", "large value")) {
+                  link.sendMessage(
+                      PartialResult.MAPPER.writeValueAsBytes(
+                          Map.of("key", key, "shared", true, "values", List.of())));
+                }
+                return link;
+              });
+      new Thread(pausedHost).start();
+      group.connectHosts(address, CREDENTIALS, LONG_TIMEOUT);
+      pausedHost.get();
+
+      group.shareValues("large value", "x".repeat(16 << 20), String.class);
+
+      assertThat(group.getFirstFailure().get())
+          .isEqualTo("host-1 failed in phase \"setup\": it sent no heartbeat for 2 s");
+    }
+  }
+
+  @Test
+  void namesTheHostThatNeverJoins() throws IOException {
+    for (int index = 0; index < 2; index++) {
+      try (HostGroup group = new HostGroup(listNames(2), index, LONG_TIMEOUT)) {
+        group.expectExits();
+        assertThatThrownBy(
+                () -> group.connectHosts(findFreeAddress(), CREDENTIALS, Duration.ofMillis(100)))
+            .isInstanceOfAny(IOException.class, UncheckedIOException.class);
+        assertThat(group.reportFailure("a later error"))
+            .startsWith("host-" + (1 - index) + " failed in phase \"join\"");
+      }
+    }
+  }
+
+  private static InetSocketAddress findFreeAddress() throws IOException {
+    try (ServerSocket unusedPort = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.2"))) {
+      return (InetSocketAddress) unusedPort.getLocalSocketAddress();
+    }
+  }
+
+  private static List<String> listNames(int hostCount) {
+    return IntStream.range(0, hostCount).mapToObj(index -> "host-" + index).toList();
   }
 
   private static <T> List<T> runHosts(int hostCount, HostTask<T> task) throws Exception {
-    InetSocketAddress address;
-    try (ServerSocket unusedPort = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.2"))) {
-      address = (InetSocketAddress) unusedPort.getLocalSocketAddress();
-    }
-    List<String> names = IntStream.range(0, hostCount).mapToObj(index -> "host-" + index).toList();
+    return runHosts(hostCount, LONG_TIMEOUT, task);
+  }
+
+  private static <T> List<T> runHosts(int hostCount, Duration hostTimeout, HostTask<T> task)
+      throws Exception {
+    InetSocketAddress address = findFreeAddress();
+    List<String> names = listNames(hostCount);
     ExecutorService executor = Executors.newCachedThreadPool();
     try {
       List<Future<T>> futures =
@@ -83,9 +164,8 @@ class HostGroupTest {
                   index ->
                       executor.submit(
                           () -> {
-                            try (HostGroup group = new HostGroup(names, index)) {
-                              group.connectHosts(
-                                  address, new Credentials("token", null), Duration.ofMinutes(2));
+                            try (HostGroup group = new HostGroup(names, index, hostTimeout)) {
+                              group.connectHosts(address, CREDENTIALS, LONG_TIMEOUT);
                               return task.run(group, index);
                             }
                           }))

@@ -8,6 +8,7 @@ import io.leglock.harness.scenario.ChaosSpec;
 import io.leglock.harness.scenario.FaultSpec;
 import io.leglock.harness.scenario.Scenario;
 import io.leglock.operations.ClusterException;
+import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
 import java.io.IOException;
 import java.time.Duration;
@@ -96,6 +97,20 @@ public final class FaultSchedule {
   /** Throws if a fault could not be injected, or if the cluster did not recover from one. */
   public void checkFaults() {
     awaitTasks(tasks.stream().filter(Future::isDone).toList());
+  }
+
+  /** Bounds {@link #awaitHealed}. Faults with the same target run one after another. */
+  public Duration computeMaxRepairDuration() {
+    List<FaultSpec> specs = new ArrayList<>(scenario.faults());
+    ChaosSpec chaos = scenario.chaos();
+    if (chaos != null) {
+      Collections.nCopies(chaos.maxOverlapCount(), chaos.faults()).forEach(specs::addAll);
+    }
+    double totalMs =
+        specs.stream().mapToDouble(spec -> spec.durationMs().stream().reduce(0.0, Math::max)).sum();
+    boolean hasRestart = specs.stream().anyMatch(spec -> spec.action() == FaultSpec.Action.KILL);
+    return (hasRestart ? LocalCluster.READY_TIMEOUT : Duration.ZERO)
+        .plusMillis(Math.round(totalMs));
   }
 
   /** Waits until every fault has run its full length and has been undone. */

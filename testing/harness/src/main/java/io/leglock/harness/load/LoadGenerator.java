@@ -32,8 +32,10 @@ public final class LoadGenerator implements Closeable {
   /** The time that a generator needs to start its threads and connect, before the warm-up. */
   public static final Duration START_DELAY = Duration.ofSeconds(1);
 
+  /** The timeout of {@link #finishLoad}. */
+  public static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
+
   private static final int MAX_IN_FLIGHT_PER_THREAD = 1_000_000;
-  private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
 
   private record Worker<D extends ClientDriver>(ActorHost host, D driver) {}
 

@@ -3,11 +3,13 @@ package io.leglock.harness.run;
 import io.leglock.checker.remote.HostGroup;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -33,14 +35,16 @@ final class ClockProbe {
 
   private ClockProbe() {}
 
-  /** Every host calls this with the same {@code key}, while it is idle. */
-  static Reading measureClock(RunHosts hosts, HostGroup group, String key)
+  /** Every host calls this with the same {@code phase}, while it is idle. */
+  static Reading measureClock(RunHosts hosts, HostGroup group, String phase)
       throws IOException, InterruptedException {
+    group.beginPhase(phase, Duration.ofMillis(TIMEOUT_MS));
     int hostCount = hosts.hosts().size();
+    InetSocketAddress address = hosts.getAddress(0, RunHosts.Port.CLOCK);
     Reading reading = new Reading(0, 0, 0);
     try (ServerSocket listener = new ServerSocket()) {
       if (hosts.index() == 0 && hostCount > 1) {
-        listener.bind(hosts.getAddress(0, RunHosts.Port.CLOCK), hostCount);
+        listener.bind(address, hostCount);
         for (int peer = 1; peer < hostCount; peer++) {
           new Thread(() -> answerRequests(listener), "clock-probe").start();
         }
@@ -48,14 +52,14 @@ final class ClockProbe {
       if (hostCount > 1) {
         warmUpProbe();
       }
-      group.awaitHosts(key + "/listening");
+      group.awaitHosts(phase + "/listening");
       if (hosts.index() != 0) {
         // The first host gets at most 5,000 requests/s.
-        reading =
-            sampleClock(
-                hosts.getAddress(0, RunHosts.Port.CLOCK), SAMPLE_COUNT, Math.max(5, hostCount / 5));
+        reading = sampleClock(address, SAMPLE_COUNT, Math.max(5, hostCount / 5));
       }
-      group.awaitHosts(key + "/measured");
+      group.awaitHosts(phase + "/measured");
+    } catch (BindException e) {
+      throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
     }
     return reading;
   }
@@ -90,6 +94,8 @@ final class ClockProbe {
         samples.add(
             new Reading(remoteMicros - halfMicros - sentMicros, halfMicros, 2 * halfMicros));
       }
+    } catch (IOException e) {
+      throw new IOException("cannot read the clock of " + address + ": " + e.getMessage(), e);
     }
     samples.sort(Comparator.comparingLong(Reading::roundTripMicros));
     return new Reading(

@@ -68,6 +68,7 @@ final class LoadedRun {
         new ResourceMonitor(cluster, context.listLocalNames(), scenario.workload().hotVenue());
     // The first read loads classes in every process, which should not happen under load.
     counters.readAllProcesses();
+    group.beginPhase("load", context.getLoadDuration().plus(LoadGenerator.START_DELAY));
     clock = agreeOnClock();
   }
 
@@ -97,16 +98,16 @@ final class LoadedRun {
                   counters::readProcess,
                   progress));
       machine = runLoadAndFaults(generator, faults);
+      group.beginPhase("load drain", LoadGenerator.FINISH_TIMEOUT);
       progress.print(generator.getFirstBasket());
       progress.println("Resolving open groups and reading old outcomes again");
       sendLag = generator.finishLoad(Set.of(), this::checkProcesses);
       counters.readLoadGenerator(generator.getMetrics());
     }
-    group.awaitHosts("load finished");
     String quiescenceError = awaitQuiescence();
     counters.readAllProcesses();
     checkProcesses();
-    group.awaitHosts("quiescent");
+    group.beginPhase("shutdown", Duration.ofMinutes(1));
     cluster.stopAll(context.hosts().selectLocalNames(cluster.getConfig().coordinators()));
     group.awaitHosts("coordinators stopped");
     cluster.stopAll(context.listLocalNames());
@@ -165,6 +166,7 @@ final class LoadedRun {
       load.waitUntil(RunClock.toNanos(scenario.durationSeconds()), healthCheck);
       MachineCounters end = MachineCounters.readCounters();
       resources.endMeasuredPeriod();
+      group.beginPhase("fault repair", faults.computeMaxRepairDuration());
       faults.awaitHealed();
       return end.computeUsageSince(start, scenario.durationSeconds());
     } finally {
@@ -174,9 +176,11 @@ final class LoadedRun {
 
   /** Returns what stayed open, or an empty string. */
   private String awaitQuiescence() {
+    Duration timeout = QUIESCENCE_TIMEOUT.plusMillis(scenario.cluster().lockTtlMs());
+    group.beginPhase("quiescence", timeout);
     try {
       Polling.waitUntilClear(
-          QUIESCENCE_TIMEOUT.plusMillis(scenario.cluster().lockTtlMs()),
+          timeout,
           () -> {
             long groupCount = (long) counters.fetchGaugeSum("leglock_open_groups");
             long lockCount = (long) counters.fetchGaugeSum("leglock_locks_open");
@@ -185,10 +189,10 @@ final class LoadedRun {
                 : groupCount + " groups and " + lockCount + " locks are still open";
           });
       return "";
-    } catch (ClusterException timeout) {
+    } catch (ClusterException e) {
       // The audit decides what this means for the promises.
-      progress.println("The cluster did not quiesce: " + timeout.getMessage());
-      return String.valueOf(timeout.getMessage());
+      progress.println("The cluster did not quiesce: " + e.getMessage());
+      return String.valueOf(e.getMessage());
     }
   }
 

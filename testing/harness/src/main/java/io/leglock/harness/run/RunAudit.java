@@ -40,7 +40,8 @@ final class RunAudit {
   /** Each sender has a connection to each checker, so a large run uses only its first hosts. */
   private static final int MAX_CHECKER_COUNT = 48;
 
-  private static final Duration TRANSFER_TIMEOUT = Duration.ofHours(1);
+  /** Each second of load adds two seconds to it. */
+  private static final Duration BASE_TRANSFER_TIMEOUT = Duration.ofMinutes(5);
 
   /** What one host contributes to the audit's settings. */
   private record HostFacts(List<Fault> faults, long clockErrorMicros, int processesPerCore) {}
@@ -101,6 +102,12 @@ final class RunAudit {
       // Local input can be read in several passes, so it may exceed the temporary disk.
       return Checker.audit(openInputs(), settings, resources);
     }
+    Duration transferTimeout =
+        BASE_TRANSFER_TIMEOUT.plus(context.getLoadDuration().multipliedBy(2));
+    context.group().beginPhase("audit", transferTimeout.multipliedBy(2));
+    List<AuditInput> inputs = openInputs();
+    // A checker cannot name a sender that never connects, but a barrier can.
+    context.group().awaitHosts("audit inputs opened");
     List<InetSocketAddress> checkers =
         IntStream.range(0, Math.min(MAX_CHECKER_COUNT, hosts.hosts().size()))
             .mapToObj(index -> hosts.getAddress(index, RunHosts.Port.CHECKER))
@@ -125,7 +132,7 @@ final class RunAudit {
                                 hosts.index(),
                                 senders.size(),
                                 hosts.readCredentials(/* isListener= */ true))
-                            .runAudit(settings, resources, TRANSFER_TIMEOUT)
+                            .runAudit(settings, resources, transferTimeout)
                             .result()));
     Future<?> unused =
         tasks.submit(
@@ -133,7 +140,7 @@ final class RunAudit {
               if (senders.contains(hosts.getName())) {
                 new RecordSender(
                         checkers, hosts.getName(), hosts.readCredentials(/* isListener= */ false))
-                    .sendInputs(openInputs(), TRANSFER_TIMEOUT);
+                    .sendInputs(inputs, transferTimeout);
               }
               return Optional.empty();
             });

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -24,10 +25,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index the position of this machine in {@code hosts}. The first writes the report.
  * @param credentials a cluster directory of which every host has a copy, or null on one machine
+ * @param hostTimeout for how long a host may send no heartbeat
  */
 public record RunHosts(
-    List<Host> hosts, int index, int basePort, @Nullable ClusterDirectory credentials) {
-  static final RunHosts ONE_MACHINE = new RunHosts(List.of(Host.LOOPBACK), 0, 0, null);
+    List<Host> hosts,
+    int index,
+    int basePort,
+    @Nullable ClusterDirectory credentials,
+    Duration hostTimeout) {
+  static final RunHosts ONE_MACHINE =
+      new RunHosts(List.of(Host.LOOPBACK), 0, 0, null, Duration.ZERO);
 
   /** What listens on the ports from {@code basePort}. */
   enum Port {
@@ -44,7 +51,13 @@ public record RunHosts(
   }
 
   public static RunHosts readFile(
-      Path file, String hostName, int basePort, ClusterDirectory credentials) throws IOException {
+      Path file,
+      String hostName,
+      int basePort,
+      ClusterDirectory credentials,
+      int hostTimeoutSeconds)
+      throws IOException {
+    FieldChecks.requireRange("host timeout", hostTimeoutSeconds, 1, 3_600);
     FieldChecks.requireRange(
         "base port", basePort, 1, ProcessConfig.MAX_PORT - Port.values().length);
     List<Host> hosts = HostList.readFile(file);
@@ -56,7 +69,8 @@ public record RunHosts(
       throw new IllegalArgumentException(
           credentials.root() + " has no CA keys: create it with `leglock cluster init --tls`");
     }
-    return new RunHosts(hosts, index, basePort, credentials);
+    return new RunHosts(
+        hosts, index, basePort, credentials, Duration.ofSeconds(hostTimeoutSeconds));
   }
 
   String getName() {

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts a cluster of real processes, runs a scenario on it, audits it and writes the report. */
 public final class ScenarioRunner {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(3);
+  /** Each host adds one second to it. */
+  private static final Duration BASE_JOIN_TIMEOUT = Duration.ofMinutes(3);
 
   /** The exit code of {@link Report#getExitCode}, and the text to print. */
   public record Verdict(int exitCode, String summary) {}
@@ -77,22 +78,23 @@ public final class ScenarioRunner {
    *     does not recover from a fault, or if another host fails. All data then stays.
    */
   public Verdict runScenario() throws IOException, InterruptedException {
-    try (HostGroup group = new HostGroup(hosts.listNames(), hosts.index())) {
+    try (HostGroup group = new HostGroup(hosts.listNames(), hosts.index(), hosts.hostTimeout())) {
       if (hosts.hosts().size() == 1) {
         return runOwnPart(group);
       }
+      ExitGuard exitGuard = new ExitGuard(group, progress);
       try {
         group.connectHosts(
             hosts.getAddress(0, RunHosts.Port.BARRIERS),
             hosts.readCredentials(hosts.index() == 0),
-            CONNECT_TIMEOUT);
+            BASE_JOIN_TIMEOUT.plusSeconds(hosts.hosts().size()));
         return runOwnPart(group);
       } catch (IOException | InterruptedException | RuntimeException e) {
         group.expectExits();
         throw new ClusterException(
-            group.reportFailure(
-                hosts.getName() + ": " + Objects.requireNonNullElse(e.getMessage(), e)),
-            e);
+            group.reportFailure(Objects.requireNonNullElse(e.getMessage(), e.toString())), e);
+      } finally {
+        exitGuard.markRunReturned();
       }
     }
   }
@@ -105,7 +107,9 @@ public final class ScenarioRunner {
                 createSpec(scenario).setTls(scenario.cluster().tls()))) {
       RunContext context = new RunContext(scenario, hosts, group, cluster, directory, progress);
       requireEqualInput(context);
-      ClockProbe.Reading clockReading = ClockProbe.measureClock(hosts, group, "first clock");
+      ClockProbe.Reading clockReading =
+          ClockProbe.measureClock(hosts, group, "first clock exchange");
+      group.beginPhase("start-up", LocalCluster.READY_TIMEOUT);
       progress.printf(
           "Starting %d coordinator nodes and %d venues%n",
           hosts.selectLocalNames(cluster.getConfig().coordinators()).size(),
@@ -119,9 +123,12 @@ public final class ScenarioRunner {
       progress.println("Auditing the ledgers and the client histories");
       Verdict verdict =
           auditRun(context, new RunAudit(context, run.getClock(), clockReading), results);
+      group.beginPhase("cleanup", Duration.ZERO);
       if (verdict.exitCode() == 0 && !keepData) {
         directory.deleteBulkData();
       }
+      group.expectExits();
+      group.awaitHosts("exit");
       return verdict;
     }
   }
@@ -134,7 +141,8 @@ public final class ScenarioRunner {
                     scenario,
                     context.cluster().getConfig(),
                     hosts.listNames(),
-                    hosts.listGenerators())));
+                    hosts.listGenerators(),
+                    hosts.hostTimeout().toSeconds())));
     if (!context
         .group()
         .shareValues("input", hosts.index() == 0 ? digest : null, String.class)
@@ -172,6 +180,7 @@ public final class ScenarioRunner {
       throws IOException, InterruptedException {
     AuditSettings settings = audit.agreeOnSettings();
     AuditResult result = audit.auditGroups(settings);
+    context.group().beginPhase("report", Duration.ZERO);
     Report report = null;
     if (hosts.index() == 0) {
       report =
@@ -182,7 +191,6 @@ public final class ScenarioRunner {
               new MergedResults(scenario, context.cluster().getConfig(), results).toMeasurements());
       report.write(outputDirectory);
     }
-    context.group().expectExits();
     int exitCode =
         context
             .group()
