@@ -189,7 +189,8 @@ final class RunAudit {
     if (hosts.hosts().size() == 1) {
       return 0;
     }
-    ClockProbe.Reading endReading = ClockProbe.measureClock(hosts, context.group(), "last clock");
+    ClockProbe.Reading endReading =
+        ClockProbe.measureClock(hosts, context.group(), "last clock exchange");
     long wallDriftMicros = endReading.offsetMicros() - startReading.offsetMicros();
     Instant origin =
         Instant.EPOCH.plus(clock.originMicros() - endReading.offsetMicros(), ChronoUnit.MICROS);
