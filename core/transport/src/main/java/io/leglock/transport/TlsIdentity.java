@@ -1,5 +1,6 @@
 package io.leglock.transport;
 
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
 
 /**
  * A process's certificate chain and private key, parsed by the JDK. Given the files, Netty would
@@ -53,7 +55,13 @@ public final class TlsIdentity {
     }
   }
 
-  public SslContextBuilder createServerBuilder() {
+  /** Returns a context that requests no client certificate. */
+  public SslContext createServerContext() throws SSLException {
+    // Without a trust manager, Netty would parse all of the JDK's root certificates.
+    return createServerBuilder().trustManager(chain).build();
+  }
+
+  SslContextBuilder createServerBuilder() {
     return SslContextBuilder.forServer(key, chain).keyStoreType(KEY_STORE_TYPE);
   }
 

@@ -27,7 +27,7 @@ class TlsIdentityTest {
         Files.writeString(directory.resolve("certificate.pem"), bundle.getCertificatePEM());
     Path keyFile = Files.writeString(directory.resolve("key.pem"), bundle.getPrivateKeyPEM());
     TlsIdentity identity = TlsIdentity.readFiles(certificateFile, keyFile);
-    assertThat(identity.createServerBuilder().build().isServer()).isTrue();
+    assertThat(identity.createServerContext().isServer()).isTrue();
 
     Files.writeString(keyFile, bundle.getPrivateKeyPEM().replace("PRIVATE", "ENCRYPTED PRIVATE"));
     assertThatThrownBy(() -> TlsIdentity.readFiles(certificateFile, keyFile))

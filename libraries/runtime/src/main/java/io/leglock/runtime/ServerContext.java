@@ -264,7 +264,7 @@ public final class ServerContext implements AutoCloseable {
         TlsIdentity.readFiles(
             directory.getCertificateFile(self.name()), directory.getKeyFile(self.name()));
     return new HttpSettings(
-        endpoint, identity.createServerBuilder().build(), directory.getAuthorityFiles());
+        endpoint, identity.createServerContext(), directory.getAuthorityFiles());
   }
 
   public LeglockClient connectClient() {

@@ -50,12 +50,20 @@ public final class ServerRunner {
     self = configStore.getConfig().getProcess(name);
   }
 
-  /** Returns after a signal has stopped the server. A failure halts the JVM. */
+  /**
+   * Returns after a signal has stopped the server. A failure halts the JVM.
+   *
+   * @param warmUp runs on its own thread while this one reads the config and the TLS keys, and ends
+   *     before {@code factory} is called. Preload the modules that both use first, since concurrent
+   *     class initialization can deadlock.
+   */
   public static void runServer(
       Path configFile, String name, BooleanSupplier warmUp, Server.Factory factory) {
     installHaltHandlers();
     try {
-      new ServerRunner(configFile, name, factory).runUntilStopped(warmUp);
+      Thread warmUpThread = new Thread(() -> runWarmUp(warmUp), "warm-up");
+      warmUpThread.start();
+      new ServerRunner(configFile, name, factory).runUntilStopped(warmUpThread);
     } catch (IOException | InterruptedException | RuntimeException e) {
       haltProcess(e);
     }
@@ -66,17 +74,20 @@ public final class ServerRunner {
     Optional.ofNullable(Long.getLong(OWNER_PID_PROPERTY)).ifPresent(ServerRunner::haltWithOwner);
   }
 
-  private void runUntilStopped(BooleanSupplier warmUp) throws IOException, InterruptedException {
+  private static void runWarmUp(BooleanSupplier warmUp) {
+    if (!warmUp.getAsBoolean()) {
+      LOG.warn("the warm-up did not finish, so the first groups may be slow");
+    }
+  }
+
+  private void runUntilStopped(Thread warmUpThread) throws IOException, InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stopServer, "shutdown"));
     try (DataDirectory data =
         DataDirectory.open(
             directory.getDataDirectory(self), configStore.getConfig(), self.name())) {
-      if (!warmUp.getAsBoolean()) {
-        LOG.warn("the warm-up did not finish, so the first groups may be slow");
-      }
       while (!stopRequested) {
         try {
-          serveData();
+          serveData(warmUpThread);
         } catch (RuntimeException e) {
           CorruptLogException damage = findCorruption(e);
           if (damage == null) {
@@ -91,10 +102,11 @@ public final class ServerRunner {
     }
   }
 
-  private void serveData() throws IOException, InterruptedException {
+  private void serveData(Thread warmUpThread) throws IOException, InterruptedException {
     corruption = null;
     try (ServerContext context =
         new ServerContext(directory, configStore, self, this::onActorFailure)) {
+      warmUpThread.join();
       Server server = factory.startServer(context);
       LOG.info(
           "{} listens on {} and {}",

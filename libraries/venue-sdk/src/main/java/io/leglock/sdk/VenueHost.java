@@ -157,7 +157,7 @@ public final class VenueHost implements Server {
    * Runs a venue with a warm-up and a decorator.
    *
    * @param decoratorFactory runs on the sockets' thread before the venue listens
-   * @param warmUp runs once before the venue listens, and returns whether it finished
+   * @param warmUp runs once on its own thread before the venue listens, and returns whether it finished
    */
   public static void runVenue(
       Path configFile,
@@ -165,18 +165,12 @@ public final class VenueHost implements Server {
       Venue.Factory factory,
       @Nullable Function<EngineDecorator.Target, EngineDecorator> decoratorFactory,
       BooleanSupplier warmUp) {
+    ClassPreloader.preloadModules(
+        Message.class, ActorHost.class, DurableLog.class, Participant.class, VenueEngine.class);
     ServerRunner.runServer(
         configFile,
         name,
-        () -> {
-          ClassPreloader.preloadModules(
-              Message.class,
-              ActorHost.class,
-              DurableLog.class,
-              Participant.class,
-              VenueEngine.class);
-          return warmUp.getAsBoolean();
-        },
+        warmUp,
         context -> startServer(context, new VenueHost(context, factory, decoratorFactory)));
   }
 

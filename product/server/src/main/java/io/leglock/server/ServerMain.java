@@ -15,7 +15,8 @@ public final class ServerMain {
 
   /** Returns after a signal has stopped the node. A failure halts the JVM. */
   public static void runServer(Path configFile, String name) {
+    CoordinatorWarmUp.preloadClasses();
     ServerRunner.runServer(
-        configFile, name, CoordinatorWarmUp::loadClasses, CoordinatorServer::start);
+        configFile, name, CoordinatorWarmUp::warmUpCoordinator, CoordinatorServer::start);
   }
 }

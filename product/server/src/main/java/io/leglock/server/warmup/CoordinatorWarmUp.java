@@ -92,13 +92,16 @@ public final class CoordinatorWarmUp {
                     ADDRESSES, ClientSettings.of(TOKEN), network, topology -> {}, random, metrics));
   }
 
-  /**
-   * Loads and links the protocol's classes, which would otherwise delay the first real groups past
-   * their TTL, and the first real election. Returns whether most groups committed.
-   */
-  public static boolean loadClasses() {
+  public static void preloadClasses() {
     ClassPreloader.preloadClient();
     ClassPreloader.preloadModules(DurableLog.class, Replica.class, CoordinatorLane.class);
+  }
+
+  /**
+   * Links the protocol's call sites, which would otherwise delay the first real groups past
+   * their TTL, and the first real election. Returns whether most groups committed.
+   */
+  public static boolean warmUpCoordinator() {
     return new CoordinatorWarmUp(new Metrics()).runGroups(STARTUP_GROUP_COUNT);
   }
 

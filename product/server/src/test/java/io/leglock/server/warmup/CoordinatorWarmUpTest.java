@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class CoordinatorWarmUpTest {
   @Test
   void commitsGroupsAtStartUp() {
-    assertThat(CoordinatorWarmUp.loadClasses()).isTrue();
+    assertThat(CoordinatorWarmUp.warmUpCoordinator()).isTrue();
   }
 
   @Test
