@@ -96,6 +96,14 @@ public final class JvmOptions {
           "-XX:InlineSmallCode=600",
           "-XX:MaxInlineLevel=6");
 
+  /** Lowers the compile thresholds of the data path, but not of the config parser or the JDK. */
+  private static final List<String> EARLY_COMPILATION =
+      List.of(
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=CompileThresholdScaling,io.leglock.*::*,0.07",
+          "-XX:CompileCommand=CompileThresholdScaling,io.netty.*::*,0.07",
+          "-XX:CompileCommand=CompileThresholdScaling,org.agrona.*::*,0.07");
+
   /** Dozens share a machine, so each keeps few JVM threads. */
   private static final List<String> QUIET_VENUE =
       joinLists(
@@ -183,14 +191,26 @@ public final class JvmOptions {
   }
 
   /** Returns the options for a process that {@link LocalCluster} starts beside the others. */
-  static List<String> listLocalClusterOptions(ProcessConfig process) {
+  static List<String> listLocalClusterOptions(ProcessConfig process, int coreCount) {
     List<String> options = listProcessOptions(process);
-    // With a whole cluster on two cores, the C2 compilers would delay groups past their TTL.
-    boolean lacksCores = ProcessConfig.isLoopback(process.host()) && CORE_COUNT <= 2;
-    if (lacksCores) {
-      options.add(0, "-XX:TieredStopAtLevel=1");
+    if (ProcessConfig.isLoopback(process.host())) {
+      options.addAll(0, listSharedCoreOptions(process, coreCount));
     }
     return options;
+  }
+
+  /**
+   * With a whole cluster on few cores, the compilers and the code that waits for them delay groups
+   * past their TTL; see journal/start-up.md.
+   */
+  private static List<String> listSharedCoreOptions(ProcessConfig process, int coreCount) {
+    if (coreCount <= 2) {
+      return List.of("-XX:TieredStopAtLevel=1");
+    }
+    if (coreCount <= 4) {
+      return process.isCoordinator() ? CHEAP_COMPILATION : EARLY_COMPILATION;
+    }
+    return List.of();
   }
 
   private static List<String> mergeOptions(List<String> defaults, String variable) {

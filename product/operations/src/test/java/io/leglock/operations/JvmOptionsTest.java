@@ -18,7 +18,29 @@ class JvmOptionsTest {
   void startsAJvmWithAHeapBelowTheDefaultInitialSize(String command, String heapOption)
       throws Exception {
     List<String> arguments = JvmOptions.listOptions(command);
-    JvmOverrides.applyOverrides(arguments, List.of(heapOption, "-version"));
+    JvmOverrides.applyOverrides(arguments, List.of(heapOption));
+    assertJvmStarts(arguments);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "C0,127.0.0.1,2,true",
+    "C0,127.0.0.1,4,true",
+    "V00,127.0.0.1,4,true",
+    "C0,127.0.0.1,5,false",
+    "C0,192.0.2.1,4,false"
+  })
+  void addsCompilerOptionsOnlyForALoopbackClusterOnFewCores(
+      String name, String host, int coreCount, boolean expected) throws Exception {
+    ProcessConfig process = new ProcessConfig(name, host, 1, 2, 0, null, false, null, null);
+    List<String> options = JvmOptions.listLocalClusterOptions(process, coreCount);
+    assertThat(options.size() > JvmOptions.listProcessOptions(process).size()).isEqualTo(expected);
+    assertJvmStarts(options);
+  }
+
+  private static void assertJvmStarts(List<String> options) throws Exception {
+    List<String> arguments = new ArrayList<>(options);
+    arguments.add("-version");
     arguments.add(0, Path.of(System.getProperty("java.home"), "bin", "java").toString());
 
     Process process = new ProcessBuilder(arguments).redirectErrorStream(true).start();
