@@ -39,6 +39,23 @@ We expected a kill to be detected at once. It takes 26 ms or more, presumably be
 process's memory before it closes its sockets. No timeout can beat that, since a 30 ms pause must cause
 no election.
 
+Measured again at `d788c7c1`, with four kills in one audited run on 12 cores, 8 venues and 20,000 groups/s:
+
+| Step of a new leader | Milliseconds after the signal |
+|---|---|
+| The old leader's connection closes | 28 to 42 |
+| Elected | 33 to 52 |
+| First entry applied | 44 to 58 |
+| First submission arrives | 49 to 61 |
+| The hot venue answers the logon | 57 to 78 |
+| First BEGIN applied | 60 to 78 |
+| First COMMIT decided | 80 to 101 |
+| First commit of the slowest shard reaches its client | 98, 112, 110, 100 |
+
+No step is a timeout. Detection takes a third, and the group's own two round trips another third. An idle JVM's socket
+closes 14 to 21 ms after a kill, with a 64 MiB heap or with 1 GiB of huge pages, and 90 to 96 ms with 1 GiB of small pages.
+A logon sent at the election, before the first entry is applied, could save 4 to 13 ms. That was not tried.
+
 ## Levers
 
 | Change | Before | After |

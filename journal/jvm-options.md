@@ -5,7 +5,7 @@ stated.
 
 | Question | Result | Decision |
 |---|---|---|
-| C1 only for quiet venues | 2.65 cores against 1.47 with C2 (one run each, two machines) | C2 everywhere, except when a whole cluster shares two cores |
+| C1 only for quiet venues | 2.65 cores against 1.47 with C2 (one run each, two machines) | C2 everywhere, except when a whole cluster shares two cores. [Four cores](start-up.md#four-cores) have their own options. |
 | Default inlining in every process | After a 22 s warm-up the quiet venues' compilers still used 3.0 to 3.7 cores, and 25 to 51% committed. With less inlining: 0.06 cores, and 95 to 98%. | Less inlining in quiet venues |
 | Less inlining in coordinators and the hot venue too | No difference at this size. At 150,000 groups/s the hot venue seemed a fifth slower, across two different builds. | Default inlining there. Coordinators [changed later](node-return.md). |
 | No pre-touch | Venues paused for 70 to 135 ms at their second collection, all at once | `AlwaysPreTouch`. It slows a start: 43 processes took 19 s to restart together. |

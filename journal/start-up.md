@@ -56,8 +56,88 @@ thresholds.
 
 All nine runs passed the audit.
 
-## Not measured
+The thresholds' effect on failover at peak load was not measured.
 
-On four cores, `chaos` committed 38,000 groups against 245,000 on `a92b405`. That comparison was not repeated. Compilers
-used 43% of all CPU time in the first run above, so the likely cause is that each restarted node compiles
-[every branch](jvm-options.md) with default inlining. The thresholds' effect on failover at peak load was not measured.
+## Four cores
+
+On four cores, `chaos --duration 60` had committed 38,000 groups against 245,000 on `a92b405`. We blamed the restarts and
+TLS. Both guesses were wrong: `peak` with the same 5,000 groups/s and 8 venues, and no fault, committed 61% against 99%
+(one run each), and turning TLS off gains nothing.
+
+The cores are saturated, so each hand-off between threads waits for a core, and votes miss their lease. Two changes of
+compiler options prolonged that. Coordinators inline more, and a quiet venue's C2 thresholds rose 15 times, so it runs
+profiled C1 code for longer.
+
+Eight clusters ran side by side on a 32-vCPU machine, each pinned to four cores, in two series of three runs. All passed
+the audit. Of 300,000 groups, in thousands:
+
+| Series | Variant | Committed | Compiler CPU seconds | Restart of C2, s |
+|---|---|---|---|---|
+| 1 | `a92b405` | 196, 225, 212 | 100 to 103 | |
+| 1 | `d788c7c1` | 39, 46, 43 | 124 to 130 | 16 to 21 |
+| 1 | No TLS | 39, 33, 37 | 107 to 137 | 19 to 22 |
+| 1 | Compilers at nice 10 | 46, 58, 50 | 89 to 97 | 21 to 24 |
+| 1 | Less inlining in coordinators | 66, 64, 70 | 110 to 112 | 17 to 19 |
+| 1 | C1 only, in venues | 56, 57, 56 | 106 to 107 | 17 to 19 |
+| 1 | C1 only, in all servers | 89, 82, 97 | 53 to 54 | 10 to 11 |
+| 1 | C1 only, in the load generator too | 112, 101, 110 | 27 to 28 | 7 to 10 |
+| 2 | `a92b405` | 182, 206, 183 | 96 to 105 | |
+| 2 | `ae73e1e6` | 31, 47, 36 | 131 to 135 | 19 to 25 |
+| 2 | **Less inlining in coordinators, and low thresholds for a venue's data path** | **71, 92, 86** | 120 to 129 | 15 to 16 |
+| 2 | And less inlining in the load generator | 79, 103, 89 | 107 to 115 | 15 to 18 |
+| 2 | And no write rounds at venues | 92, 126, 109 | 108 to 114 | 15 to 16 |
+| 2 | And all log entries 8 ms apart | 105, 143, 120 | 112 to 116 | 14 to 15 |
+
+The bold row is adopted, only for a loopback cluster on three or four cores. Its p99 was 573 to 816 ms, against 710 to 894
+before and 221 to 268 on `a92b405`. Offered 40,000 groups/s after a 55 s warm-up, it committed 2,600 to 3,800 a second
+against 1,600 to 2,100; both are collapses, so its cost once everything is compiled is not measured. C1 alone does as well
+within a minute, but its code never gets faster. The generator's option gains little, and would also apply to a generator
+on its own machine. The last two rows change [trade-offs made for separate machines](packet-rate.md).
+
+The gap is not closed. The four cores stay saturated by 18 lanes, their 18 log writers and the compilers. The scenario has
+also changed: it now changes the markets every 10 s, and its seed draws other faults.
+
+Single runs without faults, on a shared machine, in percent committed:
+
+| Measured | Variant | Committed |
+|---|---|---|
+| 40 s | `a92b405`; `d788c7c1`; that with one lane a node | 99; 61; 92 |
+| 20 s | `a92b405`; `d788c7c1` with no write rounds | 98; 36 |
+| 20 s | The compiler options of `a92b405`; with no write rounds; with a C1 generator | 71; 79; 81 |
+| 20 s | Those options, less inlining in the generator, and no write rounds at venues | 86 |
+| 20 s | Less inlining everywhere, with default thresholds; with low ones for a venue's data path; for a coordinator's too | 61; 80; 77 |
+
+On that machine, `chaos` committed 81% on `a92b405`, 59% on `d788c7c1`, 24% with its generator profiled, and 55% with C1
+servers. For 40 s, the bold row and the next two committed 43, 45 and 63%.
+
+## The warm-up beside the config
+
+A coordinator's main thread spent 0.33 s on its config, 0.11 s on TLS keys and 0.36 s on warm-up groups, in sequence. The
+warm-up now has its own thread. The HTTPS listener also parsed the JDK's root certificates, which it never uses: about
+28 ms in each process, by the profile.
+
+Three alternating pairs on 32 vCPUs with 40 venues, in seconds from the start command. Service is normal from the first
+whole second in which 95% of the offered groups commit. All runs passed the audit.
+
+| | `ae73e1e6` | After |
+|---|---|---|
+| `coordinator-down`, 150,000 groups/s for 22 s after 18 s of warm-up: all nodes listen | 3.5, 2.5, 2.9 | 2.2, 1.9, 2.1 |
+| Every shard commits | 3.5, 2.8, 3.0 | 2.6, 2.1, 2.6 |
+| Normal service; the target is 5 | 10, 6, 6 | 6, 5, 6 |
+| `restart-all`, 5,000 groups/s for 20 s after 8 s of warm-up: all listen | 6.8, 6.4, 6.3 | 6.1, 5.8, 5.9 |
+| All are ready | 9.9, 9.1, 9.2 | 10.0, 8.6, 8.7 |
+| Normal service; the target is 10 | 9, 8, 8 | 9, 7, 7 |
+
+The first run of `ae73e1e6` lost a core to steal. Each later build's run followed the `chaos` runs above, which may have
+made its pre-touch cheaper. With longer warm-ups, `d788c7c1` was normal after 7 s, also 7 s with nine compiler threads,
+and 8 s in `restart-all` (one run each). `restart-all` was not run at peak load.
+
+What remains after the first commit is 3 s in which C2 compiles the leader's code. On 12 cores with 8 venues and 30,000
+groups/s, two runs each:
+
+| Coordinator options | Normal service, s | Decision |
+|---|---|---|
+| Defaults | 7, 7 | |
+| Thresholds five times lower for the data path | 11, 5 | Inconclusive |
+| No pre-touch | 6, 7 | Rejected: the nodes listen no sooner |
+| Less inlining | 3, 3 | Rejected: it [costs a leader a fifth of its speed](leader-cpu.md) |

@@ -157,7 +157,8 @@ public final class VenueHost implements Server {
    * Runs a venue with a warm-up and a decorator.
    *
    * @param decoratorFactory runs on the sockets' thread before the venue listens
-   * @param warmUp runs once on its own thread before the venue listens, and returns whether it finished
+   * @param warmUp runs once on its own thread before the venue listens, and returns whether it
+   *     finished
    */
   public static void runVenue(
       Path configFile,

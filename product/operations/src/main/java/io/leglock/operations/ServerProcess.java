@@ -90,7 +90,8 @@ public final class ServerProcess {
     }
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JvmOptions.listLocalClusterOptions(config, Runtime.getRuntime().availableProcessors()));
+    command.addAll(
+        JvmOptions.listLocalClusterOptions(config, Runtime.getRuntime().availableProcessors()));
     if (isOwned) {
       // Covers a parent that dies before the watchdog has this PID.
       command.add("-D" + ServerRunner.OWNER_PID_PROPERTY + "=" + ProcessHandle.current().pid());

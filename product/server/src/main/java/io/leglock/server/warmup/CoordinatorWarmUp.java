@@ -98,8 +98,8 @@ public final class CoordinatorWarmUp {
   }
 
   /**
-   * Links the protocol's call sites, which would otherwise delay the first real groups past
-   * their TTL, and the first real election. Returns whether most groups committed.
+   * Links the protocol's call sites, which would otherwise delay the first real groups past their
+   * TTL, and the first real election. Returns whether most groups committed.
    */
   public static boolean warmUpCoordinator() {
     return new CoordinatorWarmUp(new Metrics()).runGroups(STARTUP_GROUP_COUNT);
