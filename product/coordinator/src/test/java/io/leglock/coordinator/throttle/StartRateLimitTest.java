@@ -42,6 +42,17 @@ class StartRateLimitTest {
     assertThat(runLoad(100, 50, 100)).isEqualTo(50);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30, 50})
+  void doesNotOscillateWhenTheDelayIsKnown40MsLater(int capacityPerMs) {
+    reportedDelaysMs.addAll(Collections.nCopies(25, 0.0));
+    runLoad(3_000, 2 * capacityPerMs, capacityPerMs);
+
+    assertThat(runLoad(1_000, 2 * capacityPerMs, capacityPerMs))
+        .isGreaterThan(0.97 * capacityPerMs);
+    assertThat(maxDelayMs).isLessThan(12);
+  }
+
   /** Returns the starts per millisecond. */
   private double runLoad(int durationMs, int offeredPerMs, int capacityPerMs) {
     int startCount = 0;
