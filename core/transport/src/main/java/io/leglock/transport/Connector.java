@@ -2,12 +2,10 @@ package io.leglock.transport;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -37,10 +35,8 @@ final class Connector {
   }
 
   ChannelFuture bindListener(SocketAddress address) {
-    return new ServerBootstrap()
+    return Sockets.createListenerBootstrap(address)
         .group(loop)
-        .channel(Sockets.getListenerClass(address))
-        .option(ChannelOption.SO_REUSEADDR, true)
         .childHandler(
             new ChannelInitializer<>() {
               @Override

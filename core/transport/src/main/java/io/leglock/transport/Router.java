@@ -26,6 +26,7 @@ final class Router {
   static final int MAX_CONNECTING_QUEUE_BYTES = 4 << 20;
 
   private static final int MAX_CONNECTION_COUNT = 20_000;
+  private static final int MAX_DIALS_PER_FLUSH = 8;
   private static final int STANDBY_CHECKS_PER_TICK = 8;
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(LinkActivity.TICK_MS);
 
@@ -103,6 +104,7 @@ final class Router {
     }
     boolean isRoundDue = nowNs >= nextRoundNs;
     long deadlineNs = Actor.NO_DEADLINE;
+    int dialBudget = getDialBudget();
     for (int count = peersWithOutput.size(); count > 0 && actor.isRunning(); count--) {
       Peer peer = peersWithOutput.remove();
       Connection connection = peer.getActiveConnection();
@@ -117,7 +119,8 @@ final class Router {
           peersWithOutput.add(peer);
           deadlineNs = Math.min(deadlineNs, nextRoundNs);
         }
-      } else if (peer.needsDial() && nowNs >= peer.getNextDialNs()) {
+      } else if (peer.needsDial() && nowNs >= peer.getNextDialNs() && dialBudget > 0) {
+        dialBudget--;
         dialPeer(peer, nowNs);
       } else if (peer.needsDial()) {
         peersWithOutput.add(peer);
@@ -132,6 +135,15 @@ final class Router {
       dialStandbyPeers(nowNs);
     }
     return Math.min(deadlineNs, nextTickNs);
+  }
+
+  /**
+   * Returns how many dials one flush may start. An unidentified connection may come from the peer
+   * that would be dialed, which would then cost two handshakes; see journal/handshakes.md. The
+   * budget is never 0, so a stalled handshake blocks no dial.
+   */
+  private int getDialBudget() {
+    return unidentifiedConnections.isEmpty() ? MAX_DIALS_PER_FLUSH : 1;
   }
 
   /** Makes the next flush write all output. */

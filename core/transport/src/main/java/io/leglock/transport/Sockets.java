@@ -6,10 +6,12 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelOption;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.util.UncheckedBooleanSupplier;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
-import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -49,6 +51,9 @@ final class Sockets {
 
   private static final int MAX_NODE_READS_PER_ITERATION = 16;
 
+  /** Netty's default on NIO. */
+  static final int MAX_ACCEPTS_PER_ITERATION = 16;
+
   static {
     if (Epoll.isAvailable()) {
       // Otherwise the first failed read or write initializes this class, and deoptimizes the loop.
@@ -81,11 +86,17 @@ final class Sockets {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  static Class<? extends ServerChannel> getListenerClass(SocketAddress address) {
-    if (address instanceof DomainSocketAddress) {
-      return EpollServerDomainSocketChannel.class;
+  static ServerBootstrap createListenerBootstrap(SocketAddress address) {
+    ServerBootstrap bootstrap = new ServerBootstrap().option(ChannelOption.SO_REUSEADDR, true);
+    if (!Epoll.isAvailable()) {
+      return bootstrap.channel(NioServerSocketChannel.class);
     }
-    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    return bootstrap
+        .channel(
+            address instanceof DomainSocketAddress
+                ? EpollServerDomainSocketChannel.class
+                : EpollServerSocketChannel.class)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptBatchAllocator());
   }
 
   static void configureForHandshake(ChannelConfig config) {
@@ -131,6 +142,31 @@ final class Sockets {
       config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, userTimeoutMs);
       config.setOption(EpollChannelOption.TCP_KEEPIDLE, keepaliveSeconds);
       config.setOption(EpollChannelOption.TCP_KEEPINTVL, keepaliveSeconds);
+    }
+  }
+
+  /**
+   * By default an epoll listener accepts one connection per iteration, because Netty takes each
+   * accept for a partial read. A busy host would need seconds for its accept queue.
+   */
+  private static final class AcceptBatchAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
+    AcceptBatchAllocator() {
+      super(MAX_ACCEPTS_PER_ITERATION);
+    }
+
+    @Override
+    public ExtendedHandle newHandle() {
+      return new MaxMessageHandle() {
+        @Override
+        public int guess() {
+          return 0; // A listener allocates no buffer.
+        }
+
+        @Override
+        public boolean continueReading(UncheckedBooleanSupplier unused) {
+          return super.continueReading(UncheckedBooleanSupplier.TRUE_SUPPLIER);
+        }
+      };
     }
   }
 }
