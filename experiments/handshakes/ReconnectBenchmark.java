@@ -20,6 +20,7 @@ import java.util.List;
  * it from this JVM. Arguments: CLUSTER_DIRECTORY VENUE_INDEX COMMAND...; see journal/handshakes.md.
  */
 public final class ReconnectBenchmark {
+  private static final long TIMEOUT_NS = 20_000_000_000L;
   private static final long SEND_INTERVAL_NS = Long.getLong("sendIntervalMs", 100) * 1_000_000;
 
   /** If set, only the first node of each shard dials, and the other processes only listen. */
@@ -73,6 +74,7 @@ public final class ReconnectBenchmark {
     Thread.sleep(50); // Dials that were refused before the listener opened are not counted.
     int startDisconnectCount = dialers.stream().mapToInt(dialer -> dialer.disconnectCount).sum();
     while (process.isAlive()
+        && System.nanoTime() - startNs < TIMEOUT_NS
         && !dialers.stream().allMatch(dialer -> dialer.isAnswered || dialer.message == null)) {
       Thread.sleep(5);
     }
