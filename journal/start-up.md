@@ -29,7 +29,7 @@ User CPU seconds of one idle process, one start each. Each row adds to the one a
 | C1 thresholds up to five times higher | C1: 0.7 to 0.5 | C1: 1.1 to 0.7 | Rejected: the total did not change, and the warm-ups would leave more code interpreted |
 
 The archive takes 9 s to create and has 46 MB. So no build and no server start creates it: `leglock class-archive` does,
-and so do `run` and `benchmark`. With it, no item dominates a venue's main thread: config 28%, warm-up 24%, TLS 21%.
+and so do `run`, `benchmark` and [a host's first `cluster up`](#one-core). With it, no item dominates a venue's main thread: config 28%, warm-up 24%, TLS 21%.
 Pre-touching a coordinator's heap takes 0.1 to 3 CPU seconds, and [stays](jvm-options.md).
 
 `chaos`, one run each, all before the lock fix:
@@ -141,3 +141,46 @@ groups/s, two runs each:
 | Thresholds five times lower for the data path | 11, 5 | Inconclusive |
 | No pre-touch | 6, 7 | Rejected: the nodes listen no sooner |
 | Less inlining | 3, 3 | Rejected: it [costs a leader a fifth of its speed](leader-cpu.md) |
+
+## One core
+
+In a TLS cluster of 180 nodes and 114 venues, each on a one-core machine, a venue listened 13.4 s after `cluster up --host`
+began. The checker allows 10 s, so P3 failed.
+
+We generated that config with loopback addresses, let a few processes commit it, and restarted one at a time after SIGKILL.
+The command and its server share one core. `-XX:TieredStopAtLevel=4` undoes the C1 default of loopback hosts. There is no
+load, the ledger is empty, nearly all peers are down and the page cache is warm, so the old build takes 5.5 s, not 13.4.
+Our first profile used empty data directories, and so missed that a restart parsed the config about 7 times in a venue and
+11 times in a node, in two passes each.
+
+| Three alternating runs | The build that failed | After, without an archive | After |
+|---|---|---|---|
+| Seconds until a venue listens | 5.8, 5.4, 5.4 | 3.7, 3.5, 3.6 | 2.5, 2.5, 2.4 |
+| The same for a node | 9.4, 8.6, 8.4 | 4.1, 4.0, 3.7 | 2.9, 2.9, 2.7 |
+| CPU seconds of the venue's command | 2.2, 2.1, 2.1 | 1.4, 1.3, 1.3 | 1.0, 1.0, 0.9 |
+| Of the venue, until the command returns | 4.1, 3.8, 3.8 | 2.6, 2.6, 2.7 | 1.8, 1.8, 1.7 |
+| Of the node | 8.1, 7.3, 7.1 | 3.2, 3.1, 3.0 | 2.3, 2.2, 2.2 |
+
+In a later series the old build took 4.9 s three times, and 8.4, 8.4 and 8.0 s: the cost of a page fault varies. The goal was
+a third. A node meets it, and a venue does not.
+
+Seconds until the process listens, as the range of three alternating runs:
+
+| Change | Venue | Node |
+|---|---|---|
+| Before | 5.1 to 6.0 | 7.1 to 8.9 |
+| No pre-touch on one core | 4.7 to 5.2 | 5.8 to 6.3 |
+| And picocli inspects only the named command, the command polls with TCP and not HTTPS, and one core skips the warm-up | 4.0 to 5.0 | 5.3 to 6.3 |
+| And identical configs are parsed once, in one pass | 3.5 | 4.3 to 4.4 |
+
+- By the profile, picocli's share is about 0.3 s, and the HTTPS client's 0.4 s. They were not timed separately.
+- The warm-up alone, in five pairs with an archive: a venue takes 2.7 to 3.1 s with it and 2.5 to 2.7 without, and a node 3.0
+  to 3.6 and 2.6 to 3.3. Three more runs with it took 2.8 to 3.0 and 3.2 to 3.5 s, or 3.6 to 3.8 and 4.4 to 4.6 s without an
+  archive. A first comparison, through `-XX:ActiveProcessorCount=2`, showed only noise.
+- The archive gains 1.1 s, and nobody had created it. A host's first `cluster up` now does, once its processes listen. On one
+  core that command takes 22 s. Creating it in the background or in a restart would take the core from a loaded server.
+- Rejected, in one or two runs each, against 2.6 s for a venue and 3.1 s for a node: C1 thresholds five times higher (2.3 to
+  2.6 and 3.0), fifteen times higher (2.8 and 3.2 to 3.4), and the former with a C2 node limit for the YAML parser (2.4 and 2.8).
+
+What remains for a venue is flat: the two JVMs' compilers 0.9 s, the config 0.7 s in both together, picocli 0.2 s and TLS
+0.15 s. Without pre-touch and warm-up, some of their cost moves to the first groups. That was not measured under load.

@@ -55,7 +55,7 @@ public final class ServerRunner {
    *
    * @param warmUp runs on its own thread while this one reads the config and the TLS keys, and ends
    *     before {@code factory} is called. Preload the modules that both use first, since concurrent
-   *     class initialization can deadlock.
+   *     class initialization can deadlock. A process with one core skips it.
    */
   public static void runServer(
       Path configFile, String name, BooleanSupplier warmUp, Server.Factory factory) {
@@ -75,7 +75,8 @@ public final class ServerRunner {
   }
 
   private static void runWarmUp(BooleanSupplier warmUp) {
-    if (!warmUp.getAsBoolean()) {
+    // On one core, the warm-up delays listening by its whole CPU time; see journal/start-up.md.
+    if (Runtime.getRuntime().availableProcessors() > 1 && !warmUp.getAsBoolean()) {
       LOG.warn("the warm-up did not finish, so the first groups may be slow");
     }
   }

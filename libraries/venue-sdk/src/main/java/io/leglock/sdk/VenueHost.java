@@ -158,7 +158,7 @@ public final class VenueHost implements Server {
    *
    * @param decoratorFactory runs on the sockets' thread before the venue listens
    * @param warmUp runs once on its own thread before the venue listens, and returns whether it
-   *     finished
+   *     finished. A process with one core skips it.
    */
   public static void runVenue(
       Path configFile,

@@ -1,5 +1,6 @@
 package io.leglock.cli;
 
+import io.leglock.operations.ClassArchive;
 import io.leglock.operations.CpuAffinity;
 import io.leglock.operations.Host;
 import io.leglock.operations.HostBundles;
@@ -10,6 +11,7 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +67,8 @@ final class ClusterCommand {
   void startCluster(
       @Mixin ClusterOption option,
       @Mixin ClusterSizeOptions size,
-      @Mixin ProcessSelection selection) {
+      @Mixin ProcessSelection selection)
+      throws InterruptedException {
     // A cluster that this command creates cannot know the token in LEGLOCK_TOKEN.
     ClusterDirectory directory = option.getDirectory().withCallerToken(null);
     boolean isNewCluster = !directory.hasConfig() && selection.selectsAll();
@@ -79,9 +82,17 @@ final class ClusterCommand {
         startAllProcesses(cluster);
       } else {
         List<String> names = selection.selectNames(config, process -> !process.drained());
+        boolean isFirstStart =
+            config.listProcesses().stream()
+                .map(directory::getDataDirectory)
+                .noneMatch(Files::exists);
         names.forEach(cluster::start);
         cluster.awaitListening(names);
         System.err.println("Listening: " + String.join(", ", names));
+        if (isFirstStart) {
+          // A restart needs the archive, but has no CPU time to spare for creating it.
+          ClassArchive.createIfMissing();
+        }
       }
     }
   }

@@ -6,6 +6,8 @@ import io.leglock.cli.trade.SubmitCommand;
 import io.leglock.cli.trade.TradeDateCommand;
 import io.leglock.operations.ClusterException;
 import io.leglock.runtime.ErrorMessages;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -16,43 +18,57 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     versionProvider = LeglockCommand.VersionProvider.class,
     scope = CommandLine.ScopeType.INHERIT,
-    usageHelpAutoWidth = true,
-    subcommands = {
-      SubmitCommand.class,
-      StatusCommand.class,
-      FeedCommand.class,
-      ClusterCommand.class,
-      CoordinatorCommand.class,
-      GatewayCommand.class,
-      NodeCommand.class,
-      TokenCommand.class,
-      LimitCommand.class,
-      MarketsCommand.class,
-      KillSwitchCommand.class,
-      TradeDateCommand.class,
-      RecoveryCommand.BackupCommand.class,
-      RecoveryCommand.RecoverCommand.class,
-      RecoveryCommand.ReconcileCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    usageHelpAutoWidth = true)
 public final class LeglockCommand {
   /** Exit code 1 is left for a negative result, such as a violation. */
   private static final int ERROR_EXIT_CODE = 2;
 
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          SubmitCommand.class,
+          StatusCommand.class,
+          FeedCommand.class,
+          ClusterCommand.class,
+          CoordinatorCommand.class,
+          GatewayCommand.class,
+          NodeCommand.class,
+          TokenCommand.class,
+          LimitCommand.class,
+          MarketsCommand.class,
+          KillSwitchCommand.class,
+          TradeDateCommand.class,
+          RecoveryCommand.BackupCommand.class,
+          RecoveryCommand.RecoverCommand.class,
+          RecoveryCommand.ReconcileCommand.class,
+          CommandLine.HelpCommand.class);
+
   private LeglockCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  static CommandLine createCommandLine() {
+  static CommandLine createCommandLine(String... arguments) {
     CommandLine root = new CommandLine(new LeglockCommand());
-    Extension.findInstalled().ifPresent(tools -> tools.listCommands().forEach(root::addSubcommand));
+    selectCommands(arguments.length == 0 ? "" : arguments[0]).forEach(root::addSubcommand);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
         // A group ID may begin with @, which picocli would read as a file of arguments.
         .setExpandAtFiles(false)
-        .setParameterExceptionHandler((error, arguments) -> reportUsageError(error))
+        .setParameterExceptionHandler((error, unused) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, parsed) -> reportError(error, command));
+  }
+
+  /** Returns the command {@code name}, or all if there is none: picocli inspects each at once. */
+  private static List<Class<?>> selectCommands(String name) {
+    List<Class<?>> commands = new ArrayList<>(COMMANDS);
+    Extension.findInstalled().ifPresent(tools -> commands.addAll(tools.listCommands()));
+    for (Class<?> command : commands) {
+      if (command.getAnnotation(Command.class).name().equals(name)
+          && command != CommandLine.HelpCommand.class) {
+        return List.of(command);
+      }
+    }
+    return commands;
   }
 
   private static int reportUsageError(CommandLine.ParameterException error) {

@@ -2,9 +2,11 @@ package io.leglock.operations;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -27,11 +29,37 @@ public final class ClassArchive {
     Path archiveFile = getArchiveFile(home);
     try {
       if (!Files.exists(archiveFile)) {
-        createArchive(home, archiveFile);
+        Files.createDirectories(archiveFile.getParent());
+        try (FileChannel lockFile =
+            FileChannel.open(
+                archiveFile.resolveSibling(".lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE)) {
+          lockFile.lock();
+          if (!Files.exists(archiveFile)) {
+            createArchive(home, archiveFile);
+          }
+        }
       }
     } catch (IOException | RuntimeException e) {
       System.err.println("leglock: cannot create the class archive " + archiveFile + ": " + e);
       System.exit(2);
+    }
+  }
+
+  /** Runs {@code leglock class-archive} if this installation is writable and has no archive. */
+  public static void createIfMissing() throws InterruptedException {
+    String homeProperty = System.getProperty("leglock.home");
+    if (homeProperty == null) {
+      return;
+    }
+    Path home = Path.of(homeProperty);
+    try {
+      if (Files.isWritable(home) && !Files.exists(getArchiveFile(home))) {
+        runProcess(new ProcessBuilder(home + "/bin/leglock", "class-archive"));
+      }
+    } catch (IOException e) {
+      System.err.println("Warning: restarts are slower without a class archive: " + e.getMessage());
     }
   }
 
@@ -59,14 +87,17 @@ public final class ClassArchive {
 
   private static void createArchive(Path home, Path archiveFile)
       throws IOException, InterruptedException {
-    Path workDirectory =
-        Files.createTempDirectory(Files.createDirectories(archiveFile.getParent()), "training");
+    Path workDirectory = Files.createTempDirectory(archiveFile.getParent(), "training");
     try {
       System.err.println("leglock: creating the class archive");
       Path classList = workDirectory.resolve("classlist");
-      Files.write(classList, recordClasses(workDirectory.resolve("cluster")));
+      Files.write(classList, recordClasses(home, workDirectory.resolve("cluster")));
       Path dumpFile = workDirectory.resolve("dump.jsa");
       dumpClasses(home, classList, dumpFile);
+      try (FileChannel channel = FileChannel.open(dumpFile)) {
+        // The restart after a power loss needs the archive.
+        channel.force(true);
+      }
       Files.move(dumpFile, archiveFile, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       IoUtil.delete(workDirectory.toFile(), true);
@@ -74,14 +105,19 @@ public final class ClassArchive {
   }
 
   /** Returns the classes and lambdas that a loopback cluster loads until it is ready. */
-  private static Set<String> recordClasses(Path root) throws IOException {
+  private static Set<String> recordClasses(Path home, Path root)
+      throws IOException, InterruptedException {
     ClusterSpec spec = new ClusterSpec().setNodeCount(1).setVenueCount(1).setTls(true);
     try (LocalCluster cluster = LocalCluster.create(root, spec)) {
       cluster.startAll();
+      ProcessBuilder command =
+          new ProcessBuilder(home + "/bin/leglock", "cluster", "up", "--dir=" + root, "--only=C0");
+      command.environment().put("LEGLOCK_OPTIONS", "-XX:DumpLoadedClassList=command.classlist");
+      runProcess(command.directory(root.toFile()).redirectErrorStream(true));
       cluster.stopAll();
     }
     Set<String> lines = new LinkedHashSet<>();
-    for (String role : List.of("coordinator", "venue")) {
+    for (String role : List.of("coordinator", "venue", "command")) {
       for (String line : Files.readAllLines(root.resolve(role + ".classlist"))) {
         // Class IDs are unique only within one list.
         lines.add(line.replaceFirst(" id: .*", ""));
@@ -95,19 +131,26 @@ public final class ClassArchive {
       throws IOException, InterruptedException {
     ProcessBuilder builder =
         new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xshare:dump",
-                "-Xmx512m",
-                "-XX:SharedClassListFile=" + classList,
-                "-XX:SharedArchiveFile=" + dumpFile,
-                "-cp",
-                home + "/lib/*")
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.INHERIT);
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xshare:dump",
+            "-Xmx512m",
+            "-XX:SharedClassListFile=" + classList,
+            "-XX:SharedArchiveFile=" + dumpFile,
+            "-cp",
+            home + "/lib/*");
     builder.command().addAll(JvmOptions.OBJECT_LAYOUT);
-    int exitCode = builder.start().waitFor();
+    runProcess(builder);
+  }
+
+  private static void runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
+    int exitCode =
+        builder
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start()
+            .waitFor();
     if (exitCode != 0) {
-      throw new IOException("java -Xshare:dump exited with code " + exitCode);
+      throw new IOException(String.join(" ", builder.command()) + " exited with code " + exitCode);
     }
   }
 }

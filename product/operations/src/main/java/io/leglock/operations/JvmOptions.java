@@ -216,6 +216,10 @@ public final class JvmOptions {
   private static List<String> mergeOptions(List<String> defaults, String variable) {
     List<String> options = new ArrayList<>(COMMON);
     options.addAll(defaults);
+    if (CORE_COUNT == 1) {
+      // One core takes up to 3 s per GiB, which a restart cannot afford; see journal/start-up.md.
+      options.remove(PRE_TOUCH);
+    }
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }

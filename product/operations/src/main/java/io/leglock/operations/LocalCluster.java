@@ -4,6 +4,9 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
   public static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+  private static final int CONNECT_TIMEOUT_MS = 1_000;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
 
@@ -135,9 +139,28 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Waits until the processes listen, which does not depend on other hosts. */
+  /**
+   * Waits until the processes listen, which does not depend on other hosts. An HTTPS client takes
+   * CPU time from a starting server, so it checks only ports that were already open, where another
+   * program may listen.
+   */
   public void awaitListening(Collection<String> names) {
-    awaitCondition(names, "listening", getAdminClient()::isListening);
+    List<String> alreadyOpen = names.stream().filter(this::isHttpPortOpen).toList();
+    awaitCondition(
+        names,
+        "listening",
+        name ->
+            alreadyOpen.contains(name) ? getAdminClient().isListening(name) : isHttpPortOpen(name));
+  }
+
+  private boolean isHttpPortOpen(String name) {
+    ProcessConfig process = config.getProcess(name);
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(new InetSocketAddress(process.host(), process.httpPort()), CONNECT_TIMEOUT_MS);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Sends SIGKILL and waits for the exit. */

@@ -10,6 +10,7 @@ import io.leglock.transport.AuthorityFiles;
 import io.leglock.transport.TlsSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param callerToken the token that replaces {@code admin.token} in requests, or null
  */
 public record ClusterDirectory(Path root, Path configFile, @Nullable String callerToken) {
+  private static final ParseCache<ByteBuffer, ClusterConfig> CACHE = new ParseCache<>();
+
   public ClusterDirectory {
     root = root.toAbsolutePath().normalize();
     configFile = configFile.toAbsolutePath().normalize();
@@ -56,7 +59,7 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
 
   public ClusterConfig readConfig() {
     requireConfig();
-    return YamlFiles.readFile(configFile, ClusterConfig.class);
+    return readConfigFile(configFile);
   }
 
   /** Like {@link #readConfig}, but warns and returns the last valid copy if the file is invalid. */
@@ -69,7 +72,18 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
         throw e;
       }
       System.err.println("Warning: using " + fallbackFile + ", because " + e.getMessage());
-      return YamlFiles.readFile(fallbackFile, ClusterConfig.class);
+      return readConfigFile(fallbackFile);
+    }
+  }
+
+  private static ClusterConfig readConfigFile(Path file) {
+    try {
+      byte[] content = Files.readAllBytes(file);
+      return CACHE.getOrParse(
+          ByteBuffer.wrap(content),
+          () -> YamlFiles.parseBytes(file.toString(), content, ClusterConfig.class));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -113,7 +127,7 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
 
   private static long readRevision(Path file, long revisionIfInvalid) {
     try {
-      return YamlFiles.readFile(file, ClusterConfig.class).revision();
+      return readConfigFile(file).revision();
     } catch (IllegalArgumentException | UncheckedIOException e) {
       return revisionIfInvalid;
     }

@@ -5,9 +5,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -79,10 +81,9 @@ public final class YamlFiles {
 
   /** Parses YAML or JSON. {@code source} names the input in errors. */
   public static <T> T parseBytes(String source, byte[] content, Class<T> type) {
-    try {
-      validateScalars(source, content);
-      JsonNode tree = MAPPER.readTree(content);
-      if (tree.isMissingNode() || tree.isNull()) {
+    try (JsonParser parser = createValidatingParser(source, content)) {
+      JsonNode tree = MAPPER.readTree(parser);
+      if (tree == null || tree.isNull()) {
         throw new IllegalArgumentException(source + " is empty");
       }
       return convertTree(tree, type);
@@ -157,9 +158,13 @@ public final class YamlFiles {
   }
 
   /** Jackson would read {@code 050} as octal 40, and the alias {@code *a} as the string "a". */
-  private static void validateScalars(String source, byte[] content) throws IOException {
-    try (YAMLParser parser = MAPPER.getFactory().createParser(content)) {
-      while (parser.nextToken() != null) {
+  private static JsonParser createValidatingParser(String source, byte[] content)
+      throws IOException {
+    YAMLParser parser = MAPPER.getFactory().createParser(content);
+    return new JsonParserDelegate(parser) {
+      @Override
+      public JsonToken nextToken() throws IOException {
+        JsonToken token = parser.nextToken();
         String problem;
         if (parser.isCurrentAlias()) {
           problem = "*" + parser.getText() + " is an alias: expected a literal value";
@@ -167,7 +172,7 @@ public final class YamlFiles {
             && parser.getText().matches("[-+]?0[0-9_]+")) {
           problem = parser.getText() + " has a leading zero: remove it, or quote a string";
         } else {
-          continue;
+          return token;
         }
         throw new IllegalArgumentException(
             "%s: line %d: %s: %s"
@@ -177,7 +182,7 @@ public final class YamlFiles {
                     parser.getParsingContext().pathAsPointer(),
                     problem));
       }
-    }
+    };
   }
 
   private static Map<String, Object> toFields(Object value) {

@@ -3,6 +3,7 @@ package io.leglock.runtime.control;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ChecksummedYaml;
 import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ParseCache;
 import io.leglock.runtime.config.YamlFiles;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -28,6 +29,7 @@ public record ConfigRecord(
     ClusterConfig config,
     List<ConfigChange> history) {
   private static final int FORMAT_VERSION = 2;
+  private static final ParseCache<String, ConfigRecord> CACHE = new ParseCache<>();
 
   private record Document(
       int formatVersion, int logGeneration, List<Integer> initialLogNodes, ClusterConfig config) {
@@ -152,6 +154,10 @@ public record ConfigRecord(
   }
 
   public static ConfigRecord parseText(String source, String text) {
+    return CACHE.getOrParse(text, () -> parseDocument(source, text));
+  }
+
+  private static ConfigRecord parseDocument(String source, String text) {
     Document document = ChecksummedYaml.parseText(source, text, Document.class);
     return new ConfigRecord(
         document.logGeneration(),
