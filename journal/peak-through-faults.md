@@ -29,3 +29,18 @@ of those. The skeleton lost 17 to 24% of its leases, and Leglock 17 to 37%. Slow
 
 **Packets did not limit 100 machines, so no aggregating tier was built.** Network and batching added 14.0 ms to a committed group's vote with 45 leaders, and
 14.2 to 15.2 ms with nine nodes. A venue's machine sent 41,000 segments/s, and half of its four cores were idle.
+
+## 300 machines with power loss: P3 failed
+
+The cluster had 180 nodes, 90 shards and 114 venues on one-core machines, and was offered 12,000 groups/s. Twenty machines lost power, and ten
+nodes were destroyed later. It committed 64%, and many cores were saturated.
+
+**The audit failed with 151 late locks.** It excuses 10 s of a restart, and these took 14 to 28 s. One venue listened 13.4 s after `cluster up`, and
+ended its locks 7 s later. A second audit of the same data, which excused 30 s, found no violation. That identifies the cause, and is not a pass.
+
+We then shortened [the start](start-up.md) and [the reconnection](handshakes.md). With that cluster's config on one local core, a venue listens after
+2.5 s instead of 5.4, and has answered 293 peers after 2.4 s instead of 3 to 4.3.
+
+The run was not repeated at that size. Commit `40732b5b` ran on 120 such machines, with the same load for each and the same power loss, and passed with the default
+limits. That test is weaker, because each process has 116 peers and not 293. Its restarts took 5 to 10.5 s, so 300 one-core machines would probably still fail.
+In both runs, a readiness probe that opened four TLS connections a second shared the restarting process's core.
