@@ -130,3 +130,20 @@ group would already have traded in part. So `submit` validates everything into a
 For one group the command is all JVM start: 1.14, 1.20 and 1.17 s on the small machine. C1 alone gave 1.14, 0.89 and
 0.93 s, but would slow a large file. A class data archive gave 0.94, 0.86 and 0.67 s, but is an 18 MB file for each JDK and
 build, in a directory that may be read-only. Neither is used: a script that needs speed uses HTTP.
+
+## The runs behind the manual's ranges
+
+These figures are of a build before commit `6dce17a`. They are from three runs of each command in docs/interface-benchmark.md, on a
+32-vCPU AMD EPYC virtual machine with JDK 17. Its host was busy during the first two. No run had a violation.
+
+| Step | Committed, % | Control p99, ms | Added at p50, ms | Added at p99, ms |
+|---|---|---|---|---|
+| `java=100000` | 100.00, 100.00, 99.56 | 60.5, 31.9, 20.9 | 1.6, 0.3, 0.0 | 2.7, 1.2, 0.6 |
+| `http=20000` | 100.00 in each | 16.8, 30.3, 15.0 | 0.3, 2.1, 0.4 | 1.5, 3.7, 1.9 |
+| `fix=20000` | 100.00 in each | 22.7, 26.8, 14.1 | 1.0, 1.4, 0.4 | 1.5, 2.3, 0.5 |
+| `quickfix=20000` | 99.90, 100.00, 100.00 | 94.5, 26.9, 16.2 | 12.6, 2.3, 0.9 | 47.3, 4.2, 4.3 |
+| `node-http=20000` | 100.00 in each | 48.4, 19.6, 16.3 | 4.8, 1.6, 1.0 | 10.4, 6.4, 16.0 |
+
+`submit=1000000` took 17.6, 13.1 and 11.7 s, and committed 100.00%.
+
+On shared CPUs, HTTP added 4 to 16 ms at p99, and FIX 9 to 223 ms.
