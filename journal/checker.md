@@ -88,3 +88,28 @@ long audit peaked at 4.4 GiB resident. To repeat it, with `LIB` the `lib` direct
 java -cp "$LIB/*:$LIB/testing/*" experiments/checker-scale/GenerateRun.java big 90000000
 LEGLOCK_OPTIONS=-Xmx4g ./leglock check --dir big --history big/history
 ```
+
+## The exact conditions
+
+An audit with no violation still does not pass if its input cannot show the whole run. The report's
+`incomplete` field lists the reasons:
+
+- A lock is still open under a fault that never ended, so another leg may have executed alone.
+- A ledger has fewer lines than its export declared.
+- A ledger is empty, or ends over 2 s before a group with a leg there was reserved at another venue
+  with no rejection and no fault.
+
+`check --dir` also stops if a venue's ledger directory or its first segment is missing.
+
+For the three routes of a [lock deadline](../docs/checker.md#lock-deadlines):
+
+For a group on one venue, the first two are replaced by the shard or the
+[witness](../docs/protocol.md#groups-on-one-venue), and by both if the venue has restarted. Without `--dir`, the
+checker assumes that the cluster has more than one venue.
+
+The checker applies these definitions:
+
+- A venue that has restarted always needs the shard.
+- A shard is reachable if it has a connected majority. A restarted replica counts only after contact with
+  [enough others](../docs/replication.md#restarts).
+- A lock on an old disk is timed from the venue's return.

@@ -38,3 +38,11 @@ To measure it nearly alone, `load` ran for 10 s against one node whose kill swit
 
 A median lag far below the timer's period shows that replies wake the loop, which then sends what is
 due in small writes. Sending only on the timer should save kernel time. It has not been tried.
+
+## Probes
+
+Probes give the checker evidence for P2 and P4. A probed group is read four times on random replicas and
+resubmitted twice, starting while it is pending. Each probe also asks again about one earlier group. A group
+whose result was UNKNOWN is read until it is final or not found. After the load, the faults heal, and up to
+1,024 old outcomes per load thread are read on every replica. The audit starts when no group and no lock is
+open.

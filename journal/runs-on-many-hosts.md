@@ -52,3 +52,13 @@ for each `run`) passed its audit of 18,645 groups in 132 s.
 
 The procedure for lost machines was tried once on seven loopback hosts, with SIGKILL in place of a power loss: a node and a
 venue restarted, a venue returned with an empty disk, and a node was destroyed. The audit of 23,716 groups passed.
+
+## How hosts cooperate
+
+- **Processes and faults.** Each host derives the same config and the same faults from the scenario,
+  and acts only on its own processes. Hosts exchange times, states and results over TLS, and no
+  commands. A fault with targets on several hosts has one record for each.
+- **Clocks.** Before and after the run, each host measures its offset from the first over plain TCP.
+  The audit corrects all times by it, and `clockToleranceMs` bounds the remaining error, including
+  that of failover times. Ledgers that `--keep-data` keeps have uncorrected times.
+- **Audit.** The first 48 hosts each [check a share](../docs/checker.md#runs-on-many-hosts) of the groups.
