@@ -72,3 +72,10 @@ books). It was on in the other comparisons, and it was not measured at full size
 | Venue pauses of 100 and 200 ms | Refusals end within 200 ms of the end of the pause, with and without the levers. |
 | Coordinator pauses of 31 to 46 ms | About 50 to 170 `OVERLOADED` refusals each, with and without the levers. A sole account got no `RATE_LIMITED`. |
 | `retry-storm`, 12,000 groups three times | No throttle reject. Goodput first returns to 90% after 1.1 and 1.2 s with the levers, and 1.4 and 1.7 s without, which misses the 1 s target. The cost of the failover alone was not separated. |
+
+## Reasons for smaller rules of the current design
+
+- New groups overtake the queues, and a queue starts its newest group first. So after a pause or a failover, only the
+  groups that arrived during it are late.
+- A refusal waits for one round of heartbeats, which proves that no later leader has begun the ID. With too many waiting
+  refusals, or while none of the group's venues is verified, it is sent at once and is not `lookedUp`.

@@ -52,3 +52,15 @@ therefore spread 500 messages over 139 ms, which is 360 per window. The hot venu
 session at peak, so that fits, but one pause of the venue delivers a backlog at once and is rejected.
 Holding each message from sending until 100 ms after its answer is safe under any pause, and allows
 about 420 per window at a 10 ms round trip. Both figures are arithmetic, not measurements.
+
+## Reasons for smaller rules
+
+- **The quorum probe** keeps a venue that can send but not receive from repeatedly preempting one that can finish.
+- **The bound of 300 ms a step.** Recovery takes five steps, each a message delay and an fsync, within P3's 2 s.
+- **A refusal cannot settle a request whose earlier attempt went unanswered (C1).** So after its start timeout, or 1 s at
+  most, the client asks the shard to log an abort instead. It then has a final answer as soon as the shard has a quorum.
+- **A book serves waiting RESERVEs in arrival order**, so that freed lots accumulate for a large order. After a wait
+  times out, it briefly serves the smallest first.
+- **After a cold start, an inherited group waits only 300 ms for a silent venue**, because P3 requires an answer after an
+  ordinary restart. The cost is that an undetected rollback of every replica can break atomicity. The bounds against
+  which venues are verified are logged, so that they stay fixed through later leaders and restarts.

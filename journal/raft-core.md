@@ -54,3 +54,11 @@ ran again. A seed costs 34 ms and its profile has no dominant method, so it was 
 The model's instances are small: at most 4 terms and 3 entries. It shows that `ReplyFence` is needed with five
 replicas, and that the probe suffices for one old disk. Two old disks, and old disks during a membership change, are
 only simulated.
+
+## Reasons for smaller rules
+
+- Heartbeat replies reveal a lost append, so nothing is retransmitted to a follower that is dead or still syncing.
+- Heartbeat replies need no sync, so a disk stall causes no election. A replica campaigns only while its log is synced,
+  so one with a stalled disk wastes at most one election.
+- A removed replica keeps a tombstone, so that it can be added back but never bootstraps a second group.
+- A replica copies archived outcomes before it installs the snapshot that covers them, so an archive never has a gap.

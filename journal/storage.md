@@ -72,3 +72,17 @@ trade date adds 3.
 
 [Performance](../docs/performance.md#memory-and-disk) has a node's memory and disk use, and its speed with 300 million
 outcomes.
+
+## Reasons for smaller rules
+
+- A failed sync is never retried, because the kernel may have dropped the data.
+- A frame's marker depends on its segment and offset, so zeros and the frames of a recycled file are never valid.
+- A frame is written only after the previous one is synced, and a segment only after the previous one's end frame. That
+  is why a marker or segment after an invalid frame proves corruption. An empty frame follows the last records after an idle
+  second and on closing, so that they get this protection too.
+- A record has the same bytes and offset on every replica, so repair can overwrite single records. The checksum's salt
+  leaves the varint's last byte unchanged, so offsets do not depend on it.
+- A lookup compares the ID of every candidate, so equal hashes cost time and never give a wrong answer. One that meets
+  a damaged run is redirected, and never reports an absent ID.
+- Four runs of similar size merge into one, so a shard keeps about three for each fourfold growth. Runs of 369 million
+  entries are not merged; at peak a shard adds one every four hours.
