@@ -29,7 +29,10 @@ public final class Certifier {
   public Certifier(List<String> checkNames, Duration timeout) {
     List<Check> allChecks =
         Stream.of(
-                CommitChecks.listChecks(), RecoveryChecks.listChecks(), RestartChecks.listChecks())
+                CommitChecks.listChecks(),
+                BookChecks.listChecks(),
+                RecoveryChecks.listChecks(),
+                RestartChecks.listChecks())
             .flatMap(List::stream)
             .toList();
     List<String> allNames = allChecks.stream().map(Check::name).toList();
@@ -57,7 +60,12 @@ public final class Certifier {
       throws IOException {
     ClusterDirectory directory = new ClusterDirectory(root);
     Provisioner.provisionLocal(
-        directory, new ClusterSpec().setNodeCount(1).setLaneCount(1).setVenueCount(2).setTls(true));
+        directory,
+        new ClusterSpec()
+            .setNodeCount(1)
+            .setLaneCount(1)
+            .setMarkets(TestSymbol.createMarkets())
+            .setTls(true));
     try (VenueProcess venue = new VenueProcess(directory, command);
         ScriptedCluster cluster = new ScriptedCluster(directory, venue, timeout)) {
       boolean hasPassed = true;

@@ -1,17 +1,11 @@
 package io.leglock.certifier;
 
 import static io.leglock.certifier.CheckFailure.requireTrue;
-import static io.leglock.certifier.ScriptedCluster.BOTH_VENUES;
-import static io.leglock.certifier.ScriptedCluster.LIMIT_TICKS;
-import static io.leglock.certifier.ScriptedCluster.LONG_TTL_MS;
 import static io.leglock.certifier.ScriptedCluster.PEER_BALLOT;
 import static io.leglock.certifier.ScriptedCluster.SHARD;
-import static io.leglock.certifier.ScriptedCluster.createLeg;
-import static io.leglock.certifier.ScriptedCluster.isYesVote;
 import static io.leglock.certifier.ScriptedCluster.requireUndecided;
 import static io.leglock.certifier.ScriptedCluster.requireVerdict;
 
-import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.BallotReply;
@@ -25,7 +19,6 @@ import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.paxos.Ballot;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -40,11 +33,6 @@ final class CommitChecks {
             "V3",
             "CONFIRM executes a lock, and RELEASE ends one",
             CommitChecks::checkCommit),
-        new Check(
-            "liquidity",
-            "P1",
-            "Locks are exclusive, cover all legs or none, and return their quantity",
-            CommitChecks::checkLiquidity),
         new Check(
             "duplicates",
             "V5 V10",
@@ -86,37 +74,6 @@ final class CommitChecks {
     Resolved resolved = requireVerdict(Verdict.COMMIT, cluster.requestConfirm(cluster.lockGroup()));
     requireTrue(resolved.epoch() == cluster.getTerm(), "epoch " + cluster.getTerm(), resolved);
     cluster.releaseGroup(cluster.lockGroup());
-  }
-
-  private static void checkLiquidity(ScriptedCluster cluster) {
-    List<Long> sequences = new ArrayList<>();
-    long lockedQuantity = 0;
-    for (long quantity = Leg.MAX_QUANTITY; quantity > lockedQuantity / 16; ) {
-      Reserve reserve =
-          cluster.createReserve(LONG_TTL_MS, BOTH_VENUES, createLeg(quantity, LIMIT_TICKS));
-      if (isYesVote(cluster.requestAsShard(reserve))) {
-        sequences.add(reserve.sequence());
-        lockedQuantity += quantity;
-        requireTrue(
-            sequences.size() < 64,
-            "the locks to exhaust the book",
-            sequences.size() + " yes votes");
-      } else {
-        quantity /= 2;
-      }
-    }
-    sequences.forEach(cluster::releaseGroup);
-    // Each of these orders would keep half of the book if its first leg stayed locked.
-    Leg halfOfBook =
-        createLeg(Math.max(1, Math.min(lockedQuantity / 2, Leg.MAX_QUANTITY)), LIMIT_TICKS);
-    for (int count = 0; count < 3; count++) {
-      cluster.requireNoYesVote(
-          cluster.createReserve(LONG_TTL_MS, BOTH_VENUES, halfOfBook, createLeg(1, 1)));
-    }
-    cluster.releaseGroup(
-        cluster
-            .requireYesVote(cluster.createReserve(LONG_TTL_MS, BOTH_VENUES, halfOfBook))
-            .sequence());
   }
 
   private static void checkDuplicates(ScriptedCluster cluster) {

@@ -51,8 +51,7 @@ final class RecoveryChecks {
 
   private static void checkTtl(ScriptedCluster cluster) {
     long sequence = cluster.lockGroup(SHORT_TTL_MS, BOTH_VENUES);
-    // Longer than the TTL + 2 s after which a lock is overdue.
-    cluster.sendOnlyHeartbeats(3_000);
+    cluster.sendOnlyHeartbeats(ScriptedCluster.OVERDUE_WAIT_MS);
     requireUndecided(cluster.probeGroup(sequence));
     cluster.shard.awaitMessage(Inquiry.class, sequence);
     cluster.releaseGroup(sequence);

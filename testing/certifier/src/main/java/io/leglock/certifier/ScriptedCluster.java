@@ -46,7 +46,10 @@ final class ScriptedCluster implements AutoCloseable {
   static final int LONG_TTL_MS = Reserve.MAX_TTL_MS;
 
   static final int SHORT_TTL_MS = 50;
-  static final long LIMIT_TICKS = 100_000;
+
+  /** Longer than the {@link #SHORT_TTL_MS} + 2 s after which a lock is overdue. */
+  static final int OVERDUE_WAIT_MS = 3_000;
+
   static final Ballot PEER_BALLOT = new Ballot(5, 1, 1);
 
   private static final int MAX_PROBE_COUNT = 40;
@@ -178,21 +181,22 @@ final class ScriptedCluster implements AutoCloseable {
     return nextSequence++;
   }
 
-  static Leg createLeg(long quantity, long limitTicks) {
-    return new Leg(0, 0, Side.BUY, quantity, limitTicks);
-  }
-
   Reserve createReserve() {
-    return createReserve(LONG_TTL_MS, BOTH_VENUES, createLeg(1, LIMIT_TICKS));
+    return createReserve(TestSymbol.NUMBERED.createLeg(Side.BUY, 1));
   }
 
+  Reserve createReserve(Leg... legs) {
+    return createReserve(LONG_TTL_MS, BOTH_VENUES, legs);
+  }
+
+  /** In a group with the peer, the peer has leg 0, so no leg's index equals its list index. */
   Reserve createReserve(int ttlMs, List<Integer> venues, Leg... legs) {
     long sequence = allocateSequence();
     VenueOrder order =
         new VenueOrder(
             new GroupId(0, "certify-" + sequence),
             IntStream.range(0, legs.length)
-                .mapToObj(index -> new IndexedLeg(index, legs[index]))
+                .mapToObj(index -> new IndexedLeg(index + venues.size() - 1, legs[index]))
                 .toList());
     long nowMs = TimeUnit.NANOSECONDS.toMillis(ActorHost.getNowNs());
     return new Reserve(SHARD, sequence, order, ttlMs, nowMs, ttlMs, venues);
@@ -203,24 +207,41 @@ final class ScriptedCluster implements AutoCloseable {
   }
 
   long lockGroup(int ttlMs, List<Integer> venues) {
-    Leg leg = createLeg(1, LIMIT_TICKS);
+    Leg leg = TestSymbol.NUMBERED.createLeg(Side.BUY, 1);
     return requireYesVote(createReserve(ttlMs, venues, leg, leg)).sequence();
   }
 
   /** Sends {@code reserve}, and returns the execution that its fills would give. */
   Execution requireYesVote(Reserve reserve) {
-    GroupMessage answer = requestAsShard(reserve);
+    List<Fill> fills = requireFills(reserve, requestAsShard(reserve));
+    return new Execution(SHARD, reserve.sequence(), reserve.order(), fills);
+  }
+
+  /** Returns the fills of {@code answer}, which must be a valid yes vote on {@code reserve}. */
+  static List<Fill> requireFills(Reserve reserve, GroupMessage answer) {
     requireTrue(isYesVote(answer), "a yes vote for " + reserve.order().legs(), answer);
     List<Fill> fills = ((Vote) answer).fills();
+    List<Integer> legIndexes = reserve.order().legs().stream().map(IndexedLeg::index).toList();
+    requireTrue(
+        fills.stream()
+            .allMatch(fill -> fill.quantity() > 0 && legIndexes.contains(fill.legIndex())),
+        "fills with a positive quantity and a legIndex in " + legIndexes,
+        fills);
     for (IndexedLeg leg : reserve.order().legs()) {
       List<Fill> legFills = fills.stream().filter(fill -> fill.legIndex() == leg.index()).toList();
       requireTrue(
           legFills.stream().mapToLong(Fill::quantity).sum() == leg.leg().quantity()
-              && legFills.stream().allMatch(fill -> fill.priceTicks() <= leg.leg().limitTicks()),
+              && legFills.stream().allMatch(fill -> isWithinLimit(fill, leg.leg())),
           "fills that cover " + leg + " within its limit",
           fills);
     }
-    return new Execution(SHARD, reserve.sequence(), reserve.order(), fills);
+    return fills;
+  }
+
+  private static boolean isWithinLimit(Fill fill, Leg leg) {
+    return leg.side() == Side.BUY
+        ? fill.priceTicks() <= leg.limitTicks()
+        : fill.priceTicks() >= leg.limitTicks();
   }
 
   void requireNoYesVote(Reserve reserve) {

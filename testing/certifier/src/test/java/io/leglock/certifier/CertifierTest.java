@@ -28,7 +28,7 @@ class CertifierTest {
   @Test
   void passesTheSimulator() throws IOException {
     assertThat(certifySimulator(List.of()))
-        .hasSize(19)
+        .hasSize(22)
         .allMatch(result -> result.failure() == null);
   }
 
@@ -79,6 +79,24 @@ class CertifierTest {
     assertCheckFails(check, List.of(new SourcePatch(className, original, replacement)));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "RELEASES_AFTER_200_MS,    liquidity, the book",
+    "RELEASES_AFTER_1_S,       liquidity, the book",
+    "EXECUTES_NOTHING,         execute,   LIQUIDITY_LOCKED",
+    "IGNORES_SELL_LIMIT,       limits,    side=SELL",
+    "PRICES_SHORT_SALE_AS_BUY, prices,    to fill at a bid",
+    "RENUMBERS_LEGS,           commit,    an exit of the venue",
+    "REFUSES_FIRST_LEG,        limits,    NO_LIQUIDITY on leg 1",
+    "IGNORES_INSTRUMENTS,      prices,    VENUE_REFUSED"
+  })
+  void failsDefectiveBooks(DefectiveVenue.Defect defect, String check, String expectedMessage)
+      throws IOException {
+    assertThat(certifyVenue(List.of(check), DefectiveVenue.class.getName(), defect.name()))
+        .singleElement()
+        .satisfies(result -> assertThat(result.failure()).contains(expectedMessage));
+  }
+
   private void assertCheckFails(String check, List<SourcePatch> patches) throws IOException {
     PatchedBuild.compilePatches(patches, classDirectory);
 
@@ -89,14 +107,20 @@ class CertifierTest {
   }
 
   private List<Certifier.Result> certifySimulator(List<String> checkNames) throws IOException {
+    return certifyVenue(checkNames, VenueServer.class.getName());
+  }
+
+  private List<Certifier.Result> certifyVenue(List<String> checkNames, String... javaArguments)
+      throws IOException {
     List<String> command =
-        List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:TieredStopAtLevel=1",
-            "-XX:+UseSerialGC",
-            "-cp",
-            classDirectory + File.pathSeparator + System.getProperty("java.class.path"),
-            VenueServer.class.getName());
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-cp",
+                classDirectory + File.pathSeparator + System.getProperty("java.class.path")));
+    command.addAll(List.of(javaArguments));
     List<Certifier.Result> results = new ArrayList<>();
     boolean hasPassed =
         new Certifier(checkNames, Duration.ofMinutes(2))
