@@ -55,3 +55,11 @@ until its receive window is full: with 24 MiB sent into a 4 s pause, the link wa
 A longer timeout would slow the recovery from every partition. Instead, a link whose peer has been silent for two
 ticks reads `TCP_INFO`, and suspends the timeout while the last acknowledgement is newer than the last
 transmission. The same pause now loses nothing. The 10 s silence limit and the backlog limit still apply.
+
+## One failing venue of many
+
+One venue of 20 that fails every group can leave the commit ratio above 90%, so the page stayed green. A venue's failure
+count alone cannot tell a busy venue from a broken one. Counting commits by venue at the leaders would add shared counters
+to each leg, so each venue counts its own executions instead (not timed). The alert is a warning, because a trader's
+limit prices can cause it on a quiet venue. The browser test passed on its first run (109 s). Two unit tests failed first
+on their own expectations: the cause is NO_LEADER, not NO_QUORUM, and the API has a 13th operation.

@@ -223,7 +223,7 @@ public final class LeglockClient implements AutoCloseable {
   /** Reads who changed which kill switch, oldest first. It needs an admin token. */
   public CompletableFuture<List<HaltChange>> listHaltChanges() {
     return sendHaltRequest(HaltRequest.Action.READ_HISTORY, new Halt(ALL_ACCOUNTS, 0), 0, "")
-        .thenApply(ShardHalts::mergeHistories);
+        .thenApplyAsync(ShardHalts::mergeHistories);
   }
 
   /** Reads the kill switches that are on at any shard. It needs an admin token. */

@@ -78,7 +78,9 @@ final class HeadlessBrowser implements AutoCloseable {
           driver.executeScript(
               """
         return [...document.querySelectorAll('html, .card, .scroll, #alerts')]
-          .filter((element) => element.scrollWidth > element.clientWidth)
+          .filter((element) => element.scrollWidth > element.clientWidth
+            || (innerWidth === 390 && element.matches('#alerts, .scroll:not(#overdue-locks)')
+              && element.scrollHeight > element.clientHeight))
           .map((element) => element.id || element.innerText.slice(0, 40));
         """);
       assertThat((List<?>) clippedElements).as("elements cut off at %d px", width).isEmpty();

@@ -17,6 +17,7 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.fault.FaultRequest;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
 
 /**
  * Runbook procedures on a loaded TLS cluster, as a real browser shows them. Screenshots go to
@@ -103,8 +105,19 @@ class OperatorPageEndToEndTest {
       Polling.waitUntilClear(
           CliCluster.TIMEOUT,
           () -> client.submit(dated).join().outcome() == null ? "no outcome" : null);
+      Group netPriced =
+          Group.of(
+                  "A0007",
+                  "net",
+                  List.of(new Leg(0, 3, Side.BUY, 1, 15_000), new Leg(1, 3, Side.SELL, 1, 1)))
+              .withMaxNetCost(new BigDecimal("500"));
+      Polling.waitUntilClear(
+          CliCluster.TIMEOUT,
+          () -> client.submit(netPriced).join().outcome() == null ? "no outcome" : null);
     }
     browser.typeText("[name=account]", "A0007");
+    browser.typeText("[name=id]", "net\n");
+    browser.waitForText("#lookup-result", "Net cost -?[\\d.]+\nNet limit 500");
     browser.typeText("[name=id]", "x".repeat(65) + "\n");
     browser.waitForText("#lookup-result", "id has 65 characters");
     browser.typeText("[name=id]", MARKUP_ID + "\n");
@@ -171,15 +184,19 @@ class OperatorPageEndToEndTest {
     cluster.getAdminClient().injectFault("V01", FaultRequest.delayFsync(3_000));
     browser.waitForText("#alerts", "Only \\d% of .* Worst venue: V01");
     browser.waitForText("#venues", "^V01\n");
+    browser.waitForText("#alerts", "failed most of their groups.*V01");
+    browser.waitForText("#problem-venues", "^V01\nfailing");
     assertThat(operator.runCommand("cluster status"))
         .contains("Worst venue: V01", "is not healthy");
     browser.saveScreenshot("operator-slow-venue");
     cluster.getAdminClient().injectFault("V01", FaultRequest.delayFsync(0));
   }
 
-  private static void checkKillSwitch(HeadlessBrowser browser, CliCluster operator) {
+  private static void checkKillSwitch(HeadlessBrowser browser, CliCluster operator)
+      throws IOException {
     operator.runCommand("kill-switch on --account A0007");
-    browser.waitForText("#halted-accounts", "A0007");
+    browser.waitForText("#halted-accounts", "A0007 admin .*\\d:\\d\\d");
+    browser.saveScreenshot("operator-kill-switch");
     assertThat(operator.runCommand("cluster status")).contains("Halted accounts: A0007");
     operator.runCommand("kill-switch off --account A0007");
   }
@@ -238,8 +255,14 @@ class OperatorPageEndToEndTest {
 
   private static void checkQuorumLoss(HeadlessBrowser browser, LocalCluster cluster)
       throws IOException {
-    cluster.killAll(List.of("C1", "C2", "V01"));
-    browser.waitForText("#alerts", "(?s)no reachable leader.*C1, C2, V01");
+    cluster.killAll(List.of("C1", "V00"));
+    browser.waitForText("#alerts", "C1, V00");
+    browser.waitForText("#overdue-locks", "V00 A\\d+ group-");
+    cluster.pause("C0");
+    browser.waitForText("#other-nodes", "too: C2 C1 \\(was unreachable\\)");
+    cluster.resume("C0");
+    cluster.killAll(List.of("C2"));
+    browser.waitForText("#alerts", "(?s)no reachable leader.*C1, C2, V00");
     browser.waitForText("#coordinators", "C0 leads 0");
     String group = Files.readString(Path.of("../../examples/group.json"));
     ClusterHttpClient http = createHttpClient(cluster);
@@ -249,13 +272,17 @@ class OperatorPageEndToEndTest {
           .hasMessageContaining("NO_QUORUM");
     }
     browser.waitForText("#reasons", "refused NO_QUORUM [\\d.]+ 5");
+    browser.driver.executeScript("document.querySelector('#overdue-locks button').click()");
+    browser.waitForText("#lookup-result", "its shard has no quorum");
     browser.saveScreenshot("operator-quorum-loss");
     cluster.pause("C0");
     browser.waitForText("#health", "No response");
-    browser.waitForText("#alerts", "serve this page too: C1 C2");
+    WebElement link = browser.driver.findElement(By.cssSelector("#other-nodes a"));
+    browser.driver.executeScript("arguments[0].focus()", link);
     browser.saveScreenshot("operator-paused-node");
-    cluster.killAll(List.of("C0", "V00"));
+    cluster.killAll(List.of("C0", "V01"));
     browser.waitForText("#health", "Disconnected");
+    assertThat(browser.driver.switchTo().activeElement()).isEqualTo(link);
   }
 
   /** The nodes start without their data, as with unmounted disks, and then get it back. */

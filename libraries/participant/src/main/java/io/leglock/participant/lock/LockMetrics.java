@@ -10,6 +10,7 @@ final class LockMetrics {
   final AtomicLong locksInDoubt;
   final AtomicLong oldestInDoubtMs;
   final AtomicLong overdueLocks;
+  final AtomicLong executedGroups;
   private final AtomicLong lateExecutions;
   private final AtomicLong lateExecutionMicros;
   private final AtomicLong maxLateExecutionMicros;
@@ -19,6 +20,7 @@ final class LockMetrics {
     locksInDoubt = metrics.getGauge("locks_in_doubt");
     oldestInDoubtMs = metrics.getGauge("oldest_in_doubt_ms");
     overdueLocks = metrics.getGauge("overdue_locks");
+    executedGroups = metrics.getCounter("groups_executed");
     lateExecutions = metrics.getCounter("late_executions");
     lateExecutionMicros = metrics.getCounter("late_execution_micros");
     maxLateExecutionMicros = metrics.getGauge("max_late_execution_micros");

@@ -83,6 +83,7 @@ public final class LockTable {
     if (verdict == Verdict.COMMIT) {
       changeState(lock, LockEvent.EXECUTED, EntryType.EXECUTED, nowNs);
       liquidity.execute(lock.hold, nowNs);
+      lockMetrics.executedGroups.incrementAndGet();
       if (nowNs > lock.expiryNs) {
         lockMetrics.recordLateExecution(nowNs - lock.expiryNs);
       }

@@ -1,5 +1,7 @@
 package io.leglock.runtime.monitor;
 
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.market.Markets;
 import java.util.Collection;
 import java.util.stream.Collectors;
 
@@ -11,6 +13,15 @@ public record Alert(Level level, String text) {
   public enum Level {
     ERROR,
     WARNING
+  }
+
+  /** Formats a named venue as "NASDAQ (V02)": tables use the first name, commands the second. */
+  static String formatProcess(String processName, Markets markets) {
+    if (processName.startsWith("C")) {
+      return processName;
+    }
+    String venueName = markets.formatVenue(NameFormat.VENUE.parse(processName));
+    return venueName.equals(processName) ? processName : venueName + " (" + processName + ")";
   }
 
   static String formatNames(Collection<String> names) {

@@ -10,10 +10,12 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +54,7 @@ public final class ClusterMonitor {
 
   private @Nullable CompletableFuture<byte[]> latestRound;
   private long latestRoundNs;
+  private volatile List<LockReport> previousLocks = List.of();
 
   public ClusterMonitor(
       Supplier<Members> members,
@@ -97,11 +100,13 @@ public final class ClusterMonitor {
         venueNames.put(process.name, names.formatVenue(NameFormat.VENUE.parse(process.name)));
       }
     }
-    return new Overview(
-        processes,
-        current.placement,
-        venueNames,
-        Diagnosis.analyzeStatuses(statuses, names, Instant.now()));
+    Set<String> unreachableVenues = new HashSet<>(venueNames.values());
+    statuses.keySet().forEach(name -> unreachableVenues.remove(venueNames.get(name)));
+    Diagnosis diagnosis =
+        Diagnosis.analyzeStatuses(statuses, names, Instant.now())
+            .withLastKnownLocks(previousLocks, unreachableVenues);
+    previousLocks = diagnosis.overdueLocks();
+    return new Overview(processes, current.placement, venueNames, diagnosis);
   }
 
   private CompletableFuture<ProcessStatus> fetchProcess(Member member, String adminToken) {

@@ -23,15 +23,21 @@ import java.util.stream.Collectors;
  *
  * @param alerts errors first
  * @param haltedAccounts the accounts whose own kill switch is on
+ * @param failingVenues the process names of the venues that fail most of their groups
  * @param overdueLocks the open locks, and then the finished ones, each newest first
  */
 public record Diagnosis(
     List<Alert> alerts,
     boolean allAccountsHalted,
     List<String> haltedAccounts,
+    List<String> failingVenues,
     List<LockReport> overdueLocks) {
   private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
   private static final int MIN_FREE_DISK_PERCENT = 10;
+  private static final Comparator<LockReport> LOCK_ORDER =
+      Comparator.comparing((LockReport lock) -> lock.nextStep() != null)
+          .thenComparing(LockReport::overdueAt)
+          .reversed();
 
   public static Diagnosis analyzeStatuses(
       Map<String, NodeStatus> statusesByName, Markets markets, Instant now) {
@@ -44,20 +50,28 @@ public record Diagnosis(
         });
     List<ShardStatus> replicas = nodes.stream().flatMap(node -> node.shards().stream()).toList();
     List<Alert> alerts = new ArrayList<>();
-    new RecentResults(nodes.stream().flatMap(node -> node.recentCounts().stream()).toList())
-        .findAlert(markets)
-        .ifPresent(alerts::add);
+    RecentResults results =
+        new RecentResults(nodes.stream().flatMap(node -> node.recentCounts().stream()).toList());
+    results.findAlert(markets).ifPresent(alerts::add);
+    List<String> failingVenues = results.listFailingVenues(statusesByName);
+    addAlert(
+        alerts,
+        Alert.Level.WARNING,
+        "Venues that failed most of their groups in the last %d s"
+            .formatted(ProcessMonitor.WINDOW_SECONDS),
+        failingVenues.stream().map(name -> Alert.formatProcess(name, markets)).toList());
     addAlert(
         alerts,
         Alert.Level.ERROR,
         "Venues with overdue locks",
-        selectNames(statusesByName, status -> status.streamValues("overdue_locks").sum() > 0));
+        selectNames(
+            statusesByName, markets, status -> status.streamValues("overdue_locks").sum() > 0));
 
     addAlert(
         alerts,
         Alert.Level.ERROR,
         "New groups are refused, because the disk is full or its writes are backlogged",
-        selectNames(statusesByName, status -> status.streamValues("log_full").sum() > 0));
+        selectNames(statusesByName, markets, status -> status.streamValues("log_full").sum() > 0));
     SortedSet<Integer> accounts = findHaltedAccounts(replicas);
     boolean allAccountsHalted = accounts.remove(LeglockClient.ALL_ACCOUNTS);
     if (allAccountsHalted) {
@@ -70,17 +84,19 @@ public record Diagnosis(
         alerts,
         Alert.Level.WARNING,
         "Less than " + MIN_FREE_DISK_PERCENT + "% of the disk is free",
-        selectNames(statusesByName, Diagnosis::isDiskLow));
+        selectNames(statusesByName, markets, Diagnosis::isDiskLow));
     addAlert(
         alerts,
         Alert.Level.WARNING,
         "A damaged, deleted or misplaced file is quarantined in a corrupt-N directory",
-        selectNames(statusesByName, status -> status.streamValues("quarantined_files").sum() > 0));
+        selectNames(
+            statusesByName, markets, status -> status.streamValues("quarantined_files").sum() > 0));
     addAlert(
         alerts,
         Alert.Level.WARNING,
         "A ledger or log has a damaged or missing file, which the process's output names",
-        selectNames(statusesByName, status -> status.streamValues("damaged_log_files").sum() > 0));
+        selectNames(
+            statusesByName, markets, status -> status.streamValues("damaged_log_files").sum() > 0));
     long warningSeconds = now.plus(EXPIRY_WARNING).getEpochSecond();
     addAlert(
         alerts,
@@ -89,13 +105,29 @@ public record Diagnosis(
             .formatted(EXPIRY_WARNING.toDays()),
         selectNames(
             statusesByName,
+            markets,
             status ->
                 status
                     .streamValues("certificate_expiry_timestamp_seconds")
                     .anyMatch(expiry -> expiry < warningSeconds)));
     alerts.sort(Comparator.comparing(Alert::level));
     return new Diagnosis(
-        alerts, allAccountsHalted, haltedAccounts, listLocks(statusesByName, replicas, markets));
+        alerts,
+        allAccountsHalted,
+        haltedAccounts,
+        failingVenues,
+        listLocks(statusesByName, replicas, markets));
+  }
+
+  /** Adds those of {@code previousLocks} that belong to {@code unreachableVenues}. */
+  Diagnosis withLastKnownLocks(List<LockReport> previousLocks, Set<String> unreachableVenues) {
+    List<LockReport> locks = new ArrayList<>(overdueLocks);
+    previousLocks.stream()
+        .filter(lock -> unreachableVenues.contains(lock.venue()))
+        .map(LockReport::withUnreachableVenue)
+        .forEach(locks::add);
+    locks.sort(LOCK_ORDER);
+    return new Diagnosis(alerts, allAccountsHalted, haltedAccounts, failingVenues, locks);
   }
 
   public boolean hasError() {
@@ -137,10 +169,7 @@ public record Diagnosis(
                     markets));
           }
         });
-    locks.sort(
-        Comparator.comparing((LockReport lock) -> lock.nextStep() != null)
-            .thenComparing(LockReport::overdueAt)
-            .reversed());
+    locks.sort(LOCK_ORDER);
     return locks;
   }
 
@@ -150,10 +179,10 @@ public record Diagnosis(
   }
 
   private static List<String> selectNames(
-      Map<String, NodeStatus> statusesByName, Predicate<NodeStatus> condition) {
+      Map<String, NodeStatus> statusesByName, Markets markets, Predicate<NodeStatus> condition) {
     return statusesByName.entrySet().stream()
         .filter(entry -> condition.test(entry.getValue()))
-        .map(Map.Entry::getKey)
+        .map(entry -> Alert.formatProcess(entry.getKey(), markets))
         .toList();
   }
 

@@ -42,14 +42,27 @@ public record LockReport(
         formatTime(entry.overdueAtMs()),
         entry.finishedAtMs() == 0 ? null : formatTime(entry.finishedAtMs()),
         lock.state() == OverdueLock.State.IN_DOUBT
-            ? describeNextStep(venue, lock, reachableNames, servingShards.contains(lock.shard()))
+            ? describeNextStep(
+                venue, lock, reachableNames, servingShards.contains(lock.shard()), markets)
             : null);
   }
 
-  /** Uses process names, which the commands take. */
+  LockReport withUnreachableVenue() {
+    String step =
+        "Start or reconnect %s. This is the last state that it reported.".formatted(venue);
+    return nextStep == null
+        ? this
+        : new LockReport(
+            venue, account, groupId, tradeDate, shard, state, overdueAt, finishedAt, step);
+  }
+
   private static String describeNextStep(
-      int venue, OverdueLock lock, Set<String> reachableNames, boolean isShardServing) {
-    String name = NameFormat.VENUE.format(venue);
+      int venue,
+      OverdueLock lock,
+      Set<String> reachableNames,
+      boolean isShardServing,
+      Markets markets) {
+    String name = Alert.formatProcess(NameFormat.VENUE.format(venue), markets);
     List<String> peers =
         lock.venues().stream()
             .filter(peer -> peer != venue && peer >= 0)
@@ -62,14 +75,19 @@ public record LockReport(
             ? "Restore the network between %s and shard %d".formatted(name, lock.shard())
             : "Return shard %d to service".formatted(lock.shard());
     if (lock.precedesRestart() && !unreachablePeers.isEmpty()) {
-      return "%s, and start %s.".formatted(shardStep, Alert.formatNames(unreachablePeers));
+      return "%s, and start %s.".formatted(shardStep, formatPeers(unreachablePeers, markets));
     }
     // A venue that restarts counts toward a quorum only together with the shard.
     boolean canPeersDecide =
         !lock.precedesRestart() && !peers.isEmpty() && unreachablePeers.isEmpty();
     return canPeersDecide
-        ? "%s, or reconnect %s to %s.".formatted(shardStep, name, Alert.formatNames(peers))
+        ? "%s, or reconnect %s to %s.".formatted(shardStep, name, formatPeers(peers, markets))
         : shardStep + ".";
+  }
+
+  private static String formatPeers(List<String> peers, Markets markets) {
+    return Alert.formatNames(
+        peers.stream().map(peer -> Alert.formatProcess(peer, markets)).toList());
   }
 
   /** A venue's text must not control the operator's terminal. */

@@ -1,12 +1,12 @@
 package io.leglock.runtime.monitor;
 
-import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** What became of the submissions of the last seconds, over all coordinators. */
 record RecentResults(List<NodeStatus.Sample> counts) {
@@ -24,17 +24,37 @@ record RecentResults(List<NodeStatus.Sample> counts) {
     if (failureCount < MIN_FAILURE_COUNT || percent >= WARNING_PERCENT) {
       return Optional.empty();
     }
+    Map<String, Long> failuresByVenue = sumByLabel("groups_failed_at_venue", "venue");
+    failuresByVenue.values().removeIf(count -> 2 * count < failureCount);
     String text =
         "Only %d%% of %d submissions committed in the last %d s."
                 .formatted(percent, commitCount + failureCount, ProcessMonitor.WINDOW_SECONDS)
             + describeLargest("Main cause", failuresByCause, failureCount, cause -> cause)
             + describeLargest(
                 "Worst venue",
-                sumByLabel("groups_failed_at_venue", "venue"),
+                failuresByVenue,
                 failureCount,
-                venue -> markets.formatVenue(NameFormat.VENUE.parse(venue)));
+                venue -> Alert.formatProcess(venue, markets));
     return Optional.of(
         new Alert(percent < ERROR_PERCENT ? Alert.Level.ERROR : Alert.Level.WARNING, text));
+  }
+
+  /** Returns the process names of the venues that failed more groups than they executed. */
+  List<String> listFailingVenues(Map<String, NodeStatus> statusesByName) {
+    return sumByLabel("groups_failed_at_venue", "venue").entrySet().stream()
+        .filter(entry -> isVenueFailing(statusesByName.get(entry.getKey()), entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static boolean isVenueFailing(@Nullable NodeStatus venue, long failureCount) {
+    // A venue of an earlier version has no groups_executed counter.
+    if (venue == null || venue.streamValues("groups_executed").findAny().isEmpty()) {
+      return false;
+    }
+    long executionCount =
+        sumValues(new RecentResults(venue.recentCounts()).sumByLabel("groups_executed", ""));
+    return failureCount >= MIN_FAILURE_COUNT && failureCount > executionCount;
   }
 
   private Map<String, Long> sumByLabel(String name, String label) {

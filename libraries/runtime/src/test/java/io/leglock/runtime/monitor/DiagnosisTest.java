@@ -3,7 +3,9 @@ package io.leglock.runtime.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.cluster.OverdueLock;
+import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.market.TradingStatus;
 import io.leglock.protocol.metrics.Metrics;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,7 +20,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DiagnosisTest {
   private static final Instant NOW = Instant.parse("2030-01-01T00:00:00Z");
+  private static final Markets NAMED_MARKETS =
+      Markets.NUMBERED.withTables(
+          MarketTable.EMPTY,
+          List.of(new Markets.Listing("NASDAQ", TradingStatus.ACTIVE, MarketTable.EMPTY)));
 
+  private final Metrics venueMetrics = new Metrics();
   private final Metrics metrics = new Metrics();
 
   @ParameterizedTest
@@ -109,9 +116,70 @@ class DiagnosisTest {
     }
   }
 
+  @Test
+  void omitsAVenueThatCausedAMinorityOfTheFailures() {
+    metrics.getNoLeaderCounter().set(1_000);
+    metrics.getCounter("groups_failed_at_venue", "venue", "V00").set(1);
+
+    assertThat(listAlerts().get(0).text()).contains("Main cause").doesNotContain("Worst venue");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50,0,true", "50,49,true", "50,50,false", "4,0,false", "50,,false"})
+  void warnsOfAFailingVenueDespiteAHighCommitRatio(
+      int failureCount, Integer executionCount, boolean expectsAlert) {
+    metrics.getCounter("groups_committed").set(950);
+    metrics.getCounter("groups_aborted", "reason", "VENUE_REFUSED").set(failureCount);
+    metrics.getCounter("groups_failed_at_venue", "venue", "V00").set(failureCount);
+    if (executionCount != null) {
+      venueMetrics.getCounter("groups_executed").set(executionCount);
+    }
+
+    String expectedText = "Venues that failed most of their groups in the last 10 s: NASDAQ (V00)";
+    assertThat(analyzeWithVenue(List.of()).alerts())
+        .map(Alert::text)
+        .isEqualTo(expectsAlert ? List.of(expectedText) : List.of());
+  }
+
+  @Test
+  void retainsTheOverdueLockOfAnUnreachableVenue() {
+    venueMetrics.getGauge("overdue_locks").set(1);
+    OverdueLock lock =
+        new OverdueLock(2, 0, 7, "basket", null, List.of(0), false, OverdueLock.State.IN_DOUBT);
+    Diagnosis before = analyzeWithVenue(List.of(new LockHistory.Entry(lock, 1, 0)));
+
+    Diagnosis after =
+        Diagnosis.analyzeStatuses(Map.of(), NAMED_MARKETS, NOW)
+            .withLastKnownLocks(before.overdueLocks(), Set.of("NASDAQ"));
+
+    assertThat(before.alerts())
+        .map(Alert::text)
+        .containsExactly("Venues with overdue locks: NASDAQ (V00)");
+    assertThat(after.overdueLocks())
+        .map(LockReport::nextStep)
+        .containsExactly("Start or reconnect NASDAQ. This is the last state that it reported.");
+    assertThat(before.withLastKnownLocks(after.overdueLocks(), Set.of())).isEqualTo(before);
+  }
+
+  private Diagnosis analyzeWithVenue(List<LockHistory.Entry> locks) {
+    return Diagnosis.analyzeStatuses(
+        Map.of(
+            "C0",
+            createStatus("C0", metrics, List.of()),
+            "V00",
+            createStatus("V00", venueMetrics, locks)),
+        NAMED_MARKETS,
+        NOW);
+  }
+
+  private static NodeStatus createStatus(
+      String name, Metrics source, List<LockHistory.Entry> locks) {
+    List<NodeStatus.Sample> samples = NodeStatus.sampleMetrics(source);
+    return new NodeStatus(name, true, null, 0, List.of(), samples, samples, locks);
+  }
+
   private List<Alert> listAlerts() {
-    List<NodeStatus.Sample> samples = NodeStatus.sampleMetrics(metrics);
-    NodeStatus status = new NodeStatus("C0", true, null, 0, List.of(), samples, samples, List.of());
+    NodeStatus status = createStatus("C0", metrics, List.of());
     return Diagnosis.analyzeStatuses(Map.of("C0", status), Markets.NUMBERED, NOW).alerts();
   }
 }

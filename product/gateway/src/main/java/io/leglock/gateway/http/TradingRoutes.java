@@ -20,6 +20,7 @@ import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.http.ApiRequest;
@@ -89,6 +90,8 @@ final class TradingRoutes {
         new Route(HttpMethod.GET, GROUPS_PATH, Access.TOKEN, this::readStatusByQuery),
         new Route(HttpMethod.GET, "/v1/outcomes", Access.TOKEN, this::readFeed),
         new Route(HttpMethod.GET, KILL_SWITCH_PATH, Access.ADMIN, this::listHalts),
+        new Route(
+            HttpMethod.GET, KILL_SWITCH_PATH + "/history", Access.ADMIN, this::listHaltChanges),
         new Route(HttpMethod.PUT, KILL_SWITCH_PATH, Access.ADMIN, this::haltTrading),
         new Route(HttpMethod.DELETE, KILL_SWITCH_PATH, Access.ADMIN, this::liftHalt));
   }
@@ -207,6 +210,14 @@ final class TradingRoutes {
         .thenApply(halts -> ApiResponse.ofJson(out -> writeHalts(out, halts)));
   }
 
+  private CompletableFuture<ApiResponse> listHaltChanges(ApiRequest request) {
+    request.validateParameters();
+    return client
+        .listHaltChanges()
+        .thenApplyAsync(
+            changes -> ApiResponse.ofJson(out -> writeHaltChanges(out, changes)), workers);
+  }
+
   private CompletableFuture<ApiResponse> haltTrading(ApiRequest request) {
     request.validateParameters("account");
     return client
@@ -256,14 +267,30 @@ final class TradingRoutes {
 
   private void writeHalt(JsonGenerator out, Halt halt, boolean halted) throws IOException {
     out.writeStartObject();
-    out.writeStringField(
-        "account",
-        halt.account() == LeglockClient.ALL_ACCOUNTS
-            ? null
-            : policy.getMarkets().formatAccount(halt.account()));
-    out.writeBooleanField("halted", halted);
+    writeSwitchState(out, halt.account(), halted);
     out.writeNumberField("haltId", halt.haltId());
     out.writeEndObject();
+  }
+
+  private void writeHaltChanges(JsonGenerator out, List<HaltChange> changes) throws IOException {
+    out.writeStartObject();
+    out.writeArrayFieldStart("changes");
+    for (HaltChange change : changes) {
+      out.writeStartObject();
+      writeSwitchState(out, change.account(), change.halted());
+      out.writeStringField("author", change.author());
+      out.writeStringField("changedAt", Instant.ofEpochMilli(change.unixTimeMs()).toString());
+      out.writeEndObject();
+    }
+    out.writeEndArray();
+    out.writeEndObject();
+  }
+
+  private void writeSwitchState(JsonGenerator out, int account, boolean halted) throws IOException {
+    out.writeStringField(
+        "account",
+        account == LeglockClient.ALL_ACCOUNTS ? null : policy.getMarkets().formatAccount(account));
+    out.writeBooleanField("halted", halted);
   }
 
   private static @Nullable LocalDate parseOptionalTradeDate(ApiRequest request) {

@@ -61,11 +61,12 @@ function describeShard(shard, configuredNames, replicas, coordinators) {
   };
 }
 
-function describeVenue(process, displayName, recentCounts) {
+function describeVenue(process, displayName, recentCounts, failingVenues) {
   const messageRate = getRate(process.samples, "session_messages");
   return {
     ...process,
     displayName,
+    isFailing: failingVenues.includes(process.name),
     failureCount: getValue(recentCounts.filter((sample) => sample.labels.venue === process.name), "groups_failed_at_venue"),
     messageRate,
     sessionUse: messageRate / (getValue(process.samples, "session_capacity_per_second") || 1),
@@ -79,7 +80,7 @@ function describeVenue(process, displayName, recentCounts) {
 
 /** Sorts the worst venue first. */
 function compareVenues(left, right) {
-  const listKeys = (venue) => [!venue.status, venue.overdueLocks > 0, !venue.status?.ready, venue.failureCount, venue.rejectRate > 0];
+  const listKeys = (venue) => [!venue.status, venue.overdueLocks > 0, !venue.status?.ready, venue.isFailing, venue.failureCount, venue.rejectRate > 0];
   const leftKeys = listKeys(left);
   return listKeys(right).map((key, index) => key - leftKeys[index]).find(Boolean) ?? 0;
 }
@@ -88,7 +89,7 @@ function listAlerts(processes, shards, diagnosis) {
   const alerts = [];
   const addAlert = (level, text, names) => names.length && alerts.push({level, text: `${text}: ${names.join(", ")}`});
   const listShards = (predicate) => shards.filter(predicate).map(({shard}) => shard);
-  const listNames = (items) => items.map(({name}) => name);
+  const listNames = (items) => items.map(({name, displayName = name}) => (displayName === name ? name : `${displayName} (${name})`));
   for (const {shard, stop} of shards) {
     if (stop) alerts.push({level: "error", text: `Shard ${shard} is stopped (${stop.cause}): ${stop.detail}`});
   }
@@ -116,7 +117,7 @@ export function buildModel(response, previousResponse) {
   const recentCounts = coordinators.flatMap(({status}) => status?.recentCounts ?? []);
   const venues = processes
     .filter(({role}) => role === "venue")
-    .map((process) => describeVenue(process, response.venueNames[process.name], recentCounts))
+    .map((process) => describeVenue(process, response.venueNames[process.name], recentCounts, response.diagnosis.failingVenues))
     .sort(compareVenues);
   const replicas = coordinators.flatMap((process) => process.status?.shards.map((shard) => ({...shard, process})) ?? []);
   const replicasByShard = Map.groupBy(replicas, ({shard}) => shard);

@@ -111,6 +111,15 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/KillSwitch"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/kill-switch/history:
+    get:
+      operationId: listHaltChanges
+      summary: List who changed which kill switch, oldest first (admin token)
+      responses:
+        "200":
+          description: "`changes`, each with `account` (null for all accounts), `halted`, `author` and `changedAt`."
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/node:
     get:
       operationId: getNodeStatus

@@ -6,16 +6,20 @@ const REFRESH_INTERVAL_MS = 1000;
 const STALE_TIMEOUT_MS = 1300;
 const REFRESH_TIMEOUT_MS = 5000;
 const LOOKUP_TIMEOUT_MS = 15_000;
+const HALT_HISTORY_MAX_AGE_MS = 20_000;
+const MAX_PROBLEM_VENUES = 8;
 const TOKEN_KEY = "leglock-token";
 const MAX_LOCK_ROWS = 200;
 const STATUS_LEVELS = {COMMITTED: "ok", ABORTED: "warning", PENDING: "info"};
 
 const getElement = (id) => document.getElementById(id);
 const setContent = (id, ...children) => getElement(id).replaceChildren(...children);
+const formatTime = (time) => new Date(time).toLocaleString([], {dateStyle: "short", timeStyle: "medium"});
 
 let previousResponse = null;
 let chartPoints = [];
 let coordinators = [];
+let haltRequest = null;
 
 async function fetchJson(path, timeoutMs) {
   const response = await fetch(path, {
@@ -23,7 +27,7 @@ async function fetchJson(path, timeoutMs) {
     signal: AbortSignal.timeout(timeoutMs),
   });
   const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.detail), {status: response.status});
+  if (!response.ok) throw Object.assign(new Error(body.detail), {status: response.status, code: body.code});
   return body;
 }
 
@@ -85,10 +89,11 @@ function renderReasons(reasons) {
 }
 
 function createVenueTile(venue) {
-  const level = !venue.status || venue.rejectRate > 0 || venue.overdueLocks > 0 ? "error"
+  const level = !venue.status || venue.isFailing || venue.rejectRate > 0 || venue.overdueLocks > 0 ? "error"
     : !venue.status.ready || venue.sessionUse > 0.8 ? "warning" : "info";
   const state = !venue.status ? "unreachable"
-    : venue.status.ready ? formatNumber(100 * venue.sessionUse, 1, "%") : "not ready";
+    : !venue.status.ready ? "not ready"
+    : venue.isFailing ? "failing" : formatNumber(100 * venue.sessionUse, 1, "%");
   const createDetail = (className, value, unit) =>
     createElement("small", className, formatNumber(venue.status && value, 0, unit));
   return createElement("div", "venue",
@@ -103,6 +108,10 @@ function createVenueTile(venue) {
 
 function renderVenues(venues) {
   setContent("venues", ...venues.map(createVenueTile));
+  const problemVenues = venues.filter((venue) => !venue.status?.ready || venue.overdueLocks > 0 || venue.isFailing);
+  getElement("problems").hidden = problemVenues.length === 0;
+  setContent("problem-count", `${problemVenues.length} of ${venues.length}, worst first`);
+  setContent("problem-venues", ...problemVenues.slice(0, MAX_PROBLEM_VENUES).map(createVenueTile));
   const venuesInDoubt = venues
     .filter((venue) => venue.locksInDoubt > 0)
     .sort((left, right) => right.oldestInDoubtMs - left.oldestInDoubtMs);
@@ -125,12 +134,34 @@ function createLookupButton({account, groupId, tradeDate}) {
   return button;
 }
 
-function renderDiagnosis({overdueLocks, haltedAccounts}) {
+/** The switches are known without a quorum, but their history needs every shard, so it loads separately. */
+async function renderHalts({allAccountsHalted, haltedAccounts}) {
+  const accounts = allAccountsHalted ? [null, ...haltedAccounts] : haltedAccounts;
+  const request = {key: JSON.stringify(accounts), timeMs: performance.now()};
+  const isUnchanged = request.key === haltRequest?.key;
+  if (isUnchanged && request.timeMs - haltRequest.timeMs < HALT_HISTORY_MAX_AGE_MS) return;
+  haltRequest = request;
+  getElement("halts").hidden = accounts.length === 0;
+  if (accounts.length === 0) return;
+  const renderRows = (changes, placeholder) => {
+    if (haltRequest !== request) return;
+    const lastChanges = new Map(changes.map((change) => [change.account, change]));
+    setContent("halted-accounts", createTable([
+      ["Account", (row) => createBadge("warning", row.account ?? "all accounts")],
+      ["Set by", (row) => (row.halted ? row.author : placeholder)],
+      ["Set at", (row) => (row.halted ? formatTime(row.changedAt) : "–")],
+    ], accounts.map((account) => lastChanges.get(account) ?? {account}), ""));
+  };
+  if (!isUnchanged) renderRows([], "waiting for every shard to answer");
+  // After a failure the rows stay as they are until the next request.
+  const history = await fetchJson("v1/kill-switch/history", LOOKUP_TIMEOUT_MS).catch(() => null);
+  if (history) renderRows(history.changes, "not recorded");
+}
+
+function renderOverdueLocks(overdueLocks) {
   getElement("overdue").hidden = overdueLocks.length === 0;
   getElement("overdue").classList.toggle("urgent", overdueLocks.some((lock) => lock.nextStep));
-  getElement("halts").hidden = haltedAccounts.length === 0;
-  setContent("halted-accounts", ...haltedAccounts.map((account) => createBadge("warning", account)));
-  const formatTime = (time) => new Date(time).toLocaleString([], {dateStyle: "short", timeStyle: "medium"});
+  setContent("overdue-count", formatNumber(overdueLocks.length));
   setContent("overdue-locks", createTable([
     ["Venue", (lock) => lock.venue],
     ["Account", (lock) => lock.account],
@@ -144,23 +175,32 @@ function renderDiagnosis({overdueLocks, haltedAccounts}) {
 
 function renderDisconnected(healthText, reason) {
   getElement("dashboard").classList.add("stale");
+  // Rebuilding the links on each retry would lose their clicks and focus.
+  if (getElement("other-nodes").hidden) renderOtherNodes();
+  renderAlerts([{level: "error", text: `No data from this coordinator (${reason}). Retrying.`}], healthText);
+}
+
+function renderOtherNodes() {
   const links = coordinators
     .filter(({httpUrl}) => httpUrl !== location.origin)
-    .flatMap(({name, httpUrl}) => [" ", Object.assign(createElement("a", "", name), {href: httpUrl})]);
-  const text = createElement("span", "", `No data from this coordinator (${reason}). Retrying.`,
-    links.length ? " Other nodes serve this page too:" : "", ...links);
-  renderAlerts([{level: "error", text}], healthText);
+    .sort((left, right) => !left.status - !right.status)
+    .map(({name, status, httpUrl}) =>
+      Object.assign(createElement("a", status ? "info" : "muted", status ? name : `${name} (was unreachable)`), {href: httpUrl}));
+  setContent("other-nodes", "Other nodes serve this page too:", ...links.flatMap((link) => [" ", link]));
+  getElement("other-nodes").hidden = links.length === 0;
 }
 
 function renderCluster(response) {
   const model = buildModel(response, previousResponse);
   // Rebuilding an unchanged table would take the focus from its buttons.
-  const formatRows = (cluster) => JSON.stringify([cluster?.diagnosis.overdueLocks, cluster?.diagnosis.haltedAccounts]);
-  if (formatRows(response) !== formatRows(previousResponse)) renderDiagnosis(response.diagnosis);
+  const formatRows = (cluster) => JSON.stringify(cluster?.diagnosis.overdueLocks);
+  if (formatRows(response) !== formatRows(previousResponse)) renderOverdueLocks(response.diagnosis.overdueLocks);
+  renderHalts(response.diagnosis);
   previousResponse = response;
   coordinators = model.coordinators;
   getElement("dashboard").hidden = false;
   getElement("dashboard").classList.remove("stale");
+  getElement("other-nodes").hidden = true;
   setContent("updated", `Updated ${new Date().toLocaleTimeString()}`);
   renderAlerts(model.alerts, model.alerts.length ? "Needs attention" : "Healthy");
   renderTotals(model);
@@ -179,6 +219,7 @@ function showSignIn(errorText) {
   sessionStorage.removeItem(TOKEN_KEY);
   setSignedIn(false);
   getElement("dashboard").hidden = true;
+  getElement("other-nodes").hidden = true;
   ["health", "alerts", "updated", "lookup-result"].forEach((id) => setContent(id));
   setContent("sign-in-error", errorText);
   getElement("token").focus();
@@ -204,7 +245,10 @@ function createGroupView(group) {
     createBadge(STATUS_LEVELS[group.status], group.status), ` ${group.account} `,
     createElement("code", "", group.id), group.tradeDate ? ` of ${group.tradeDate} ` : " ",
     createElement("span", "muted", group.reason ?? ""));
-  return [summary, createTable([
+  const costs = [["Net cost", group.netCost], ["Net limit", group.maxNetCost]]
+    .filter(([, amount]) => amount)
+    .map(([title, amount]) => createElement("p", "", `${title} `, createElement("strong", "", amount)));
+  return [summary, ...costs, createTable([
     ["Venue", (leg) => leg.venue],
     ["Symbol", (leg) => leg.symbol],
     ["Side", (leg) => leg.side],
@@ -223,7 +267,10 @@ async function lookUpGroup(event) {
     const query = new URLSearchParams([...new FormData(event.target)].filter(([, value]) => value));
     result.replaceChildren(...createGroupView(await fetchJson(`v1/groups?${query}`, LOOKUP_TIMEOUT_MS)));
   } catch (error) {
-    result.replaceChildren(createElement("p", "error", error.message));
+    const text = error.code === "NO_QUORUM"
+      ? "The group cannot be read while its shard has no quorum. Start or reconnect the shard's nodes, then look it up again."
+      : error.message;
+    result.replaceChildren(createElement("p", "error", text));
   }
 }
 

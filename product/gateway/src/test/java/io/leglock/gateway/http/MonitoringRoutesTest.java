@@ -90,7 +90,7 @@ class MonitoringRoutesTest extends GatewayFixture {
       }
     }
     assertThat(responses)
-        .hasSize(12)
+        .hasSize(13)
         .noneMatch(body -> body.contains("UNKNOWN_PATH") || body.contains("METHOD_NOT_ALLOWED"));
   }
 }
