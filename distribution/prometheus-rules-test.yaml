@@ -26,3 +26,12 @@ tests:
         exp_alerts:
           - exp_labels: {job: leglock, venue: V01, severity: warning}
             exp_annotations: {summary: V01 fails 49.5% of all groups.}
+  - name: one abort on an idle cluster raises no alert
+    interval: 15s
+    input_series:
+      - {series: 'leglock_groups_committed_total{job="leglock"}', values: 0x40}
+      - {series: 'leglock_groups_aborted_total{job="leglock"}', values: 0x20 1x20}
+      - {series: 'leglock_groups_refused_total{job="leglock"}', values: 0x40}
+      - {series: 'leglock_groups_failed_at_venue_total{job="leglock",venue="V01"}', values: 0x20 1x20}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS[10m])', eval_time: 10m, exp_samples: []}

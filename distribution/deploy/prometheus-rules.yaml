@@ -8,19 +8,24 @@ groups:
           + sum by (job) (rate(leglock_groups_refused_total[1m]))
       - record: leglock:commit_ratio:rate1m
         expr: sum by (job) (rate(leglock_groups_committed_total[1m])) / leglock:group_results:rate1m
+      # On an idle cluster one failure decides a ratio, so each ratio alert needs five.
+      - record: leglock:group_failures:increase1m
+        expr: sum by (job) (increase(leglock_groups_aborted_total[1m]))
+          + sum by (job) (increase(leglock_groups_refused_total[1m]))
       - alert: LeglockCommitRatioLow
-        expr: leglock:commit_ratio:rate1m < 0.9
+        expr: leglock:commit_ratio:rate1m < 0.9 and on (job) leglock:group_failures:increase1m >= 5
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Only {{ $value | humanizePercentage }} of groups commit."}
       - alert: LeglockCommitRatioCritical
-        expr: leglock:commit_ratio:rate1m < 0.5
+        expr: leglock:commit_ratio:rate1m < 0.5 and on (job) leglock:group_failures:increase1m >= 5
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "Only {{ $value | humanizePercentage }} of groups commit."}
       - alert: LeglockVenueFailsGroups
         expr: sum by (job, venue) (rate(leglock_groups_failed_at_venue_total[1m]))
           / on (job) group_left leglock:group_results:rate1m > 0.05
+          and on (job) leglock:group_failures:increase1m >= 5
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.venue }} fails {{ $value | humanizePercentage }} of all groups."}

@@ -42,10 +42,10 @@ def build_home() -> Path:
     return Path(re.findall(r"leglock\.home = (.+)", result.stderr)[0])
 
 
-def run_command(home: Path, cluster_directory: Path, *arguments: str) -> str:
+def run_command(home: Path, cluster_directory: Path, *arguments: str, exit_codes: tuple[int, ...] = (0,)) -> str:
     command = [str(home / "bin/leglock"), *arguments, "--dir", str(cluster_directory)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
-    if result.returncode != 0:
+    if result.returncode not in exit_codes:
         raise RuntimeError(f"{command} exited with code {result.returncode}: {result.stdout[-2000:]}{result.stderr}")
     return result.stdout
 
@@ -69,7 +69,7 @@ class Deployment:
         self.gateway = gateway
         self.ca_file = directory / "ca.pem"
         self.admin_token = (directory / "admin.token").read_text().strip()
-        documents = json.loads(self.run_command("cluster", "status", "--json", "--wait"))["processes"]
+        documents = self.wait_until_ready()["processes"]
         self.processes = [parse_process(document) for document in documents] + [gateway]
         self.coordinators = [process for process in self.processes if process.name.startswith("C")]
         self.api_processes = [*self.coordinators, gateway]
@@ -84,6 +84,12 @@ class Deployment:
 
     def run_command(self, *arguments: str) -> str:
         return run_command(self.home, self.directory, *arguments)
+
+    def wait_until_ready(self) -> Json:
+        """Returns the cluster status. Exit code 1 is an alert, such as the low commit ratio after a fault."""
+        arguments = ("cluster", "status", "--json", "--wait")
+        status: Json = json.loads(run_command(self.home, self.directory, *arguments, exit_codes=(0, 1)))
+        return status
 
     def read_pid(self, name: str) -> int:
         return int((self.directory / f"run/{name}.pid").read_text().split()[0])

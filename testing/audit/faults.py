@@ -72,7 +72,7 @@ class FaultInjector:
             time.sleep(1.5)
             print(f"{time.time():.3f} {description}", file=sys.stderr)
             inject_fault()
-            self._deployment.run_command("cluster", "status", "--wait")
+            self._deployment.wait_until_ready()
         self._outage_writer.close()
         time.sleep(5)
 

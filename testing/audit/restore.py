@@ -55,8 +55,10 @@ def replace_disks_and_restore(deployment: Deployment, directory: Path, disk: str
     time.sleep(PHASE_DURATION_S)
     deployment.run_command("cluster", "down", "--only", venues)
     (directory / "findings.jsonl").write_text(deployment.run_command("recover", "--backup", str(directory / "backup")))
-    for command in ("cluster up", "cluster status --wait", "reconcile", "kill-switch off"):
-        deployment.run_command(*command.split())
+    deployment.run_command("cluster", "up")
+    deployment.wait_until_ready()
+    deployment.run_command("reconcile")
+    deployment.run_command("kill-switch", "off")
     recovery_s = time.time()
     time.sleep(PHASE_DURATION_S)
     return RestoreTimes(backup_start_s, loss_s, recovery_s)

@@ -97,11 +97,16 @@ final class ClusterCommand {
     }
   }
 
-  @Command(name = "status", description = "Shows each process and shard, and why any is waiting.")
-  void printStatus(
+  @Command(
+      name = "status",
+      description =
+          "Shows each process and shard, and why any is waiting. Exits with 1 if not healthy.")
+  int printStatus(
       @Mixin OperatorOptions options,
       @Option(names = "--json", description = "Print JSON.") boolean json,
-      @Option(names = "--wait", description = "First wait until everything is healthy.")
+      @Option(
+              names = "--wait",
+              description = "First wait until all processes and shards are ready.")
           boolean waitsForHealth)
       throws IOException {
     if (waitsForHealth) {
@@ -110,6 +115,7 @@ final class ClusterCommand {
     try (LocalCluster cluster = LocalCluster.openDetached(options.getDirectory())) {
       ClusterStatus status = ClusterStatus.fetchStatus(cluster);
       System.out.println(json ? status.formatJson() : status.formatText());
+      return status.healthy() ? 0 : 1;
     }
   }
 

@@ -47,7 +47,7 @@ class BackupEndToEndTest {
         Polling.waitUntilClear(
             CliCluster.TIMEOUT,
             () -> {
-              String status = cluster.runCommand("cluster status --json");
+              String status = cluster.runStatus("--json");
               return status.split("\"STOPPED\"", -1).length == 3 ? null : status;
             });
         cluster.assertCommandError("backup " + root.resolve("stopped"), "would lack outcomes");
@@ -63,7 +63,7 @@ class BackupEndToEndTest {
                 "\"aborted\",\"finding\":\"rebuilt as ABORTED")
             .doesNotContain("\"saved\"", "ran twice");
         cluster.runCommand("cluster up");
-        assertThat(cluster.runCommand("cluster status")).containsIgnoringCase("kill switch");
+        assertThat(cluster.runStatus()).containsIgnoringCase("kill switch");
         cluster.runCommand("kill-switch off");
         assertThat(submitJson(cluster, dated).toString()).contains("TRADE_DATE_DROPPED");
         assertThat(submitGroup(cluster, "saved", "100.25")).isEqualTo(saved);

@@ -61,8 +61,18 @@ final class CliCluster implements AutoCloseable {
     assertThat(result.exitCode()).isEqualTo(2);
   }
 
+  /** Returns the stdout of {@code cluster status}, and asserts that the exit code matches it. */
+  String runStatus(String... options) {
+    CliProcess.Result result = tryCommand("cluster status", options);
+    assertThat(result.stdout()).as(result.stderr()).contains("healthy");
+    boolean isHealthy =
+        result.stdout().matches("(?s).*(The cluster is healthy|\"healthy\" ?: ?true).*");
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(isHealthy ? 0 : 1);
+    return result.stdout();
+  }
+
   JsonNode fetchStatus() throws IOException {
-    return JSON.readTree(runCommand("cluster status --json"));
+    return JSON.readTree(runStatus("--json"));
   }
 
   void killProcesses(String... names) {

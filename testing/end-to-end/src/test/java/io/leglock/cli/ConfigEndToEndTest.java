@@ -63,7 +63,7 @@ class ConfigEndToEndTest {
 
   @BeforeEach
   void awaitHealthy() {
-    operator.runCommand("cluster status --wait --timeout 120");
+    operator.runStatus("--wait", "--timeout", "120");
   }
 
   @AfterAll

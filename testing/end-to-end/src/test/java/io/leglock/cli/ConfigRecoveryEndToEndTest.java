@@ -148,7 +148,7 @@ class ConfigRecoveryEndToEndTest {
 
   private void resumeTrading() {
     cluster.runCommand("cluster up");
-    cluster.runCommand("cluster status --wait");
+    cluster.runStatus("--wait");
     cluster.runCommand("reconcile");
     cluster.runCommand("kill-switch off");
   }
@@ -178,7 +178,7 @@ class ConfigRecoveryEndToEndTest {
   }
 
   private void assertLedgerHas(String symbol, String account) {
-    cluster.runCommand("cluster status --wait");
+    cluster.runStatus("--wait");
     assertThat(submitGroup(readAdminToken(), "group-" + symbol, account, symbol).body().toString())
         .contains("COMMITTED", symbol);
     Polling.waitUntilClear(

@@ -428,7 +428,7 @@ class FixEndToEndTest extends TradingFixture {
       assertThat(trader.submitGroup(group).getText()).startsWith("REFUSED: LIMIT_EXCEEDED");
       cluster.runCommand("kill-switch on --account A0009");
       assertThat(trader.submitGroup(group).getText()).startsWith("REFUSED: HALTED");
-      assertThat(cluster.runCommand("cluster status")).contains("Halted accounts: A0009");
+      assertThat(cluster.runStatus()).contains("Halted accounts: A0009");
       cluster.runCommand("token revoke risk");
       assertThat(trader.awaitReply().getText()).contains("revoked");
     }

@@ -47,7 +47,7 @@ class KillSwitchEndToEndTest {
 
   @AfterEach
   void resumeTrading() {
-    cluster.runCommand("cluster status --wait");
+    cluster.runStatus("--wait");
     cluster.runCommand("kill-switch off");
   }
 
@@ -82,7 +82,7 @@ class KillSwitchEndToEndTest {
       String response = readToEnd(earlierOff);
       if (response.contains("NO_QUORUM")) {
         // The pause outlasted the node's config lease, so the caller repeats the request.
-        cluster.runCommand("cluster status --wait");
+        cluster.runStatus("--wait");
         try (Socket retry = sendText("C2", delete)) {
           response = readToEnd(retry);
         }

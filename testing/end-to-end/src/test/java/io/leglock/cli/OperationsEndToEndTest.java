@@ -56,8 +56,7 @@ class OperationsEndToEndTest {
         load.awaitCommits();
         load.stopLoad();
 
-        JsonNode status =
-            CliCluster.JSON.readTree(cluster.runCommand("cluster status --wait --json"));
+        JsonNode status = CliCluster.JSON.readTree(cluster.runStatus("--wait", "--json"));
         assertThat(status.at("/processes/3/pid")).isNotEqualTo(pidBefore);
         assertThat(status.findValues("votingNodes"))
             .containsOnly(CliCluster.JSON.readTree("[\"C3\", \"C4\", \"C5\"]"));
@@ -86,7 +85,7 @@ class OperationsEndToEndTest {
       for (int index = 0; index < hosts.size(); index++) {
         hosts.get(index).runCommand("cluster up --host " + hostNames.get(index));
       }
-      operator.runCommand("cluster status --wait");
+      operator.runStatus("--wait");
       try (BackgroundLoad load = new BackgroundLoad(operator.directory)) {
         load.awaitCommits();
         CliCluster lastHost = hosts.get(2);

@@ -186,8 +186,7 @@ class OperatorPageEndToEndTest {
     browser.waitForText("#venues", "^V01\n");
     browser.waitForText("#alerts", "failed most of their groups.*V01");
     browser.waitForText("#problem-venues", "^V01\nfailing");
-    assertThat(operator.runCommand("cluster status"))
-        .contains("Worst venue: V01", "is not healthy");
+    assertThat(operator.runStatus()).contains("Worst venue: V01", "is not healthy");
     browser.saveScreenshot("operator-slow-venue");
     cluster.getAdminClient().injectFault("V01", FaultRequest.delayFsync(0));
   }
@@ -197,7 +196,7 @@ class OperatorPageEndToEndTest {
     operator.runCommand("kill-switch on --account A0007");
     browser.waitForText("#halted-accounts", "A0007 admin .*\\d:\\d\\d");
     browser.saveScreenshot("operator-kill-switch");
-    assertThat(operator.runCommand("cluster status")).contains("Halted accounts: A0007");
+    assertThat(operator.runStatus()).contains("Halted accounts: A0007");
     operator.runCommand("kill-switch off --account A0007");
   }
 
@@ -221,7 +220,7 @@ class OperatorPageEndToEndTest {
     browser.waitForText("#overdue-locks", "V00 A\\d+ group-\\d+ .* IN_DOUBT " + nextStep);
     browser.driver.executeScript("document.querySelector('#overdue-locks button').click()");
     browser.waitForText("#lookup-result", "(COMMITTED|ABORTED|PENDING) A\\d+ group-");
-    assertThat(operator.runCommand("cluster status"))
+    assertThat(operator.runStatus())
         .containsPattern("account A\\d+, group \"group-\\d+\".*" + nextStep);
     ClusterDirectory publicDirectory =
         new ClusterDirectory(cluster.getDirectory().root().resolve("public"));

@@ -196,6 +196,24 @@ class RunEndToEndTest {
     }
   }
 
+  @Test
+  void loadsAClusterThatHasOnlyNamedMarkets() throws IOException {
+    String scenario = Files.writeString(directory.resolve("small.yaml"), SMALL_SCENARIO).toString();
+    String history = directory.resolve("history").toString();
+    try (CliCluster cluster = new CliCluster(directory.resolve("cluster"))) {
+      cluster.runCommand(
+          "cluster up --nodes 1 --lock-ttl-ms 10000 --markets ../../examples/markets.yaml");
+      cluster.runCommand("load --duration 0.5 --seed 1", scenario, "--history", history);
+      cluster.runCommand("cluster down");
+      assertThat(cluster.runStatus()).contains("The cluster is not healthy");
+
+      JsonNode report = CliCluster.JSON.readTree(cluster.runCommand("check", "--history", history));
+
+      assertThat(report.get("committed").asInt()).isPositive();
+      assertThat(report.get("refusalsByCode").has("INVALID")).isFalse();
+    }
+  }
+
   private @Nullable String findLeakedResource(List<ProcessHandle> processes) {
     for (String host : HOSTS) {
       for (int port = basePort; port < basePort + PORT_COUNT; port++) {

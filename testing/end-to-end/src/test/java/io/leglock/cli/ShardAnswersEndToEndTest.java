@@ -63,7 +63,7 @@ class ShardAnswersEndToEndTest {
     for (String node : NODES) {
       blockLinks(node, List.of());
     }
-    cluster.runCommand("cluster status --wait");
+    cluster.runStatus("--wait");
   }
 
   @Test

@@ -73,7 +73,7 @@ class UpgradeEndToEndTest {
     Polling.waitUntilClear(
         CliCluster.TIMEOUT,
         () -> {
-          String status = cluster.runCommand("cluster status --json");
+          String status = cluster.runStatus("--json");
           return countEvents(status, "\"STOPPED\"") == 2 ? null : status;
         });
     cluster.runCommand("cluster down --only V00,V01,V02");
@@ -99,7 +99,7 @@ class UpgradeEndToEndTest {
     assertThat(countOpenLegs(oldLedger)).isGreaterThanOrEqualTo(OPEN_LEG_COUNT);
 
     cluster.runCommand("cluster up");
-    cluster.runCommand("cluster status --wait");
+    cluster.runStatus("--wait");
 
     List<JsonNode> outcomes = parseLines(readExpected("outcomes.jsonl"));
     for (JsonNode outcome : outcomes) {

@@ -60,7 +60,7 @@ class VenueIsolationEndToEndTest {
           });
       mockVenue.start();
       try {
-        cluster.runCommand("cluster status");
+        cluster.runStatus();
         cluster.runCommand("token create desk --accounts A0001");
         cluster.runCommand("limit set A0001 --max-quantity 5");
         cluster.runCommand("cluster apply");

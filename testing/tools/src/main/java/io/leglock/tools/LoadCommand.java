@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -108,13 +109,20 @@ final class LoadCommand implements Callable<Integer> {
 
   private Map<String, String> listDefaults() {
     ClusterConfig config = cluster.getDirectory().readConfig();
-    return Map.of(
-        // The cluster remembers every ID, so a repeated seed would only read old outcomes.
-        "seed", Objects.requireNonNullElse(startSeconds, System.currentTimeMillis()).toString(),
-        "faults", "[]",
-        "cluster.venueCount", Integer.toString(config.venues().size()),
-        "workload.symbolCount", Integer.toString(config.symbolCount()),
-        "workload.accountCount", Integer.toString(config.accountCount()));
+    Map<String, String> defaults = new HashMap<>();
+    // The cluster remembers every ID, so a repeated seed would only read old outcomes.
+    defaults.put(
+        "seed", Objects.requireNonNullElse(startSeconds, System.currentTimeMillis()).toString());
+    defaults.put("faults", "[]");
+    defaults.put("cluster.venueCount", Integer.toString(config.venues().size()));
+    // With a count of 0, the generator maps the scenario's numbered names to the named ones.
+    if (config.symbolCount() > 0) {
+      defaults.put("workload.symbolCount", Integer.toString(config.symbolCount()));
+    }
+    if (config.accountCount() > 0) {
+      defaults.put("workload.accountCount", Integer.toString(config.accountCount()));
+    }
+    return defaults;
   }
 
   private Instant getStartTime() {

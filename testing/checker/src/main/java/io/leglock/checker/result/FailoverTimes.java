@@ -22,7 +22,21 @@ public record FailoverTimes(TreeMap<Long, long[]> firstCommitMicros, long[] last
    *
    * @param recovered false if a shard never did. Its time then runs to its last answer.
    */
-  public record Failover(long durationMicros, boolean recovered) {}
+  public record Failover(long durationMicros, boolean recovered) {
+    /**
+     * Returns whether {@code other} is a venue outage that covers most of this time, which began at
+     * {@code startMicros}, and commits did not resume during it.
+     */
+    public boolean isMaskedBy(Fault other, long startMicros) {
+      long endMicros = startMicros + durationMicros;
+      long overlapMicros =
+          Math.min(endMicros, other.endMicros()) - Math.max(startMicros, other.startMicros());
+      return other.kind().breaksContact()
+          && !other.disruptsCoordinator()
+          && overlapMicros > durationMicros / 2
+          && (!recovered || endMicros >= other.healMicros());
+    }
+  }
 
   static FailoverTimes createEmpty(AuditSettings settings) {
     int shardCount = settings.shardReplicas().size();

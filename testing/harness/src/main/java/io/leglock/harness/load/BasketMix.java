@@ -8,6 +8,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.MarketChange;
 import java.math.BigDecimal;
@@ -20,25 +21,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a share of the drawn groups by the scenario's baskets, under the cluster's current
- * markets. It is thread-safe.
+ * markets. The other groups get named accounts and symbols if the cluster has no numbered ones. It
+ * is thread-safe.
  */
 final class BasketMix implements AutoCloseable {
   private static final long REFRESH_INTERVAL_MS = 50;
 
   private final @Nullable Baskets baskets;
+  private final boolean replaysTrace;
   private final @Nullable LeglockClient client;
   private final ScheduledExecutorService refresher = Executors.newSingleThreadScheduledExecutor();
   private volatile Markets markets;
+  private volatile @Nullable NamedGroupMapper mapper;
   private volatile List<Group> templates = List.of();
   private volatile String firstTrade = "";
 
   BasketMix(ClusterDirectory cluster, LoadPlan plan) {
-    baskets = plan.trace() == null ? plan.scenario().baskets() : null;
+    ClusterConfig config = cluster.readConfig();
+    replaysTrace = plan.trace() != null;
+    baskets = replaysTrace ? null : plan.scenario().baskets();
     markets = plan.scenario().createMarkets();
     client =
-        plan.scenario().markets() == null
+        plan.scenario().markets() == null && !NamedGroupMapper.isRequired(config.toCatalog())
             ? null
-            : cluster.connectClient(cluster.readConfig(), cluster.readAdminToken());
+            : cluster.connectClient(config, cluster.readAdminToken());
     Markets current = client == null ? markets : client.getMarkets().join();
     if (plan.trace() != null) {
       // The trace was resolved under the scenario's markets.
@@ -64,11 +70,11 @@ final class BasketMix implements AutoCloseable {
   /** The random ID decides, so the baskets change no other draw of the seed. */
   Arrival replaceGroup(Arrival drawn) {
     if (baskets == null) {
-      return drawn;
+      return mapNames(drawn);
     }
     SplittableRandom random = new SplittableRandom(drawn.group().id().computeHash());
     if (random.nextDouble() >= baskets.share()) {
-      return drawn;
+      return mapNames(drawn);
     }
     Group template = templates.get(random.nextInt(baskets.groups().size()));
     Group group = template.withId(new GroupId(template.id().account(), drawn.group().id().text()));
@@ -97,8 +103,20 @@ final class BasketMix implements AutoCloseable {
     }
   }
 
+  private Arrival mapNames(Arrival drawn) {
+    NamedGroupMapper current = mapper;
+    boolean isFromTrace = replaysTrace && drawn.offsetNs() >= 0;
+    return current == null || isFromTrace
+        ? drawn
+        : new Arrival(drawn.offsetNs(), current.mapGroup(drawn.group()), drawn.timeoutNs());
+  }
+
   private void applyMarkets(Markets current) {
+    boolean hasChanged = !current.getCatalog().equals(markets.getCatalog());
     markets = current;
+    if (hasChanged && NamedGroupMapper.isRequired(current.getCatalog())) {
+      mapper = new NamedGroupMapper(current);
+    }
     if (baskets != null) {
       templates = baskets.resolveGroups(current);
     }

@@ -159,7 +159,15 @@ final class ReportJson {
         entry
             .put("failoverMs", failover.durationMicros() / 1e3)
             .put("recovered", failover.recovered());
-        maxFailoverMicros = Math.max(maxFailoverMicros, failover.durationMicros());
+        ArrayNode maskingVenues = entry.putArray("maskedByVenues");
+        settings.faults().stream()
+            .filter(other -> failover.isMaskedBy(other, fault.startMicros()))
+            .flatMap(other -> other.targets().stream())
+            .distinct()
+            .forEach(maskingVenues::add);
+        if (maskingVenues.isEmpty()) {
+          maxFailoverMicros = Math.max(maxFailoverMicros, failover.durationMicros());
+        }
       }
     }
     json.put("maxFailoverMs", maxFailoverMicros / 1e3).set("faults", faults);

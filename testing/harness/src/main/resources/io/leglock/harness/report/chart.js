@@ -1,6 +1,7 @@
 'use strict';
 
-const SERIES_COLORS = ['#2f7de1', '#e0533d', '#8f5bd9', '#16a077', '#d6a100', '#d9549b', '#17a5bf', '#7d8799'];
+// Green and grey are reserved for committed and offered groups.
+const SERIES_COLORS = ['#2f7de1', '#e0533d', '#8f5bd9', '#a0622d', '#d6a100', '#d9549b', '#17a5bf', '#f08c2e'];
 const CHART = {height: 180, left: 56, right: 14, top: 20, bottom: 22};
 
 /** Strings in `children` become text nodes, so no value of the report is ever parsed as markup. */

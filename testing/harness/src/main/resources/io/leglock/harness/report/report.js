@@ -12,6 +12,11 @@ function formatFault(fault) {
   return `${fault.kind.toLowerCase().replace('_', ' ')} ${formatNames(fault.targets)}${peers}`;
 }
 
+function formatFailover(fault) {
+  const time = fault.recovered === false ? 'not within the run' : formatNumber(fault.failoverMs);
+  return fault.maskedByVenues?.length ? `unknown: ${fault.maskedByVenues.join(', ')} down (with that outage: ${time})` : time;
+}
+
 function formatPercent(ratio) {
   return formatNumber(ratio == null ? null : ratio * 100, '%', 3);
 }
@@ -57,12 +62,14 @@ function createPromises() {
 
 function createKeyFigures() {
   const latency = report.commitLatencyMs;
+  const maskedCount = faults.filter((fault) => fault.maskedByVenues?.length).length;
   return createHtml('div', {class: 'figures'},
       createFigure('Committed', formatNumber(report.committedPerSecond, '/s', 0),
           `${formatPercent(report.commitRatio)} of ${formatNumber(report.offered)}`, hasLowCommitRatio ? 'warning' : ''),
       createFigure('Commit latency p99', formatNumber(latency.p99, ' ms'),
           `p50 ${formatNumber(latency.p50)} · p99.9 ${formatNumber(latency.p999)}`),
-      createFigure('Longest failover', formatNumber(report.maxFailoverMs || null, ' ms'), `faults: ${faults.length}`),
+      createFigure('Longest failover', formatNumber(report.maxFailoverMs || null, ' ms'),
+          `faults: ${faults.length}` + (maskedCount ? `, ${maskedCount} masked by a venue outage` : '')),
       createFigure('Longest lock', formatNumber(report.maxLockMs, ' ms'), `TTL ${report.lockTtlMs} ms`),
       createFigure('Coordinator CPU', formatNumber(report.coordinatorCpuMicrosPerGroup, ' µs'), 'per committed group'));
 }
@@ -149,5 +156,5 @@ document.title = `${getVerdict()}: ${report.title}`;
 document.querySelector('main').append(
     createHeader(), createPromises(), createViolations(), createKeyFigures(), createTimeline(),
     createTable('Faults', ['Fault', 'Start, s', 'Duration, ms', 'Every shard commits again after, ms'], faults.map((fault) => [
-      fault.label, fault.atMs / 1000, fault.durationMs ?? 'permanent', fault.recovered === false ? 'not within the run' : fault.failoverMs])),
+      fault.label, fault.atMs / 1000, fault.durationMs ?? 'permanent', formatFailover(fault)])),
     createTables());

@@ -28,6 +28,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReportTest {
   private static final String TITLE = "</script><img src=x> & /*SCRIPT*/";
@@ -86,7 +88,7 @@ class ReportTest {
                         toMicros(atMs))));
   }
 
-  private Report createReport() throws IOException {
+  private Report createReport(Fault... otherFaults) throws IOException {
     addCommit("warm-up", 0, -100, -90, -80);
     addCommit("slow", 0, 50, 60, 130);
     addSubmit("slow", 0, 200, 202, Request.Result.COMMITTED, "");
@@ -120,7 +122,7 @@ class ReportTest {
                 Split.ofAccounts("first account", 0, 0),
                 Split.ofVenue("uses", 1, true),
                 Split.ofVenue("avoids", 1, false)),
-            List.of(kill),
+            Stream.concat(Stream.of(kill), Stream.of(otherFaults)).toList(),
             true);
     AuditResult result =
         Checker.audit(
@@ -179,6 +181,38 @@ class ReportTest {
     assertThat(json.at("/locks/pastTtlMs/max").asDouble()).isBetween(20.0, 20.02);
   }
 
+  private static Fault createFault(Fault.Kind kind, String target, int startMs, int endMs) {
+    long startMicros = toMicros(startMs);
+    long endMicros = toMicros(endMs);
+    return new Fault(
+        kind,
+        List.of(target),
+        List.of(),
+        false,
+        startMicros,
+        startMicros,
+        endMicros,
+        endMicros,
+        "");
+  }
+
+  /** C1 is killed at 500 ms, and every shard has committed again at 730 ms. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "commits resume after the outage, 400, 700, true",
+    "commits resume during the outage, 400, 900, false",
+    "the outage is a small part of the time, 600, 630, false",
+    "the outage ends before the kill, 100, 450, false"
+  })
+  void omitsAFailoverThatAVenueOutageMasks(
+      String description, int startMs, int endMs, boolean isMasked) throws IOException {
+    JsonNode json = createReport(createFault(Fault.Kind.KILL, "V02", startMs, endMs)).getJson();
+
+    assertThat(json.findValue("maskedByVenues")).as(description).hasSize(isMasked ? 1 : 0);
+    assertThat(json.findValue("failoverMs").asInt()).isEqualTo(230);
+    assertThat(json.get("maxFailoverMs").asInt()).isEqualTo(isMasked ? 0 : 230);
+  }
+
   @Test
   void rendersChartsFaultsAndViolationsInChromium() throws Exception {
     Optional<Path> chromium =
@@ -188,7 +222,11 @@ class ReportTest {
             .findFirst();
     assumeTrue(chromium.isPresent(), "chromium is not on PATH");
     addSubmit("<img src=y>", 0, 10, 20, Request.Result.COMMITTED, "");
-    createReport().write(directory);
+    addSubmit("fourth series", 0, 10, 20, Request.Result.REFUSED, "OVERLOADED");
+    createReport(
+            createFault(Fault.Kind.KILL, "V02", 10, 470),
+            createFault(Fault.Kind.PAUSE, "C0", 20, 50))
+        .write(directory);
     Path domFile = directory.resolve("dom.html");
 
     Process browser =
@@ -218,10 +256,12 @@ class ReportTest {
             ">FAIL<",
             "P2 COMMIT_NOT_EXECUTED",
             "refused NO_QUORUM",
+            "unknown: V02 down (with that outage: 481)",
             "230 ms")
         .doesNotContain("<img", "NaN", "undefined");
-    assertThat(page.split("<title>1. kill C1</title>", -1))
+    assertThat(page.split("<title>3. kill C1</title>", -1))
         .as("the fault is marked on its own chart and on 4 plots")
         .hasSize(6);
+    assertThat(page).as("only commits are green").containsOnlyOnce("stroke=\"#16a077\"");
   }
 }
