@@ -1,7 +1,6 @@
 import io.leglock.participant.Liquidity;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.Leg;
@@ -44,7 +43,7 @@ public final class ExampleVenue implements Venue {
 
   private final Map<Integer, OrderBook> booksBySideIndex = new HashMap<>();
   private final AtomicLong tradedLots;
-  private MarketTable instruments = MarketTable.EMPTY;
+  private MarketTable instruments;
 
   private ExampleVenue(VenueSetup setup) {
     tradedLots = setup.metrics().getCounter("example_traded_lots");
@@ -93,6 +92,10 @@ public final class ExampleVenue implements Venue {
   /** The books are in memory, so a restored lock gets orders of its own, outside them. */
   @Override
   public Hold restore(VenueOrder order, List<Fill> fills, long nowNs) {
+    for (IndexedLeg indexed : order.legs()) {
+      Instrument instrument = instruments.findInstrument(indexed.leg().symbol());
+      System.out.printf("Restoring the lock of %s on %s%n", order.id(), instrument);
+    }
     OrderBook book = new OrderBook(Side.BUY);
     List<LockedPart> parts = new ArrayList<>();
     for (Fill fill : fills) {
@@ -124,10 +127,7 @@ public final class ExampleVenue implements Venue {
 
   /** Returns a book with the maker's quotes, or null if the symbol is unknown. */
   private OrderBook openBook(Leg leg) {
-    Instrument instrument =
-        Catalog.isNamed(leg.symbol())
-            ? (Instrument) instruments.findEntry(leg.symbol() - Catalog.FIRST_NAMED_INDEX)
-            : Instrument.NUMBERED;
+    Instrument instrument = instruments.findInstrument(leg.symbol());
     if (instrument == null) {
       return null;
     }

@@ -11,14 +11,27 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.leglock.core</groupId>
+      <artifactId>leglock-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leglock.core</groupId>
+      <artifactId>leglock-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <!-- A venue loads neither optional module; ExampleVenueEndToEndTest runs without them. -->
+    <dependency>
       <groupId>io.leglock</groupId>
       <artifactId>leglock-client</artifactId>
       <version>${project.version}</version>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.leglock.core</groupId>
       <artifactId>leglock-consensus</artifactId>
       <version>${project.version}</version>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -12,6 +12,16 @@
   <dependencies>
     <dependency>
       <groupId>io.leglock</groupId>
+      <artifactId>leglock-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leglock.core</groupId>
+      <artifactId>leglock-consensus</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.leglock</groupId>
       <artifactId>leglock-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>

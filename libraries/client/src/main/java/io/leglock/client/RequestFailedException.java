@@ -1,9 +1,10 @@
 package io.leglock.client;
 
+import io.leglock.protocol.message.client.CodedFailure;
 import io.leglock.protocol.message.client.ErrorCode;
 
 /** A topology, feed, kill switch or config request failed. */
-public final class RequestFailedException extends RuntimeException {
+public final class RequestFailedException extends RuntimeException implements CodedFailure {
   private static final long serialVersionUID = 1L;
 
   private final ErrorCode code;
@@ -13,6 +14,7 @@ public final class RequestFailedException extends RuntimeException {
     this.code = code;
   }
 
+  @Override
   public ErrorCode getCode() {
     return code;
   }

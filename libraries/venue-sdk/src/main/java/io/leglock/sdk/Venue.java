@@ -24,8 +24,8 @@ public interface Venue extends Liquidity {
   }
 
   /**
-   * Receives this venue's named instruments at start and after each config change. A leg's symbol
-   * less {@code Catalog.FIRST_NAMED_INDEX} is the index of its definition.
+   * Receives this venue's instruments before the first {@link #restore}, and after each config
+   * change. {@code instruments.findInstrument(leg.symbol())} returns the instrument of a leg.
    */
   default void updateInstruments(MarketTable instruments, long nowNs) {}
 }

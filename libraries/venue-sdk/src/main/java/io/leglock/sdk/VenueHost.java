@@ -136,13 +136,24 @@ public final class VenueHost implements Server {
     VenueEngine created =
         new VenueEngine(
             createSetup(nowNs),
-            factory,
+            this::openVenue,
             ParticipantSettings.DEFAULT,
             output,
             ledger,
             VenueHost::getHostMicros);
     created.setConfigExpiry(0);
     return created;
+  }
+
+  /** The engine restores locks before {@link #applyConfig} runs, and those need instruments too. */
+  private Venue openVenue(VenueSetup setup) {
+    Venue venue = factory.openVenue(setup);
+    venue.updateInstruments(getInstruments(), setup.nowNs());
+    return venue;
+  }
+
+  private MarketTable getInstruments() {
+    return context.configStore.getMarkets().getInstruments(context.self.getIndex());
   }
 
   /**
@@ -202,8 +213,7 @@ public final class VenueHost implements Server {
     Topology topology = config.toTopology();
     socketHost.updateTopology(topology);
     engine.runOnActor(actor -> actor.updateTopology(topology));
-    MarketTable instruments =
-        context.configStore.getMarkets().getInstruments(context.self.getIndex());
+    MarketTable instruments = getInstruments();
     engine.runOnActor(actor -> actor.updateInstruments(instruments));
     VenueConfig settings = config.getProcess(context.self.name()).getVenueConfig();
     if (!settings.equals(configuredSettings)) {

@@ -108,8 +108,11 @@ public final class ClassArchive {
   private static Set<String> recordClasses(Path home, Path root)
       throws IOException, InterruptedException {
     ClusterSpec spec = new ClusterSpec().setNodeCount(1).setVenueCount(1).setTls(true);
+    boolean hasVenue = ServerProcess.isSimulatorInstalled();
     try (LocalCluster cluster = LocalCluster.create(root, spec)) {
-      cluster.startAll();
+      List<String> names = hasVenue ? cluster.listNames() : List.of("C0");
+      names.forEach(cluster::start);
+      cluster.awaitReady(names);
       ProcessBuilder command =
           new ProcessBuilder(home + "/bin/leglock", "cluster", "up", "--dir=" + root, "--only=C0");
       command.environment().put("LEGLOCK_OPTIONS", "-XX:DumpLoadedClassList=command.classlist");
@@ -117,7 +120,9 @@ public final class ClassArchive {
       cluster.stopAll();
     }
     Set<String> lines = new LinkedHashSet<>();
-    for (String role : List.of("coordinator", "venue", "command")) {
+    List<String> roles =
+        hasVenue ? List.of("coordinator", "venue", "command") : List.of("coordinator", "command");
+    for (String role : roles) {
       for (String line : Files.readAllLines(root.resolve(role + ".classlist"))) {
         // Class IDs are unique only within one list.
         lines.add(line.replaceFirst(" id: .*", ""));

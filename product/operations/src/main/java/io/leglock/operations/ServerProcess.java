@@ -84,9 +84,16 @@ public final class ServerProcess {
 
   /** The variable {@code LEGLOCK_V01_COMMAND} replaces the simulator of venue V01. */
   private List<String> createCommand(boolean isOwned) {
-    String venueCommand = System.getenv("LEGLOCK_" + config.name() + "_COMMAND");
+    String variable = "LEGLOCK_" + config.name() + "_COMMAND";
+    String venueCommand = System.getenv(variable);
     if (!config.isCoordinator() && venueCommand != null && !venueCommand.isBlank()) {
       return List.of("sh", "-fc", "exec " + venueCommand + " \"$@\"", "sh");
+    }
+    if (!config.isCoordinator() && !isSimulatorInstalled()) {
+      throw new ClusterException(
+          ("cannot start %s: %s is not set, and the simulator in lib/testing is not installed."
+                  + " Set the variable to the venue's command, or select other processes with --only")
+              .formatted(config.name(), variable));
     }
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -98,6 +105,10 @@ public final class ServerProcess {
     }
     command.add(config.isCoordinator() ? ServerMain.class.getName() : SIMULATOR_MAIN_CLASS);
     return command;
+  }
+
+  static boolean isSimulatorInstalled() {
+    return ClassLoader.getSystemResource(SIMULATOR_MAIN_CLASS.replace('.', '/') + ".class") != null;
   }
 
   /** Sends SIGKILL or SIGTERM if the process runs, without waiting. */

@@ -40,15 +40,8 @@ class ExampleVenueEndToEndTest {
 
   @BeforeAll
   static void compileExample() {
-    Path root = Path.of("../..").toAbsolutePath().normalize();
     String sdkClassPath =
-        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-            .filter(
-                entry ->
-                    Stream.of("product", "testing")
-                        .map(root::resolve)
-                        .noneMatch(Path.of(entry)::startsWith))
-            .collect(Collectors.joining(File.pathSeparator));
+        getClassPathWithout("product", "testing", "libraries/client", "core/consensus");
     Path bin = Path.of(System.getProperty("java.home"), "bin");
     String classDirectory = directory.resolve("classes").toString();
     CliProcess.Result result =
@@ -73,6 +66,85 @@ class ExampleVenueEndToEndTest {
             "ExampleVenue");
   }
 
+  private static String getClassPathWithout(String... moduleDirectories) {
+    Path root = Path.of("../..").toAbsolutePath().normalize();
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .filter(
+            entry ->
+                Stream.of(moduleDirectories)
+                    .map(root::resolve)
+                    .noneMatch(Path.of(entry)::startsWith))
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static String quoteVenueCommand() {
+    return "'" + String.join("' '", venueCommand) + "'";
+  }
+
+  private static ProcessBuilder createLauncher(Path home, String... arguments) {
+    ProcessBuilder builder = CliProcess.createBuilder(List.of()).command(home + "/bin/leglock");
+    builder.command().addAll(List.of(arguments));
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("LEGLOCK_DIR", home + "/cluster");
+    return builder;
+  }
+
+  /** Returns the unit's ExecStart for V00, with systemd's substitutions applied. */
+  private static ProcessBuilder createUnitCommand(Path home) throws IOException {
+    String unit =
+        Files.readString(Path.of("../../distribution/deploy/systemd/leglock-venue@.service"));
+    String script =
+        unit.substring(unit.indexOf('\'') + 1, unit.lastIndexOf('\''))
+            .replace("\\\n", " ")
+            .replace("$$", "$")
+            .replace("%i", "V00")
+            .replace("/opt/leglock", home.toString())
+            .replace("/var/lib/leglock", home + "/cluster");
+    return new ProcessBuilder("/bin/sh", "-fc", script);
+  }
+
+  private static void assertSuccess(ProcessBuilder builder) {
+    CliProcess.Result result = CliProcess.runProcess(builder);
+    assertThat(result.exitCode()).as("%s%n%s", result.stderr(), result.stdout()).isZero();
+  }
+
+  @Test
+  void tradesNamedInstrumentsWithoutTestTools(@TempDir Path home) throws IOException {
+    LauncherScriptTest.createDistribution(home, getClassPathWithout("testing"));
+    ProcessBuilder clusterUp =
+        createLauncher(
+            home,
+            "cluster",
+            "up",
+            "--nodes=1",
+            "--lock-ttl-ms=30000",
+            "--markets=../../examples/markets.yaml");
+    ProcessBuilder unit = createUnitCommand(home);
+    assertThat(CliProcess.runProcess(unit).stderr()).contains("LEGLOCK_V00_COMMAND: is required");
+    Process unitProcess = null;
+    try {
+      CliProcess.Result refused = CliProcess.runProcess(clusterUp);
+      assertThat(refused.stderr()).contains("cannot start V00: LEGLOCK_V00_COMMAND is not set");
+      assertThat(refused.exitCode()).isEqualTo(2);
+
+      unit.environment().put("LEGLOCK_V00_COMMAND", quoteVenueCommand());
+      unitProcess =
+          unit.redirectErrorStream(true).redirectOutput(home.resolve("unit.log").toFile()).start();
+      for (String name : List.of("V01", "V02")) {
+        clusterUp.command().add("--only=" + name);
+        clusterUp.environment().put("LEGLOCK_" + name + "_COMMAND", quoteVenueCommand());
+      }
+      assertSuccess(clusterUp);
+      assertSuccess(createLauncher(home, "cluster", "status", "--wait"));
+      assertSuccess(createLauncher(home, "submit", "../../examples/cash-and-carry.json"));
+    } finally {
+      if (unitProcess != null) {
+        unitProcess.destroyForcibly().onExit().join();
+      }
+      assertSuccess(createLauncher(home, "cluster", "down"));
+    }
+  }
+
   @Test
   void passesCertification() {
     List<String> arguments = new ArrayList<>(List.of("venue", "certify", "--timeout", "120", "--"));
@@ -93,8 +165,7 @@ class ExampleVenueEndToEndTest {
             List.of(
                 "run", scenario.toString(), "--seed", "1", "--output", outputDirectory.toString()));
     // The JVM logs its main class, which shows that no simulator ran instead.
-    String command =
-        "env JDK_JAVA_OPTIONS=-XshowSettings:properties '" + String.join("' '", venueCommand) + "'";
+    String command = "env JDK_JAVA_OPTIONS=-XshowSettings:properties " + quoteVenueCommand();
     builder.environment().put("LEGLOCK_V00_COMMAND", command);
     builder.environment().put("LEGLOCK_V01_COMMAND", command);
 

@@ -29,7 +29,10 @@ class LauncherScriptTest {
       String variable, String options, String expectedStderr, @TempDir Path home)
       throws IOException {
     ProcessBuilder builder =
-        new ProcessBuilder("bash", createDistribution(home).toString(), "--version");
+        new ProcessBuilder(
+            "bash",
+            createDistribution(home, System.getProperty("java.class.path")).toString(),
+            "--version");
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put(variable, options);
 
@@ -39,18 +42,19 @@ class LauncherScriptTest {
     assertThat(result.stderr()).contains(expectedStderr);
   }
 
-  /** Returns the script of a distribution whose only JAR refers to this JVM's class path. */
-  private static Path createDistribution(Path home) throws IOException {
+  /** Returns the script of a distribution whose only JAR refers to {@code classPath}. */
+  static Path createDistribution(Path home, String classPath) throws IOException {
     Manifest manifest = new Manifest();
     Attributes attributes = manifest.getMainAttributes();
     attributes.put(Attributes.Name.MANIFEST_VERSION, "1.0");
     attributes.put(
         Attributes.Name.CLASS_PATH,
-        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        Stream.of(classPath.split(File.pathSeparator))
             .map(entry -> Path.of(entry).toUri().toString())
             .collect(Collectors.joining(" ")));
     Path jar = Files.createDirectory(home.resolve("lib")).resolve("leglock-operations-test.jar");
     new JarOutputStream(Files.newOutputStream(jar), manifest).close();
-    return Files.copy(Path.of("../../leglock"), home.resolve("leglock"));
+    return Files.copy(
+        Path.of("../../leglock"), Files.createDirectory(home.resolve("bin")).resolve("leglock"));
   }
 }

@@ -107,6 +107,16 @@ public final class MarketTable {
     return index >= 0 && index < entries.size() ? entries.get(index) : null;
   }
 
+  /**
+   * Returns the definition of a leg's {@code symbol} in this table of instruments, or null if it
+   * has none. Every numbered symbol has {@link Instrument#NUMBERED}.
+   */
+  public @Nullable Instrument findInstrument(int symbol) {
+    return Catalog.isNamed(symbol)
+        ? (Instrument) findEntry(symbol - Catalog.FIRST_NAMED_INDEX)
+        : Instrument.NUMBERED;
+  }
+
   /** Returns the index of the current entry of {@code name}, else of its newest one, else -1. */
   public int findIndex(String name) {
     return skipOtherNames(firstIndexByKey.getOrDefault(toKey(name), -1), name);

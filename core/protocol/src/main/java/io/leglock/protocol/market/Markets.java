@@ -237,9 +237,7 @@ public final class Markets {
   }
 
   public @Nullable Instrument findInstrument(int venue, int symbol) {
-    return Catalog.isNamed(symbol)
-        ? (Instrument) getInstruments(venue).findEntry(symbol - Catalog.FIRST_NAMED_INDEX)
-        : Instrument.NUMBERED;
+    return getInstruments(venue).findInstrument(symbol);
   }
 
   public TradingStatus getVenueStatus(int venue) {

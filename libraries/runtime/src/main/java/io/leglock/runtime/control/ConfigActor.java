@@ -1,7 +1,5 @@
 package io.leglock.runtime.control;
 
-import io.leglock.consensus.ReplicaHost;
-import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
@@ -43,19 +41,12 @@ final class ConfigActor implements Actor {
       Metrics metrics,
       InstantSource clock,
       long nowNs) {
-    Network consensusNetwork =
-        (receiver, message) -> {
-          // The replica of an earlier generation stays open until the process ends.
-          if (((ConsensusMessage) message).shard() == store.getRecord().logGeneration()) {
-            network.send(receiver, new ConfigMessage(ConfigMessage.Kind.CONSENSUS, message));
-          }
-        };
-    // The process's Raft metrics count only the shards' events.
-    ReplicaHost host =
-        new RaftReplicaHost(self, durableLog, consensusNetwork, random, new Metrics(), nowNs);
     ConfigFollower follower = new ConfigFollower(self, "", store, network, random, nowNs);
     return new ConfigActor(
-        store, follower, new ConfigLog(self.index(), store, follower, host, clock), metrics);
+        store,
+        follower,
+        new ConfigLog(self, store, follower, durableLog, network, random, clock, nowNs),
+        metrics);
   }
 
   ConfigLog getLog() {

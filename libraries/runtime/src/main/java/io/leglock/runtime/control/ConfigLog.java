@@ -2,21 +2,27 @@ package io.leglock.runtime.control;
 
 import io.leglock.client.RequestFailedException;
 import io.leglock.consensus.ReplicaHost;
+import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.replica.ConsensusMessage;
+import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.FixedSettings;
 import io.leglock.runtime.config.MarketChange;
+import io.leglock.storage.log.DurableLog;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +44,27 @@ final class ConfigLog {
   private @Nullable ConfigStateMachine machine;
 
   ConfigLog(
-      int node, ConfigStore store, ConfigFollower follower, ReplicaHost host, InstantSource clock) {
-    this.node = node;
+      Address self,
+      ConfigStore store,
+      ConfigFollower follower,
+      DurableLog durableLog,
+      Network network,
+      Random random,
+      InstantSource clock,
+      long nowNs) {
+    node = self.index();
     this.store = store;
     this.follower = follower;
-    this.host = host;
     this.clock = clock;
+    Network consensusNetwork =
+        (receiver, message) -> {
+          // The replica of an earlier generation stays open until the process ends.
+          if (((ConsensusMessage) message).shard() == store.getRecord().logGeneration()) {
+            network.send(receiver, new ConfigMessage(ConfigMessage.Kind.CONSENSUS, message));
+          }
+        };
+    // The process's Raft metrics count only the shards' events.
+    host = new RaftReplicaHost(self, durableLog, consensusNetwork, random, new Metrics(), nowNs);
   }
 
   void onConsensusMessage(Address sender, ConsensusMessage message, long nowNs) {

@@ -1,7 +1,7 @@
 package io.leglock.runtime.http;
 
-import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.message.client.CodedFailure;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -56,7 +56,7 @@ public final class ProblemException extends RuntimeException {
       return problem;
     } else if (failure instanceof InvalidGroupException) {
       return ofInvalid(failure.getMessage());
-    } else if (failure instanceof RequestFailedException requestFailure) {
+    } else if (failure instanceof CodedFailure requestFailure) {
       return ofClusterError(requestFailure.getCode(), failure.getMessage());
     } else if (failure instanceof RejectedExecutionException) {
       return new ProblemException(503, "OVERLOADED", "the gateway's task queue is full");
