@@ -27,7 +27,7 @@ public final class ExampleVenue implements Venue {
   private static final int QUOTE_LEVEL_COUNT = 10;
   private static final long QUOTE_LOTS = 1_000;
 
-  /** A locked part of a leg. {@code isQuote} is false for a lock that was restored. */
+  /** A locked part of a leg. {@code isQuote} is false outside the maker's quotes. */
   private record LockedPart(int legIndex, OrderBook book, OrderBook.Slice slice, boolean isQuote) {
     Fill toFill() {
       return new Fill(legIndex, slice.lots(), slice.order().priceTicks);
@@ -72,9 +72,7 @@ public final class ExampleVenue implements Venue {
 
   /** Adds the lots of {@code leg} to {@code hold} and returns null, or returns why it cannot. */
   private AbortCode lockLeg(int legIndex, Leg leg, BookHold hold) {
-    OrderBook book =
-        booksBySideIndex.computeIfAbsent(
-            Liquidity.toSideIndex(leg.symbol(), leg.side()), unused -> openBook(leg));
+    OrderBook book = findBook(leg);
     if (book == null) {
       return AbortCode.VENUE_REFUSED;
     }
@@ -89,20 +87,35 @@ public final class ExampleVenue implements Venue {
     return null;
   }
 
-  /** The books are in memory, so a restored lock gets orders of its own, outside them. */
+  /** The books are in memory and reopen full, so a restored lock takes its lots from them again. */
   @Override
   public Hold restore(VenueOrder order, List<Fill> fills, long nowNs) {
     for (IndexedLeg indexed : order.legs()) {
       Instrument instrument = instruments.findInstrument(indexed.leg().symbol());
       System.out.printf("Restoring the lock of %s on %s%n", order.id(), instrument);
     }
-    OrderBook book = new OrderBook(Side.BUY);
     List<LockedPart> parts = new ArrayList<>();
-    for (Fill fill : fills) {
-      OrderBook.RestingOrder resting = book.addOrder(fill.priceTicks(), fill.quantity());
-      parts.add(new LockedPart(fill.legIndex(), book, resting.lockLots(fill.quantity()), false));
+    for (IndexedLeg indexed : order.legs()) {
+      fills.stream()
+          .filter(fill -> fill.legIndex() == indexed.index())
+          .forEach(fill -> parts.addAll(restoreFill(findBook(indexed.leg()), fill)));
     }
     return new BookHold(parts);
+  }
+
+  /** A fill at a price that the maker no longer quotes gets an order outside {@code book}. */
+  private static List<LockedPart> restoreFill(OrderBook book, Fill fill) {
+    List<OrderBook.Slice> slices =
+        book == null ? List.of() : book.lockLotsAtPrice(fill.quantity(), fill.priceTicks());
+    if (slices.isEmpty()) {
+      OrderBook separateBook = new OrderBook(Side.BUY);
+      OrderBook.Slice slice =
+          separateBook.addOrder(fill.priceTicks(), fill.quantity()).lockLots(fill.quantity());
+      return List.of(new LockedPart(fill.legIndex(), separateBook, slice, false));
+    }
+    return slices.stream()
+        .map(slice -> new LockedPart(fill.legIndex(), book, slice, true))
+        .toList();
   }
 
   @Override
@@ -123,6 +136,11 @@ public final class ExampleVenue implements Venue {
   @Override
   public void updateInstruments(MarketTable newInstruments, long nowNs) {
     instruments = newInstruments;
+  }
+
+  private OrderBook findBook(Leg leg) {
+    return booksBySideIndex.computeIfAbsent(
+        Liquidity.toSideIndex(leg.symbol(), leg.side()), unused -> openBook(leg));
   }
 
   /** Returns a book with the maker's quotes, or null if the symbol is unknown. */

@@ -54,9 +54,18 @@ final class OrderBook {
 
   /** Locks {@code lots} within {@code limitTicks}, or locks nothing and returns an empty list. */
   List<Slice> lockLots(long lots, long limitTicks) {
+    return lockLevels(lots, ordersByPrice.headMap(limitTicks, true).values());
+  }
+
+  /** Like {@link #lockLots}, but only at {@code priceTicks}. */
+  List<Slice> lockLotsAtPrice(long lots, long priceTicks) {
+    return lockLevels(lots, ordersByPrice.subMap(priceTicks, true, priceTicks, true).values());
+  }
+
+  private List<Slice> lockLevels(long lots, Iterable<Deque<RestingOrder>> levels) {
     List<Slice> slices = new ArrayList<>();
     long missingLots = lots;
-    for (Deque<RestingOrder> level : ordersByPrice.headMap(limitTicks, true).values()) {
+    for (Deque<RestingOrder> level : levels) {
       for (RestingOrder order : level) {
         long sliceLots = Math.min(missingLots, order.freeLots);
         if (sliceLots > 0) {

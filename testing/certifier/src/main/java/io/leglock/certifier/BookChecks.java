@@ -58,6 +58,14 @@ final class BookChecks {
             cluster ->
                 checkLocksSurvive(cluster, () -> cluster.sendOnlyHeartbeats(OVERDUE_WAIT_MS))),
         new Check(
+            "restore",
+            "P1 V1",
+            "Locked quantity is still locked after SIGKILL, and RELEASE returns it",
+            cluster ->
+                checkLocksSurvive(
+                    cluster,
+                    () -> cluster.completeReplay(cluster.restartVenue(/* eraseDisk= */ false)))),
+        new Check(
             "execute", "-", "Executed quantity does not stay locked", BookChecks::checkExecute));
   }
 

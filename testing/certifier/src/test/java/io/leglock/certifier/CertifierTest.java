@@ -28,7 +28,7 @@ class CertifierTest {
   @Test
   void passesTheSimulator() throws IOException {
     assertThat(certifySimulator(List.of()))
-        .hasSize(22)
+        .hasSize(23)
         .allMatch(result -> result.failure() == null);
   }
 
@@ -83,6 +83,7 @@ class CertifierTest {
   @CsvSource({
     "RELEASES_AFTER_200_MS,    liquidity, the book",
     "RELEASES_AFTER_1_S,       liquidity, the book",
+    "RESTORES_NOTHING,         restore,   lots are locked",
     "EXECUTES_NOTHING,         execute,   LIQUIDITY_LOCKED",
     "IGNORES_SELL_LIMIT,       limits,    side=SELL",
     "PRICES_SHORT_SALE_AS_BUY, prices,    to fill at a bid",
