@@ -80,9 +80,12 @@ public final class PortAllocator {
     return port -> bounds[0] <= port && port <= bounds[1];
   }
 
+  /** The reservation comes first, because the TCP probe could fail the bind of the port's owner. */
   private static boolean tryReservePort(int port) {
-    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return RESERVATIONS.add(new DatagramSocket(socket.getLocalSocketAddress()));
+    try {
+      RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      return true;
     } catch (IOException e) {
       return false;
     }
