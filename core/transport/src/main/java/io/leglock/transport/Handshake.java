@@ -8,7 +8,7 @@ import io.leglock.protocol.codec.Encoder;
 
 /** Identifies one end of a connection. A client has an empty {@code clusterId} and index 0. */
 record Handshake(String clusterId, Address sender, RecoveryFence.Times times) implements Encodable {
-  static final int VERSION = 5;
+  static final int VERSION = 6;
   static final int MAX_FRAME_BYTES = 1024;
 
   private static final Role[] ROLES = Role.values();

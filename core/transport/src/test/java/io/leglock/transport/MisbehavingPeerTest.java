@@ -48,7 +48,7 @@ class MisbehavingPeerTest {
     RecordingActor venue = hosts.startNode(V00);
     Map<String, Encodable> handshakesByError =
         Map.of(
-            "wire version is 1: expected 5", out -> out.writeInt(1),
+            "wire version is 1: expected 6", out -> out.writeInt(1),
             "clusterId is \"other\"", new Handshake("other", C0, RecoveryFence.Times.NONE),
             "address is V07",
                 new Handshake(TestHosts.CLUSTER_ID, Address.ofVenue(7), RecoveryFence.Times.NONE),
