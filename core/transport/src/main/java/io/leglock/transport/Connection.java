@@ -231,7 +231,7 @@ final class Connection extends ByteToMessageDecoder {
     int maxFrameBytes =
         peerAddress == null
             ? Handshake.MAX_FRAME_BYTES
-            : LinkPolicy.getMaxFrameBytes(peerAddress.role(), router.self.role());
+            : LinkPolicy.getMaxFrameBytes(peerAddress.role());
     Decoder payload = router.frameReader.readFrame(input, maxFrameBytes);
     if (payload == null) {
       return false;

@@ -43,11 +43,11 @@ final class LinkPolicy {
     };
   }
 
-  static int getMaxFrameBytes(Role sender, Role receiver) {
+  static int getMaxFrameBytes(Role sender) {
     if (sender == Role.CLIENT) {
       return MAX_REQUEST_FRAME_BYTES;
     }
-    return sender == Role.COORDINATOR && receiver == Role.COORDINATOR ? 64 * MIB : 16 * MIB;
+    return sender == Role.COORDINATOR ? 64 * MIB : 16 * MIB;
   }
 
   /** Returns how many bytes may wait behind a full socket before {@code receiver} is cut off. */

@@ -9,6 +9,7 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.storage.archive.ArchivedGroup;
+import io.leglock.storage.archive.GroupPage;
 import io.leglock.storage.archive.OutcomeArchive;
 import io.leglock.storage.archive.ShardArchive;
 import java.util.List;
@@ -54,13 +55,10 @@ final class FeedPages {
   }
 
   private FeedPage readPage(Grant grant, FeedQuery query) {
-    List<ArchivedGroup> groups = readGroups(query, toArchivePosition(query));
-    long nextPosition =
-        groups.size() < PAGE_GROUPS
-            ? state.getOutcomeCount()
-            : groups.get(PAGE_GROUPS - 1).position() + 1;
+    GroupPage page = readGroups(query, toArchivePosition(query));
+    long nextPosition = page.nextPosition();
     List<FinalGroup> visibleGroups =
-        groups.stream()
+        page.groups().stream()
             .map(group -> state.getCompletedGroups().resolveGroup(group.finalGroup()))
             .filter(entry -> grant.allowsAccount(entry.group().id().account()))
             .filter(entry -> getDecidedAtMs(entry) >= query.sinceMs())
@@ -79,7 +77,7 @@ final class FeedPages {
     return query.position() == 0 ? 0 : query.position() - state.getFeedOffset();
   }
 
-  private List<ArchivedGroup> readGroups(FeedQuery query, long position) {
+  private GroupPage readGroups(FeedQuery query, long position) {
     Predicate<ArchivedGroup> startCondition =
         group -> group.position() >= position && group.maxDecidedAtMs() >= query.sinceMs();
     if (query.epochDay() == TradeDates.NONE) {
@@ -87,7 +85,7 @@ final class FeedPages {
     }
     OutcomeArchive partition = archive.findPartition(query.epochDay());
     return partition == null
-        ? List.of()
+        ? new GroupPage(List.of(), state.getOutcomeCount())
         : partition.readGroups(startCondition, state.getOutcomeCount(), PAGE_GROUPS);
   }
 

@@ -67,7 +67,9 @@ final class PeerArchives {
   private static long computeLastChecksum(ShardArchive archive, long outcomeCount) {
     try {
       List<ArchivedGroup> groups =
-          archive.readGroups(group -> group.position() >= outcomeCount - 1, outcomeCount, 1);
+          archive
+              .readGroups(group -> group.position() >= outcomeCount - 1, outcomeCount, 1)
+              .groups();
       if (groups.isEmpty()) {
         return NO_CHECKSUM;
       }

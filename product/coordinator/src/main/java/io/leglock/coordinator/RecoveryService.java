@@ -18,6 +18,7 @@ import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.storage.archive.ArchivedGroup;
+import io.leglock.storage.archive.GroupPage;
 import io.leglock.storage.log.CorruptLogException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,7 +55,7 @@ record RecoveryService(ShardContext context) {
 
   private void sendReply(Requester requester, RecoveryRequest request) {
     ShardState state = context.state();
-    List<ArchivedGroup> page =
+    GroupPage page =
         context
             .archive()
             .readGroups(
@@ -63,7 +64,7 @@ record RecoveryService(ShardContext context) {
                 PAGE_GROUPS);
     List<FinalGroup> groups =
         Stream.concat(
-                page.stream().map(ArchivedGroup::finalGroup),
+                page.groups().stream().map(ArchivedGroup::finalGroup),
                 request.ids().stream().map(context.archive()::find).filter(Objects::nonNull))
             .map(state.getCompletedGroups()::resolveGroup)
             .toList();
@@ -74,7 +75,7 @@ record RecoveryService(ShardContext context) {
             new ShardControls(state.listHalts(), state.listTradeDates()),
             groups,
             request.ids().stream().filter(mapOpenSequences()::containsKey).toList(),
-            page.isEmpty() ? state.getOutcomeCount() : page.get(page.size() - 1).position() + 1,
+            page.nextPosition(),
             state.getNextSequence()));
   }
 

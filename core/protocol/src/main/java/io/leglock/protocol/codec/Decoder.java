@@ -147,6 +147,10 @@ public final class Decoder {
     return Arrays.copyOfRange(buffer, start, position);
   }
 
+  public int getRemainingByteCount() {
+    return limit - position;
+  }
+
   public boolean hasRemaining() {
     return position < limit;
   }

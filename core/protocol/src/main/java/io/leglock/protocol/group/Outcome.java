@@ -75,10 +75,15 @@ public record Outcome(
   }
 
   public static Outcome decode(Decoder in) {
+    Outcome header = decodeWithoutFills(in);
+    return new Outcome(header.abortReason, in.readList(Fill::decode), header.provenance);
+  }
+
+  /** Decodes an outcome only up to its fills, and returns it with none. */
+  public static Outcome decodeWithoutFills(Decoder in) {
     int tag = in.readInt();
     Provenance provenance = tag == Provenance.TAG ? Provenance.decodeAfterTag(in) : null;
     boolean isAborted = provenance == null ? tag != 0 : in.readBoolean();
-    return new Outcome(
-        isAborted ? AbortReason.decode(in) : null, in.readList(Fill::decode), provenance);
+    return new Outcome(isAborted ? AbortReason.decode(in) : null, List.of(), provenance);
   }
 }

@@ -118,34 +118,39 @@ final class FileArchive implements OutcomeArchive {
   }
 
   @Override
-  public List<ArchivedGroup> readGroups(
+  public GroupPage readGroups(
       Predicate<ArchivedGroup> startCondition, long endPosition, int maxCount) {
     requireUsable();
     if (getSize() == 0 || (lastGroup != null && !startCondition.test(lastGroup))) {
-      return List.of();
+      return new GroupPage(List.of(), endPosition);
     }
     if (firstGroup == null) {
       firstGroup = readCheckpoint(0);
     }
     if (firstGroup.position() >= endPosition) {
-      return List.of();
+      return new GroupPage(List.of(), endPosition);
     }
     long recordIndex = startCondition.test(firstGroup) ? 0 : findCheckpointBefore(startCondition);
     RecordCursor cursor = openCheckpoint(recordIndex, RecordCursor.SCAN_BUFFER_BYTES);
     List<ArchivedGroup> groups = new ArrayList<>();
-    while (recordIndex < getSize() && groups.size() < maxCount) {
-      ArchivedGroup group = ArchivedGroup.decode(file.requirePayload(cursor), recordIndex++);
-      if (recordIndex == getSize()) {
-        lastGroup = group;
+    long byteCount = 0;
+    for (;
+        recordIndex < getSize() && !GroupPage.isFull(groups.size(), maxCount, byteCount);
+        recordIndex++) {
+      Decoder payload = file.requirePayload(cursor);
+      ArchivedGroup header = ArchivedGroup.decodeWithoutFills(payload, recordIndex);
+      if (recordIndex == getSize() - 1) {
+        lastGroup = header;
       }
-      if (group.position() >= endPosition) {
+      if (header.position() >= endPosition) {
         break;
       }
-      if (startCondition.test(group)) {
-        groups.add(group);
+      if (startCondition.test(header)) {
+        groups.add(ArchivedGroup.decode(payload, recordIndex));
+        byteCount += header.byteCount();
       }
     }
-    return groups;
+    return GroupPage.ofPrefix(groups, endPosition, maxCount);
   }
 
   /**
@@ -166,7 +171,7 @@ final class FileArchive implements OutcomeArchive {
   }
 
   private ArchivedGroup readCheckpoint(long recordIndex) {
-    return ArchivedGroup.decode(
+    return ArchivedGroup.decodeWithoutFills(
         file.requirePayload(openCheckpoint(recordIndex, LOOKUP_BUFFER_BYTES)), recordIndex);
   }
 
@@ -194,7 +199,8 @@ final class FileArchive implements OutcomeArchive {
             : new RecordCursor(file.format, appender, offset, RecordCursor.SCAN_BUFFER_BYTES);
     List<Encoded<FinalGroup>> groups = new ArrayList<>();
     try {
-      while (groups.size() < maxCount && cursor.getOffset() < getEndOffset()) {
+      while (!GroupPage.isFull(groups.size(), maxCount, cursor.getOffset() - offset)
+          && cursor.getOffset() < getEndOffset()) {
         Decoder payload = file.readExpectedPayload(cursor);
         if (payload == null) {
           break;

@@ -30,11 +30,11 @@ public interface OutcomeArchive extends AutoCloseable {
   @Nullable FinalGroup find(GroupId id);
 
   /**
-   * Returns up to {@code maxCount} groups below {@code endPosition}, from the first that {@code
-   * startCondition} accepts. That condition must also accept every later group.
+   * Returns a page of up to {@code maxCount} groups below {@code endPosition}, from the first that
+   * {@code startCondition} accepts. That condition sees no fills, and must also accept every later
+   * group.
    */
-  List<ArchivedGroup> readGroups(
-      Predicate<ArchivedGroup> startCondition, long endPosition, int maxCount);
+  GroupPage readGroups(Predicate<ArchivedGroup> startCondition, long endPosition, int maxCount);
 
   long getSize();
 
@@ -43,7 +43,7 @@ public interface OutcomeArchive extends AutoCloseable {
 
   /**
    * Returns up to {@code maxCount} groups from the file offset {@code offset}, ending before the
-   * first damaged one.
+   * first damaged one, or with the one that reaches {@link GroupPage#TARGET_BYTES}.
    */
   List<Encoded<FinalGroup>> readRecords(long offset, int maxCount);
 

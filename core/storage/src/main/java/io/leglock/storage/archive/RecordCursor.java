@@ -13,7 +13,9 @@ final class RecordCursor {
     int readBytes(long offset, byte[] bytes) throws IOException;
   }
 
-  static final int MAX_PAYLOAD_BYTES = 16 << 20;
+  /** Above the largest record of a write-ahead log, so that every logged outcome can be stored. */
+  static final int MAX_PAYLOAD_BYTES = 129 << 20;
+
   static final int SCAN_BUFFER_BYTES = 64 << 10;
 
   /** The varints of a length and a checksum. */
@@ -58,7 +60,7 @@ final class RecordCursor {
         if (byteCount < buffer.length || !mayExceedBuffer()) {
           return null;
         }
-        buffer = new byte[buffer.length * 2];
+        buffer = new byte[Math.min(buffer.length * 2, MAX_PAYLOAD_BYTES + MAX_FRAMING_BYTES)];
       }
     }
     return payload;

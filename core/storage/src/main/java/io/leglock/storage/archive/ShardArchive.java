@@ -114,17 +114,19 @@ public final class ShardArchive {
   /**
    * Merges {@link OutcomeArchive#readGroups} of all partitions, in the order of their positions.
    */
-  public List<ArchivedGroup> readGroups(
+  public GroupPage readGroups(
       Predicate<ArchivedGroup> startCondition, long endPosition, int maxCount) {
-    List<ArchivedGroup> groups = new ArrayList<>();
+    GroupPage page = new GroupPage(List.of(), endPosition);
     for (OutcomeArchive partition : partitions.values()) {
-      long pageEnd = groups.size() < maxCount ? endPosition : groups.get(maxCount - 1).position();
-      if (groups.addAll(partition.readGroups(startCondition, pageEnd, maxCount))) {
+      GroupPage partitionPage = partition.readGroups(startCondition, page.nextPosition(), maxCount);
+      if (!partitionPage.groups().isEmpty()) {
+        List<ArchivedGroup> groups = new ArrayList<>(page.groups());
+        groups.addAll(partitionPage.groups());
         groups.sort(Comparator.comparingLong(ArchivedGroup::position));
-        groups.subList(Math.min(maxCount, groups.size()), groups.size()).clear();
+        page = GroupPage.ofPrefix(groups, partitionPage.nextPosition(), maxCount);
       }
     }
-    return groups;
+    return page;
   }
 
   /** Starts deleting the groups of {@code epochDay}, whose drop the shard's log has committed. */

@@ -55,10 +55,16 @@ final class SampleGroups {
   }
 
   static List<FinalGroup> readGroups(OutcomeArchive archive, long position, int maxCount) {
-    return archive
-        .readGroups(group -> group.position() >= position, Long.MAX_VALUE, maxCount)
-        .stream()
-        .map(ArchivedGroup::finalGroup)
-        .toList();
+    List<FinalGroup> groups = new ArrayList<>();
+    for (long nextPosition = position;
+        groups.size() < maxCount && nextPosition < Long.MAX_VALUE; ) {
+      long startPosition = nextPosition;
+      GroupPage page =
+          archive.readGroups(
+              group -> group.position() >= startPosition, Long.MAX_VALUE, maxCount - groups.size());
+      page.groups().forEach(group -> groups.add(group.finalGroup()));
+      nextPosition = page.nextPosition();
+    }
+    return groups;
   }
 }

@@ -10,6 +10,7 @@ import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.storage.archive.ArchivedGroup;
+import io.leglock.storage.archive.GroupPage;
 import io.leglock.storage.log.CorruptLogException;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,24 +73,28 @@ final class ReplayResponder {
     long position =
         request.position() >= 0 ? request.position() : state.getReplayStart(request.watermark());
     List<Execution> executions = new ArrayList<>();
+    long byteCount = 0;
     for (int readCount = 0;
-        readCount < MAX_READS_PER_PAGE && position < endPosition && executions.size() < READ_GROUPS;
+        readCount < MAX_READS_PER_PAGE
+            && position < endPosition
+            && executions.size() < READ_GROUPS
+            && byteCount < GroupPage.TARGET_BYTES;
         readCount++) {
       long startPosition = position;
-      List<ArchivedGroup> groups =
+      GroupPage page =
           context
               .archive()
               .readGroups(group -> group.position() >= startPosition, endPosition, READ_GROUPS);
-      groups.forEach(
-          group ->
-              collectExecution(
-                  state.getCompletedGroups().resolveGroup(group.finalGroup()),
-                  request.watermark(),
-                  link.getVenue(),
-                  executions));
-      position =
-          groups.size() < READ_GROUPS ? endPosition : groups.get(READ_GROUPS - 1).position() + 1;
-      scannedGroupCounter.addAndGet(groups.size());
+      for (ArchivedGroup group : page.groups()) {
+        collectExecution(
+            state.getCompletedGroups().resolveGroup(group.finalGroup()),
+            request.watermark(),
+            link.getVenue(),
+            executions);
+        byteCount += group.byteCount();
+      }
+      position = page.nextPosition();
+      scannedGroupCounter.addAndGet(page.groups().size());
     }
     return new ReplayPage(
         context.shard(),
