@@ -83,6 +83,15 @@ public final class GroupId implements Encodable {
     return isUuid;
   }
 
+  /**
+   * Returns whether a sender encoded a lower-case UUID as text. Such an ID differs from the UUID in
+   * its hash and its shard. Outcomes that are stored under one stay readable, but it begins no
+   * group.
+   */
+  public boolean isTextEncodedUuid() {
+    return !isUuid && UuidText.tryParse(text()) != null;
+  }
+
   public String text() {
     String result = text;
     if (result == null) {

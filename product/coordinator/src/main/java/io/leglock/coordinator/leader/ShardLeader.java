@@ -134,7 +134,21 @@ public final class ShardLeader implements GroupListener {
 
   /** Handles a submission whose ID is not in the archive. */
   public void submitGroup(Requester requester, Submit submit) {
-    admission.submitGroup(requester, submit);
+    if (checkIdEncoding(requester, submit.group().id())) {
+      admission.submitGroup(requester, submit);
+    }
+  }
+
+  /** Returns whether {@code id}, which is not in the archive, may be used, and else answers. */
+  private boolean checkIdEncoding(Requester requester, GroupId id) {
+    if (!id.isTextEncodedUuid() || attempts.findById(id) != null) {
+      return true;
+    }
+    requester.sendError(
+        ErrorCode.INVALID,
+        "id \"%s\" is a UUID that is encoded as text: expected its 16 bytes, under which it may have traded"
+            .formatted(id.text()));
+    return false;
   }
 
   @Override
@@ -259,7 +273,9 @@ public final class ShardLeader implements GroupListener {
   }
 
   public void readStatus(Requester requester, GroupId id) {
-    statusReader.readStatus(requester, id);
+    if (checkIdEncoding(requester, id)) {
+      statusReader.readStatus(requester, id);
+    }
   }
 
   public void setHalted(Requester requester, HaltRequest request) {

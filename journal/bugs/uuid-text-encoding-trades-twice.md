@@ -1,0 +1,12 @@
+# A UUID that was encoded as text traded again
+
+- **Found by** a model that tested the commit protocol with its own binary client.
+- **Symptom.** A UUID committed over HTTP. The same text in a binary `Submit` without the UUID flag executed again.
+- **Cause.** `GroupId.decode` trusts the sender's flag, and the hash, the shard and `equals` depend on it.
+- **Rejected fixes.** Converting in `decode` changes the hash of records that are stored in the text form. Rejecting in
+  `Catalog.validateId` makes their outcomes unreadable.
+- **Fix.** The leader answers `INVALID` to a submission or status query in that form, after the lookup has found nothing.
+  The error says that the ID may have traded as 16 bytes.
+- **What remains.** A group that an earlier release stored in the text form is found only in that form and in the feed.
+  The 16-byte form selects another shard, and shards do not communicate, so it can still trade once.
+- **Test.** `UuidEncodingTest`.
