@@ -25,7 +25,7 @@ public record OverdueLock(
     IN_DOUBT,
     EXECUTED,
     EXPIRED,
-    /** The venue restarted, so only its ledger has the result. */
+    /** The venue restarted, so only its ledger has the result, or it discarded the lock. */
     UNKNOWN
   }
 

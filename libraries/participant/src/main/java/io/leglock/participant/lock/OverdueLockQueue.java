@@ -1,6 +1,5 @@
 package io.leglock.participant.lock;
 
-import io.leglock.participant.ledger.LockEvent;
 import io.leglock.participant.ledger.LockTerms;
 import io.leglock.protocol.cluster.OverdueLock;
 import io.leglock.protocol.group.GroupId;
@@ -58,9 +57,11 @@ public final class OverdueLockQueue {
     if (overdue != null) {
       changes.add(
           overdue.withState(
-              lock.state == LockEvent.EXECUTED
-                  ? OverdueLock.State.EXECUTED
-                  : OverdueLock.State.EXPIRED));
+              switch (lock.state) {
+                case EXECUTED -> OverdueLock.State.EXECUTED;
+                case DISCARDED -> OverdueLock.State.UNKNOWN;
+                default -> OverdueLock.State.EXPIRED;
+              }));
     }
   }
 }
