@@ -64,8 +64,11 @@ public final class Watermarks {
     return undecidedByVenue.getOrDefault(venue, List.of());
   }
 
+  /** The log can name a venue that this node's config does not list yet, and that gets no logon. */
   void withholdWatermark(int venue) {
-    watermarkByVenue[venue] = 0;
+    if (venue < watermarkByVenue.length) {
+      watermarkByVenue[venue] = 0;
+    }
   }
 
   long getWatermark(int venue) {
