@@ -78,7 +78,25 @@ final class NamedBooks {
 
   /** The books put a price outside their levels on the nearest level. */
   Liquidity.Hold restoreHold(VenueOrder order, List<Fill> fills) {
-    return new ShiftedHold(books.restoreHold(toBookOrder(order), fills), fills);
+    List<Fill> bookFills = new ArrayList<>(fills.size());
+    for (IndexedLeg indexed : order.legs()) {
+      for (Fill fill : fills) {
+        if (fill.legIndex() == indexed.index()) {
+          bookFills.add(
+              new Fill(
+                  fill.legIndex(),
+                  fill.quantity(),
+                  fill.priceTicks() - getOffsetTicks(indexed.leg())));
+        }
+      }
+    }
+    return new ShiftedHold(books.restoreHold(toBookOrder(order), bookFills), fills);
+  }
+
+  boolean hasBooks(VenueOrder order) {
+    return order.legs().stream()
+        .map(IndexedLeg::leg)
+        .allMatch(leg -> leg.symbol() < numberedCount || findInstrument(leg) != null);
   }
 
   private VenueOrder toBookOrder(VenueOrder order) {

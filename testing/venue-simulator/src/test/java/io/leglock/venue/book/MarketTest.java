@@ -113,6 +113,20 @@ class MarketTest {
         .isEqualTo(referenceTicks - 10);
   }
 
+  @ParameterizedTest
+  @CsvSource({"60000, BUY", "60000, SELL", "500, BUY", "500, SELL"})
+  void restoredLockKeepsItsPricesOutOfTheBook(long referenceTicks, Side side) {
+    long limitTicks = referenceTicks + (side == Side.BUY ? 100 : -100);
+    Leg leg = new Leg(0, Catalog.FIRST_NAMED_INDEX, side, 80, limitTicks);
+    VenueOrder order = new VenueOrder(new GroupId(0, "id"), List.of(new IndexedLeg(0, leg)));
+    Market original = createNamedMarket("CS", referenceTicks);
+    Market restarted = createNamedMarket("CS", referenceTicks);
+    restarted.restore(order, ((Liquidity.Hold) original.lock(order, 0)).fills(), 0);
+    assertThat(lockNamedLeg(restarted, side, 20, limitTicks, 0))
+        .isNotEmpty()
+        .isEqualTo(lockNamedLeg(original, side, 20, limitTicks, 0));
+  }
+
   private static Market createNamedMarket(String securityType, long referenceTicks) {
     Contract contract =
         new Contract(Units.NUMBERED, "USD", Map.of(InstrumentField.SECURITY_TYPE, securityType));
