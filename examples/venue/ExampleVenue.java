@@ -94,6 +94,16 @@ public final class ExampleVenue implements Venue {
       Instrument instrument = instruments.findInstrument(indexed.leg().symbol());
       System.out.printf("Restoring the lock of %s on %s%n", order.id(), instrument);
     }
+    return restoreHold(order, fills);
+  }
+
+  /** Unlike the default, this prints no line, because an empty disk restores every past trade. */
+  @Override
+  public void restoreExecution(VenueOrder order, List<Fill> fills, long nowNs) {
+    execute(restoreHold(order, fills), nowNs);
+  }
+
+  private Hold restoreHold(VenueOrder order, List<Fill> fills) {
     List<LockedPart> parts = new ArrayList<>();
     for (IndexedLeg indexed : order.legs()) {
       fills.stream()

@@ -38,6 +38,14 @@ public interface Liquidity {
   /** Returns the quantity of {@code hold} to the books. */
   void release(Hold hold, long nowNs);
 
+  /**
+   * Trades {@code fills}, which are committed, although the disk has lost their lock. It cannot be
+   * refused, and the books may be open. It is called once for each trade that the ledger lacks.
+   */
+  default void restoreExecution(VenueOrder order, List<Fill> fills, long nowNs) {
+    execute(restore(order, fills, nowNs), nowNs);
+  }
+
   /** Returns a dense index of the book side that a taker of {@code takerSide} trades against. */
   static int toSideIndex(int symbol, Side takerSide) {
     return 2 * symbol + (takerSide == Side.BUY ? 0 : 1);

@@ -7,12 +7,14 @@ import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.VenueOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Books that fill every leg at its limit price, and count what happens to their holds. */
 final class CountingLiquidity implements Liquidity {
   private record FixedHold(List<Fill> fills) implements Hold {}
 
   boolean empty;
+  UnaryOperator<List<Fill>> fillEditor = UnaryOperator.identity();
   int maxHeldCount = Integer.MAX_VALUE;
   long maxLegLots = Long.MAX_VALUE;
   long minLimitTicks;
@@ -43,7 +45,7 @@ final class CountingLiquidity implements Liquidity {
     }
     return empty
         ? new Refusal(AbortReason.of(AbortCode.NO_LIQUIDITY))
-        : restore(order, createFills(order), nowNs);
+        : restore(order, fillEditor.apply(createFills(order)), nowNs);
   }
 
   @Override

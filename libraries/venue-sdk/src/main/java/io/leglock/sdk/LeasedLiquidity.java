@@ -26,6 +26,11 @@ record LeasedLiquidity(int venue, Liquidity books, BooleanSupplier hasLease) imp
   }
 
   @Override
+  public void restoreExecution(VenueOrder order, List<Fill> fills, long nowNs) {
+    books.restoreExecution(order, fills, nowNs);
+  }
+
+  @Override
   public void execute(Hold hold, long nowNs) {
     books.execute(hold, nowNs);
   }

@@ -7,8 +7,11 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueConfig;
 import io.leglock.sdk.session.SessionLayer;
@@ -31,6 +34,7 @@ public final class VenueEngine implements Actor {
   private long hostNs;
   private long timerNs;
   private long configExpiryNs = Long.MAX_VALUE;
+  private MarketTable knownInstruments = MarketTable.EMPTY;
 
   public VenueEngine(
       VenueSetup setup,
@@ -66,7 +70,7 @@ public final class VenueEngine implements Actor {
         new SessionLayer(
             shardCount,
             settings.throttle(),
-            (sender, message) -> participant.onMessage(sender, message, timerNs),
+            this::deliverMessage,
             this::refreshAccepting,
             participant::getProgress,
             network,
@@ -122,7 +126,13 @@ public final class VenueEngine implements Actor {
     configExpiryNs = expiryNs;
   }
 
+  /** Records the instruments with which the books were opened. */
+  void setKnownInstruments(MarketTable instruments) {
+    knownInstruments = instruments;
+  }
+
   public void updateInstruments(MarketTable instruments) {
+    setKnownInstruments(instruments);
     books.updateInstruments(instruments, timerNs);
   }
 
@@ -137,6 +147,28 @@ public final class VenueEngine implements Actor {
         ? Optional.empty()
         : Optional.of(
             "takes no locks from shard " + shard + ": needs its logon, its replay and disk space");
+  }
+
+  /**
+   * An old disk also has an old config, so a restored trade waits until the books have its
+   * instruments. A dropped message is sent again.
+   */
+  private void deliverMessage(Address sender, Message message) {
+    if (hasConfigLease() || !hasUnknownInstrument(message)) {
+      participant.onMessage(sender, message, timerNs);
+    }
+  }
+
+  private boolean hasUnknownInstrument(Message message) {
+    if (message instanceof ReplayPage page) {
+      return page.executions().stream().anyMatch(this::hasUnknownInstrument);
+    }
+    return message instanceof Execution execution
+        && execution.order().legs().stream()
+            .map(leg -> leg.leg().symbol())
+            .anyMatch(
+                symbol ->
+                    Catalog.isNamed(symbol) && knownInstruments.findInstrument(symbol) == null);
   }
 
   private void setTime(long nowNs) {

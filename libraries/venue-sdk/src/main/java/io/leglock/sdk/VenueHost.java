@@ -144,6 +144,7 @@ public final class VenueHost implements Server {
             ledger,
             VenueHost::getHostMicros);
     created.setConfigExpiry(0);
+    created.setKnownInstruments(configuredInstruments);
     return created;
   }
 

@@ -3,6 +3,7 @@ package io.leglock.protocol.group;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.market.MarketTable;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -32,7 +33,8 @@ public record Group(GroupId id, List<Leg> legs, @Nullable BigDecimal maxNetCost)
 
   /** Creates a group of a numbered account, such as {@code of("A0007", "basket-1", legs)}. */
   public static Group of(String account, String id, List<Leg> legs) {
-    return new Group(new GroupId(NameFormat.ACCOUNT.parse(account), id), List.copyOf(legs));
+    return new Group(
+        new GroupId(NameFormat.ACCOUNT.parse(MarketTable.toKey(account)), id), List.copyOf(legs));
   }
 
   public Group withId(GroupId newId) {

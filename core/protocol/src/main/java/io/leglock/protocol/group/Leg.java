@@ -3,6 +3,7 @@ package io.leglock.protocol.group;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.market.MarketTable;
 import java.math.BigDecimal;
 
 /**
@@ -15,6 +16,9 @@ public record Leg(int venue, int symbol, Side side, long quantity, long limitTic
     implements Encodable {
 
   public static final long MAX_QUANTITY = 1_000_000_000L;
+
+  /** Keeps an outcome below 3 MiB. Outcomes of earlier releases can have more fills. */
+  public static final int MAX_FILL_COUNT = 10_000;
 
   private static final Side[] SIDES = {
     Side.BUY, Side.SELL, Side.SELL_SHORT, Side.SELL_SHORT_EXEMPT
@@ -30,8 +34,8 @@ public record Leg(int venue, int symbol, Side side, long quantity, long limitTic
   public static Leg of(
       String venue, String symbol, Side side, long quantity, BigDecimal limitPrice) {
     return new Leg(
-        NameFormat.VENUE.parse(venue),
-        NameFormat.SYMBOL.parse(symbol),
+        NameFormat.VENUE.parse(MarketTable.toKey(venue)),
+        NameFormat.SYMBOL.parse(MarketTable.toKey(symbol)),
         side,
         quantity,
         Prices.toTicks(limitPrice));
@@ -39,6 +43,13 @@ public record Leg(int venue, int symbol, Side side, long quantity, long limitTic
 
   public boolean hasLimit() {
     return limitTicks != getWidestLimitTicks(symbol, side);
+  }
+
+  /** Returns whether {@code priceTicks} is a valid price at the limit or better. */
+  boolean acceptsPrice(long priceTicks) {
+    return side == Side.BUY
+        ? priceTicks <= limitTicks && priceTicks >= -Units.MAX_TICKS
+        : priceTicks >= limitTicks && priceTicks <= Units.MAX_TICKS;
   }
 
   /** Returns the limit that every price of {@code symbol} meets. */

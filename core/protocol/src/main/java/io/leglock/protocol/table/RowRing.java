@@ -57,6 +57,7 @@ public final class RowRing<A> {
   private final BitSet occupiedRows = new BitSet();
   private byte[] rows;
   private int rowCount;
+  private long overflowStringBytes;
 
   /**
    * Creates an empty ring.
@@ -136,6 +137,11 @@ public final class RowRing<A> {
     return rowCount;
   }
 
+  /** Returns the total length of the strings that exceed their inline capacity. */
+  public long getOverflowStringBytes() {
+    return overflowStringBytes;
+  }
+
   /** Returns the sequence number of {@code row}, or -1 if it is free. */
   public long getSequence(int row) {
     return ~(long) LONG_VIEW.get(rows, row * rowBytes);
@@ -195,6 +201,7 @@ public final class RowRing<A> {
     if (isInline(row, string)) {
       System.arraycopy(source, offset, rows, row * rowBytes + stringOffsets[string], length);
     } else {
+      overflowStringBytes += length;
       overflowStrings.put(
           locateLength(row, string), Arrays.copyOfRange(source, offset, offset + length));
     }
@@ -260,6 +267,7 @@ public final class RowRing<A> {
 
   private void removeOverflowString(int row, int string) {
     if (!isInline(row, string)) {
+      overflowStringBytes -= getStringLength(row, string);
       overflowStrings.remove(locateLength(row, string));
     }
   }

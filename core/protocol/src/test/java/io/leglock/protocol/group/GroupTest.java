@@ -90,4 +90,11 @@ class GroupTest {
     assertThat(new GroupId(7, "123e4567-e89b-12d3-a456-426614174000").computeHash())
         .isEqualTo(3211459973152803657L);
   }
+
+  @Test
+  void acceptsNumberedNamesInLowerCase() {
+    assertThat(
+            Group.of("a0007", "id", List.of(Leg.of("v01", "s0002", Side.BUY, 1, BigDecimal.ONE))))
+        .isEqualTo(new Group(new GroupId(7, "id"), List.of(new Leg(1, 2, Side.BUY, 1, 100))));
+  }
 }

@@ -97,6 +97,12 @@ public final class LockTable {
     liquidity.release(lock.hold, nowNs);
   }
 
+  /** Returns to the books a hold that has become no lock. */
+  public void releaseInvalidHold(Liquidity.Hold hold, long nowNs) {
+    liquidity.release(hold, nowNs);
+    metrics.countEvent("invalid_hold_released");
+  }
+
   /** Records a no vote as ABORT, so that a repeated RESERVE cannot get a yes. */
   public void addRejection(Shard shard, ReserveView reserve, long nowNs) {
     LockTerms terms = new LockTerms(reserve.getOrder(), List.of(), reserve.getVenues());
@@ -122,6 +128,7 @@ public final class LockTable {
     ledger.recordTime(nowNs);
     ledger.appendTerms(EntryType.RESTORED_EXECUTION, shard.index, execution.sequence(), terms);
     shard.finishedGroups.addVerdict(execution.sequence(), Verdict.COMMIT);
+    liquidity.restoreExecution(execution.order(), execution.fills(), nowNs);
     metrics.countEvent("execution_restored");
   }
 

@@ -87,6 +87,11 @@ public final class Voter {
     }
     Liquidity.Hold hold = (Liquidity.Hold) result;
     LockTerms terms = new LockTerms(reserve.getOrder(), hold.fills(), reserve.getVenues());
+    AbortReason fillError = terms.order().checkFills(terms.fills());
+    if (fillError != null) {
+      lockTable.releaseInvalidHold(hold, nowNs);
+      return castFirstVote(shard, reserve, new Liquidity.Refusal(fillError), nowNs);
+    }
     long expiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(reserve.getTtlMs());
     Lock lock = lockTable.addReservedLock(shard, reserve.sequence(), terms, hold, expiryNs, nowNs);
     return createYesVote(lock, terms.fills());

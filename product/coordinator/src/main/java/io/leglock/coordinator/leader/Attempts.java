@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Attempts {
   private static final long NO_SEQUENCE = -1;
 
+  /** A snapshot holds every open group, and must fit in one frame. */
+  private static final long MAX_OVERFLOW_BYTES = 32L << 20;
+
   final RowRing<Attempt.Extras> rows;
   final ShardState state;
   final VenueLinks venueLinks;
@@ -111,6 +114,10 @@ final class Attempts {
   /** Returns all attempts, in no particular order. */
   Stream<Attempt> streamAttempts() {
     return rows.streamRows().mapToObj(row -> new Attempt(this, row));
+  }
+
+  boolean hasCapacityForFills() {
+    return rows.getOverflowStringBytes() + state.getOverflowBytes() < MAX_OVERFLOW_BYTES;
   }
 
   int size() {

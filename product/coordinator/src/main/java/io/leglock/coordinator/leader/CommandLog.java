@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommandLog {
   private static final int MAX_BATCH_COMMANDS = 2_048;
+  private static final int TARGET_BATCH_BYTES = 256 << 10;
 
   private static final int MAX_UNSPACED_COMMANDS = 8;
   private static final long SPACING_NS_PER_COMMAND = 50_000;
@@ -135,7 +136,9 @@ final class CommandLog {
 
   private Batch getOpenBatch() {
     Batch batch = waitingBatches.peekLast();
-    if (batch != null && batch.commandCount < MAX_BATCH_COMMANDS) {
+    if (batch != null
+        && batch.commandCount < MAX_BATCH_COMMANDS
+        && openCommands.getLength() < TARGET_BATCH_BYTES) {
       return batch;
     }
     if (batch != null) {

@@ -18,7 +18,6 @@ import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Vote;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The first phase of the commit protocol: the lease rule, the votes and the decision. {@link
@@ -69,38 +68,57 @@ final class Voting {
       return;
     }
     if (refusal != null) {
-      abortIfUndecided(attempt, refusal);
+      abortIfUndecided(attempt, sanitizeRefusal(attempt, participant, refusal));
     } else if (lane.getNowNs() >= attempt.getTimeNs(Time.LEASE_DEADLINE)) {
       abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.LEASE_EXPIRED, participant));
     } else {
-      attempt.setMark(Mark.VOTED_YES, participant, true);
-      outcomeBytes.clear();
-      vote.fills().forEach(outcomeBytes::write);
-      attempt.addFills(outcomeBytes.toEncoded());
-      if (attempt.hasMarkForAll(Mark.VOTED_YES)) {
-        decideCommit(attempt);
-      } else if (attempt.getMask(Mark.VOTED_YES) == attempt.getMask(Mark.RESERVE_SENT)) {
-        reserves.sendDeferredReserve(attempt);
-      }
+      onYesVote(attempt, participant, vote.fills());
     }
   }
 
-  private void decideCommit(Attempt attempt) {
+  /** Readers look up the leg and the venue of a reason, so it may name only the voter's. */
+  private static AbortReason sanitizeRefusal(
+      Attempt attempt, int participant, AbortReason refusal) {
+    int venue = attempt.getVenue(participant);
+    boolean namesOwnLeg =
+        refusal.venue() == venue
+            && attempt.getGroup().toVenueOrder(venue).legs().stream()
+                .anyMatch(leg -> leg.index() == refusal.legIndex());
+    return namesOwnLeg || refusal.equals(AbortReason.of(refusal.code()))
+        ? refusal
+        : attempt.createAbortReason(refusal.code(), participant);
+  }
+
+  private void onYesVote(Attempt attempt, int participant, List<Fill> fills) {
     Group group = attempt.getGroup();
-    List<Fill> fills = attempt.listFills();
-    for (int index = 0; index < fills.size(); index++) {
-      Fill fill = fills.get(index);
-      if (fill.legIndex() >= group.legs().size()) {
-        abortIfUndecided(attempt, AbortReason.of(AbortCode.VENUE_REFUSED));
-        return;
-      }
-      // The units are logged with the fills, so no replica reads its own markets to store an
-      // outcome.
-      Units units = lane.getPolicy().markets().getUnits(group.legs().get(fill.legIndex()));
-      if (!Objects.equals(units, fill.units())) {
-        fills.set(index, fill.withUnits(units));
-      }
+    AbortReason fillError = group.toVenueOrder(attempt.getVenue(participant)).checkFills(fills);
+    if (fillError != null) {
+      lane.getMetrics().countEvent("invalid_vote");
+      abortIfUndecided(attempt, fillError);
+      return;
     }
+    if (!attempts.hasCapacityForFills()) {
+      lane.getMetrics().countEvent("vote_over_capacity");
+      abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.VENUE_REFUSED, participant));
+      return;
+    }
+    attempt.setMark(Mark.VOTED_YES, participant, true);
+    outcomeBytes.clear();
+    for (Fill fill : fills) {
+      // The units are logged, so no replica reads its own markets to store an outcome.
+      Units units = lane.getPolicy().markets().getUnits(group.legs().get(fill.legIndex()));
+      outcomeBytes.write(fill.withUnits(units));
+    }
+    attempt.addFills(outcomeBytes.toEncoded());
+    if (attempt.hasMarkForAll(Mark.VOTED_YES)) {
+      decideCommit(attempt, group);
+    } else if (attempt.getMask(Mark.VOTED_YES) == attempt.getMask(Mark.RESERVE_SENT)) {
+      reserves.sendDeferredReserve(attempt);
+    }
+  }
+
+  private void decideCommit(Attempt attempt, Group group) {
+    List<Fill> fills = attempt.listFills();
     AbortCode exceededLimit = PreTradeLimits.checkFills(group, fills, lane.getPolicy());
     if (exceededLimit != null) {
       abortIfUndecided(attempt, AbortReason.of(exceededLimit));

@@ -400,6 +400,11 @@ public final class ShardState {
     return sequence < nextSequence && findOpenGroup(sequence) == null;
   }
 
+  /** Returns the bytes that the open groups take beyond their rows, which are mostly fills. */
+  public long getOverflowBytes() {
+    return openGroups.getOverflowStringBytes();
+  }
+
   /** Returns the open groups in sequence order. */
   public List<OpenGroup> listOpenGroups() {
     return Arrays.stream(openGroups.listSequences())

@@ -103,6 +103,14 @@ public final class Market implements Venue {
     return namedBooks.restoreHold(order, fills);
   }
 
+  /** An instrument that the config no longer defines has no book to take the lots from. */
+  @Override
+  public void restoreExecution(VenueOrder order, List<Fill> fills, long nowNs) {
+    if (namedBooks.hasBooks(order)) {
+      Venue.super.restoreExecution(order, fills, nowNs);
+    }
+  }
+
   @Override
   public void execute(Hold hold, long nowNs) {
     advanceTime(nowNs);
