@@ -30,7 +30,8 @@ bytes and its memory use are unchanged. The checker upper-cased symbols too, and
 | Infer the file's locale and read `1.500` as 1500 | One stray cell would multiply a quantity by 1,000. |
 | **Reject `1.500` if any cell of the input has a decimal comma** | Chosen. The order of the rows does not matter, since nothing is submitted before the last is read. |
 
-A comma-separated file with `1.500` and no sign of another locale still reads 1.5, if the lot size allows it.
+A comma-separated file with `1.500` and no sign of another locale still read 1.5, until a
+[later fix](bugs/csv-trades-unintended-order.md).
 
 ## Ignored columns
 

@@ -53,7 +53,10 @@ enum CsvColumn {
           "execinst|duration|validity|good(til|after).*|gtd|effectivetime|outsiderth",
           "settl(e|ement)?(date|type|currency|ccy)|valuedate|exp(date)?")),
 
-  /** A remark, or a column that the user named with --ignore-column. */
+  /** A column that --ignore-column names. A value that could be an order term is still an error. */
+  IGNORED_TEXT("", Kind.UNREAD, "(?!)"),
+
+  /** A remark, or an identifier or market price that --ignore-column names. */
   IGNORED("note", Kind.UNREAD, "notes?|comments?|remarks?"),
   UNKNOWN("", Kind.UNREAD, "");
 
@@ -63,6 +66,19 @@ enum CsvColumn {
     OPTIONAL,
     UNREAD
   }
+
+  /** Ends with a word that says that the column describes the order without changing it. */
+  private static final Pattern DESCRIPTIVE_NAME =
+      Pattern.compile(
+          "(?:^|(?<=\\P{L})|(?<=\\p{Ll})(?=\\p{Lu}))"
+              + "(?i:id|ref|reference|no|number|name|desk|trader|book|portfolio|strategy|row|index)\\P{L}*$"
+              + "|^(?i:(last|close|mark).?(price|px)|leg|#?)$");
+
+  /** An amount, a date or a time, with any unit, or the usual code of an order condition. */
+  private static final Pattern ORDER_TERM_VALUE =
+      Pattern.compile(
+          "(\\p{L}{3}\\h)?[^\\p{L}\\d]*\\d[\\P{L}T]*+\\p{L}{0,5}"
+              + "|(?i:(STP|STOP|TRAIL|PEG)\\b.*|MKT|MARKET|[ML]O[CO]|GT[CD]|IOC|DAY|AON|ICEBERG)");
 
   final String title;
   final Kind kind;
@@ -113,6 +129,13 @@ enum CsvColumn {
     return UNKNOWN;
   }
 
+  /** Returns the meaning of the header cell {@code name}, which --ignore-column names. */
+  static CsvColumn findIgnoredColumn(String name) {
+    return findColumn(normalizeName(name)) == IGNORED || DESCRIPTIVE_NAME.matcher(name).find()
+        ? IGNORED
+        : IGNORED_TEXT;
+  }
+
   /** Throws if {@code name} is a column that is known to change an order. */
   static void requireIgnorable(String name) {
     CsvColumn column = findColumn(normalizeName(name));
@@ -129,6 +152,9 @@ enum CsvColumn {
     }
     if (this == UNKNOWN) {
       return "unknown column";
+    }
+    if (this == IGNORED_TEXT && ORDER_TERM_VALUE.matcher(value).matches()) {
+      return "this may be an order term, which is not supported";
     }
     if (this == UNSUPPORTED) {
       return "this order term is not supported";

@@ -26,11 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Joins adjacent CSV rows with the same account and ID into groups. */
 final class CsvGroupReader {
   /** A spreadsheet rounds long numbers to this form, which can merge different groups. */
-  private static final Pattern ROUNDED_ID = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
-
-  /** A failed formula gives the rows of different groups one such ID. */
-  private static final Pattern FORMULA_ERROR =
-      Pattern.compile("#(N/[ABD]|NV|[\\p{Lu}¡¿/0]+[!?]|#+)");
+  private static final Pattern ROUNDED_ID = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
 
   /** Trading under such an ID would repeat a group that the user meant to comment out. */
   private static final Pattern COMMENTED_ID = Pattern.compile("'?(#|//|/\\*|--|;|(?i:REM) )");
@@ -114,7 +110,7 @@ final class CsvGroupReader {
       return false;
     }
     boolean hasLeg = !header.getCell(cells, CsvColumn.SIDE).isEmpty();
-    if (hasLeg && FORMULA_ERROR.matcher(firstCell).matches()) {
+    if (CsvRows.isFormulaError(firstCell) && (hasLeg || CsvHeader.resemblesLeg(cells))) {
       return false;
     }
     if ((hasLeg && header.columns().get(0).kind == CsvColumn.Kind.UNREAD)
@@ -128,15 +124,15 @@ final class CsvGroupReader {
 
   private LegRow parseRow(int lineNumber, List<String> cells) {
     try {
-      header.validateWidth(cells);
       if (header.getCell(cells, CsvColumn.VENUE).isEmpty()
           && header.getCell(cells, CsvColumn.SIDE).isEmpty()) {
         throw TextFields.createError(
             "the row", String.join(" ", cells).strip(), "a leg, not a total or a note");
       }
+      header.validateWidth(cells);
 
       String id = header.getCell(cells, CsvColumn.ID);
-      if (id.isEmpty() || FORMULA_ERROR.matcher(id).matches()) {
+      if (id.isEmpty() || CsvRows.isFormulaError(id)) {
         throw TextFields.createError("id", id, "the group's ID on every row");
       }
       if (COMMENTED_ID.matcher(id).lookingAt()) {
@@ -147,7 +143,9 @@ final class CsvGroupReader {
       }
       List<String> legCells = new ArrayList<>();
       LEG_COLUMNS.forEach(column -> legCells.add(header.getCell(cells, column)));
-      Leg leg = TextFields.parseLeg(legCells, header.separator() == ',', markets);
+      SplitNumbers.validateRow(
+          header, cells, markets.getCurrentUnits(legCells.get(0), legCells.get(1)));
+      Leg leg = TextFields.parseCsvLeg(legCells, header.separator(), markets);
       validateDecimalMarks(lineNumber, cells);
       header.validateValues(cells, leg, markets);
       String maxNetCost = header.getCell(cells, CsvColumn.MAX_NET_COST);
@@ -216,7 +214,15 @@ final class CsvGroupReader {
       }
       long timeoutMs = findCommonValue("timeoutMs", LegRow::timeoutMs);
       List<Leg> legs = new ArrayList<>();
-      groupRows.forEach(row -> legs.add(row.leg()));
+      for (LegRow row : groupRows) {
+        if (legCount == 0 && legs.contains(row.leg())) {
+          throw new InvalidGroupException(
+              "lines %d and %d have the same leg: delete one, or state both in a legCount column"
+                  .formatted(
+                      groupRows.get(legs.indexOf(row.leg())).lineNumber(), row.lineNumber()));
+        }
+        legs.add(row.leg());
+      }
       consumer.accept(
           new GroupRequest(
               new Group(first.id(), legs, findMaxNetCost()),

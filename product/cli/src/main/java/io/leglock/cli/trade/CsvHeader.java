@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -21,10 +20,9 @@ import java.util.stream.Stream;
  * @param columns the meaning of each of {@code names}
  */
 record CsvHeader(char separator, int lineNumber, List<String> names, List<CsvColumn> columns) {
-  private static final List<CsvColumn> REQUIRED_COLUMNS =
+  static final List<CsvColumn> REQUIRED_COLUMNS =
       Stream.of(CsvColumn.values()).filter(column -> column.kind == Kind.REQUIRED).toList();
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
-  private static final Pattern DECIMAL_COMMA = Pattern.compile("-?\\d+,\\d+");
   private static final int MIN_RECOGNIZED_COLUMNS = 3;
 
   /** Finds the first row of {@code prefix} that names columns, and the separator that it uses. */
@@ -69,37 +67,25 @@ record CsvHeader(char separator, int lineNumber, List<String> names, List<CsvCol
 
   /** An unquoted separator, as in the price 100,25, shifts cells and would change the order. */
   void validateWidth(List<String> row) {
-    int priceIndex = columns.indexOf(CsvColumn.LIMIT_PRICE);
-    if (separator == ','
-        && priceIndex + 1 < Math.min(row.size(), names.size())
-        && columns.get(priceIndex + 1).kind != Kind.REQUIRED
-        && !isOrderValue(columns.get(priceIndex + 1), row.get(priceIndex + 1))) {
-      String joinedCells = row.get(priceIndex) + "," + row.get(priceIndex + 1);
-      if (DECIMAL_COMMA.matcher(joinedCells).matches()) {
-        throw TextFields.createError(
-            "limitPrice", joinedCells, "a decimal point, since this may be one cell or two");
-      }
-    }
     int namedWidth = names.size();
     while (names.get(namedWidth - 1).isEmpty()) {
       namedWidth--;
     }
+    // A required last cell is never empty, so it shows where the row ends.
+    boolean needsEveryCell = columns.get(namedWidth - 1).kind != Kind.REQUIRED;
     for (int index = namedWidth; index < row.size(); index++) {
-      if (!row.get(index).isEmpty()
-          || (index >= names.size() && columns.get(namedWidth - 1).kind != Kind.REQUIRED)) {
+      if (!row.get(index).isEmpty() || (index >= names.size() && needsEveryCell)) {
         throw TextFields.createError(
             "cell " + (index + 1),
             row.get(index),
             namedWidth + " cells, with quotes around any that contains the separator");
       }
     }
-  }
-
-  /**
-   * Returns whether a whole number after the price is a value of {@code column}, not a fraction.
-   */
-  private static boolean isOrderValue(CsvColumn column, String cell) {
-    return column.instrumentField != null || (column.kind == Kind.OPTIONAL && cell.length() > 2);
+    if (needsEveryCell && row.size() < names.size()) {
+      throw new InvalidGroupException(
+          "the row has %d cells: expected %d as in the header, with a separator before each empty cell"
+              .formatted(row.size(), names.size()));
+    }
   }
 
   /** Rejects every value that the order would not honour, such as a strike or a stop price. */
@@ -123,17 +109,38 @@ record CsvHeader(char separator, int lineNumber, List<String> names, List<CsvCol
       char separator, int lineNumber, List<String> names, List<String> ignoredNames) {
     List<String> ignored = normalizeNames(ignoredNames);
     List<CsvColumn> columns =
-        normalizeNames(names).stream()
-            .map(name -> ignored.contains(name) ? CsvColumn.IGNORED : CsvColumn.findColumn(name))
+        names.stream()
+            .map(
+                name ->
+                    ignored.contains(CsvColumn.normalizeName(name))
+                        ? CsvColumn.findIgnoredColumn(name)
+                        : CsvColumn.findColumn(CsvColumn.normalizeName(name)))
             .toList();
     return new CsvHeader(separator, lineNumber, names, columns);
   }
 
+  /**
+   * Returns whether a row has a side, or else two numbers among about as many values as a leg has.
+   */
+  static boolean resemblesLeg(List<String> cells) {
+    List<String> values =
+        cells.stream().map(CsvHeader::removeQuotes).filter(cell -> !cell.isEmpty()).toList();
+    return (cells.size() >= TextFields.LEG_FIELD_COUNT
+            && values.stream()
+                .anyMatch(
+                    value -> TextFields.findSide(value) != null || value.matches("[sS]\\d{4}")))
+        || (values.size() >= REQUIRED_COLUMNS.size() - 1
+            && values.stream().filter(value -> value.matches("-?\\d[\\d.,]*")).count() >= 2);
+  }
+
   private static boolean isLeg(List<String> cells) {
-    return cells.size() >= TextFields.LEG_FIELD_COUNT
-        && !CsvRows.startsComment(cells.get(0).replace('"', ' ').strip())
-        && normalizeNames(cells).stream()
-            .anyMatch(cell -> cell.matches("buy|sell|sellshort|s\\d{4}"));
+    String firstCell = removeQuotes(cells.get(0));
+    return (!CsvRows.startsComment(firstCell) || CsvRows.isFormulaError(firstCell))
+        && resemblesLeg(cells);
+  }
+
+  private static String removeQuotes(String cell) {
+    return cell.replace('"', ' ').strip();
   }
 
   private long countRequiredColumns() {

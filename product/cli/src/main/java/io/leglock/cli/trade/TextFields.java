@@ -21,6 +21,9 @@ final class TextFields {
   static final int LEG_FIELD_COUNT = 5;
   private static final int MAX_NUMBER_LENGTH = 40;
 
+  /** A limit price that is this many times below the reference price may be in thousands. */
+  private static final int MAX_REFERENCE_RATIO = 10;
+
   /** 1,000 and 1.000 each mean one in some locales and one thousand in others. */
   private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
 
@@ -49,7 +52,8 @@ final class TextFields {
               .mapToObj(index -> matcher.group(index).strip())
               .toList();
       try {
-        legs.add(parseLeg(fields, /* usesDecimalPoint= */ true, markets));
+        Units units = markets.getCurrentUnits(fields.get(0), fields.get(1));
+        legs.add(parseLeg(fields, units.lotSize(), units.tickSize(), markets));
       } catch (InvalidGroupException e) {
         throw new InvalidGroupException(source + ": " + e.getMessage());
       }
@@ -68,30 +72,54 @@ final class TextFields {
     return AMBIGUOUS_NUMBER.matcher(text).matches();
   }
 
+  /** Returns null if {@code text} is no side. */
+  static @Nullable Side findSide(String text) {
+    return switch (text.toUpperCase(Locale.ROOT).replace(' ', '_')) {
+      case "BUY" -> Side.BUY;
+      case "SELL" -> Side.SELL;
+      case "SELL_SHORT", "SHORT", "SSHORT" -> Side.SELL_SHORT;
+      case "SELL_SHORT_EXEMPT" -> Side.SELL_SHORT_EXEMPT;
+      default -> null;
+    };
+  }
+
   /**
-   * Parses the venue, symbol, side, quantity and limit price in {@code fields}.
-   *
-   * @param usesDecimalPoint false if the source's locale may group thousands with a point
+   * Parses the venue, symbol, side, quantity and limit price in {@code cells}. A quantity such as
+   * 1.500 is always ambiguous. In a comma-separated file, such a price is a decimal if the
+   * reference price rules out 1500.
    */
-  static Leg parseLeg(List<String> fields, boolean usesDecimalPoint, Markets markets) {
-    Side side =
-        switch (fields.get(2).toUpperCase(Locale.ROOT).replace(' ', '_')) {
-          case "BUY" -> Side.BUY;
-          case "SELL" -> Side.SELL;
-          case "SELL_SHORT", "SHORT", "SSHORT" -> Side.SELL_SHORT;
-          case "SELL_SHORT_EXEMPT" -> Side.SELL_SHORT_EXEMPT;
-          default ->
-              throw createError(
-                  "side", fields.get(2), "BUY, SELL, SELL_SHORT or SELL_SHORT_EXEMPT");
-        };
+  static Leg parseCsvLeg(List<String> cells, char separator, Markets markets) {
     Units units =
-        usesDecimalPoint ? markets.getCurrentUnits(fields.get(0), fields.get(1)) : Units.NUMBERED;
+        separator == ',' ? markets.getCurrentUnits(cells.get(0), cells.get(1)) : Units.NUMBERED;
+    Leg leg = parseLeg(cells, BigDecimal.ONE, units.tickSize(), markets);
+    if (Math.abs(leg.limitTicks())
+        < Math.abs(markets.getInstrument(leg).referenceTicks()) / MAX_REFERENCE_RATIO) {
+      requireUnambiguous("limitPrice", cells.get(4));
+    }
+    return leg;
+  }
+
+  private static Leg parseLeg(
+      List<String> fields, BigDecimal lotSize, BigDecimal tickSize, Markets markets) {
+    Side side = findSide(fields.get(2));
+    if (side == null) {
+      throw createError("side", fields.get(2), "BUY, SELL, SELL_SHORT or SELL_SHORT_EXEMPT");
+    }
     return markets.createLeg(
         fields.get(0),
         fields.get(1),
         side,
-        parseDecimal("quantity", fields.get(3), units.lotSize()),
-        parseDecimal("limitPrice", fields.get(4), units.tickSize()));
+        parseDecimal("quantity", fields.get(3), lotSize),
+        parseDecimal("limitPrice", fields.get(4), tickSize));
+  }
+
+  private static void requireUnambiguous(String field, String text) {
+    if (isAmbiguousNumber(text)) {
+      throw createError(
+          field,
+          text,
+          "no thousands separator and other than 3 decimals, since this form is ambiguous");
+    }
   }
 
   /** A value such as 151.235 is not ambiguous where its {@code unit} needs three decimal places. */
@@ -120,12 +148,7 @@ final class TextFields {
     if (text.length() > MAX_NUMBER_LENGTH) {
       throw createError(field, text, "at most " + MAX_NUMBER_LENGTH + " characters");
     }
-    if (isAmbiguousNumber(text)) {
-      throw createError(
-          field,
-          text,
-          "no thousands separator and other than 3 decimals, since this form is ambiguous");
-    }
+    requireUnambiguous(field, text);
     Matcher grouped = GROUPED_NUMBER.matcher(text);
     String digits = grouped.matches() ? text.replace(grouped.group(1), "") : text;
     try {

@@ -93,7 +93,8 @@ class GroupFileReaderTest {
         Arguments.of(CSV.replace("1500", "1.000"), "line 2: quantity is \"1.000\""),
         Arguments.of(CSV.replace("99.75", "99,75"), "line 3: cell 8 is \"75\""),
         Arguments.of(
-            HEADER.replace("\n", ",note\n") + ROWS.replace("99.75", "99,75"),
+            HEADER.replace("\n", ",note\n")
+                + ROWS.replace("100.25", "100.25,").replace("99.75", "99,75"),
             "line 3: limitPrice is \"99,75\""),
         Arguments.of(
             HEADER.replace("\n", ",legCount\n") + ROWS.replace("\n", ",3\n"), "legCount is 3"),
@@ -113,7 +114,9 @@ class GroupFileReaderTest {
         Arguments.of(CSV + ROWS.replace("g1", "--g1"), "line 4: id is \"--g1\""),
         Arguments.of("note," + HEADER + ROWS.replace("g1", ",#g1"), "line 2: id is \"#g1\""),
         Arguments.of("note," + HEADER + ROWS.replace("g1", "#1,g1"), "may start a comment"),
-        Arguments.of(CSV + "# a,\"b\n" + ROWS + "# c\"\n", "line 4: \"# a\" may start a comment"),
+        Arguments.of(
+            CSV + "# a,\"b\n" + ROWS + "# c\"\n", "line 4: cell 2 may contain another row"),
+        Arguments.of(CSV + "# a,\"b\n# c\"\n", "line 4: \"# a\" may start a comment"),
         Arguments.of(JSON + JSON.replace("]}", ""), "line 7: Unexpected end-of-input"),
         Arguments.of(JSON + JSON.replace("SELL", "SHORT"), "line 4: legs[1].side"));
   }

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Legs of named instruments, in a CSV and in arguments. */
 class NamedLegsTest {
   private static final String HEADER = "id,account,venue,symbol,side,quantity,limitPrice,note\n";
-  private static final String THREE_DECIMALS_ROW = "g,a,X,BTC/USDT:USDT,BUY,1.500,2,\n";
+  private static final String THREE_DECIMALS_ROW = "g,a,X,BTC/USDT:USDT,BUY,2,1.500,\n";
   private static final Markets MARKETS =
       MarketsFileReader.readText(
               "markets.yaml",
@@ -43,7 +43,7 @@ class NamedLegsTest {
         "10,\"1.002,125\",",
         "\"0,5\",2,",
         "1.000.000,2,",
-        "10,2,\"3.075,00\""
+        "10,2.5,\"3.075,00\""
       })
   void rejectsThreeDecimalsBesideADecimalComma(String cells) {
     String row = "g,a,X,BTC/USDT:USDT,SELL," + cells + "\n";
@@ -59,14 +59,14 @@ class NamedLegsTest {
     String row = "g,a,X,BTC/USDT:USDT,SELL,\"1,000.5\",2.05,\"1,000\"\n";
 
     assertThat(readLegs(HEADER + THREE_DECIMALS_ROW + row))
-        .extracting(Leg::quantity)
-        .containsExactly(1_500L, 1_000_500L);
+        .flatExtracting(Leg::quantity, Leg::limitTicks)
+        .containsExactly(2_000L, 1_500L, 1_000_500L, 2_050L);
   }
 
   @Test
   void readsStrikeWithDecimalComma() throws IOException {
     String header = HEADER.replace("note", "strike").replace(',', ';');
-    String rows = "g;a;X;CALL;BUY;1;2,05;10,5\n".repeat(2);
+    String rows = "g;a;X;CALL;BUY;1;2,05;10,5\ng;a;X;CALL;SELL;1;2,05;10,5\n";
 
     assertThat(readLegs(header + rows)).extracting(Leg::limitTicks).containsExactly(205L, 205L);
     assertThatThrownBy(() -> readLegs(header + rows.replace("10,5", "10,25")))
