@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TradeDateTest {
   private static final LocalDate DATE = LocalDate.of(2027, 1, 8);
@@ -138,17 +140,18 @@ class TradeDateTest {
         .isEqualTo(LongStream.range(1_500, 4_000).filter(index -> index % 3 != 0).boxed().toList());
   }
 
-  @Test
-  void feedFromATimeMissesNothingAfterTheClockStepsBack() {
+  /** With the longer interval, the clock steps back by more than a leader compensates. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1_000})
+  void feedFromATimeMissesNothingAfterTheClockStepsBack(long intervalMs) {
     for (int index = 0; index < 3_000; index++) {
-      script.unixTimeMs = 1_000L + index % 1_000;
+      script.unixTimeMs = (1_000L + index % 1_000) * intervalMs;
       abortGroup("id-" + index, index % 2 == 0 ? DATE : null);
     }
 
-    assertThat(readSequences(0, 1_900, TradeDates.NONE))
-        .isEqualTo(
-            LongStream.range(0, 3_000).filter(index -> index % 1_000 >= 900).boxed().toList());
-    assertThat(readSequences(0, 2_000, TradeDates.NONE)).isEmpty();
+    assertThat(readSequences(0, 1_900 * intervalMs, TradeDates.NONE))
+        .isEqualTo(LongStream.range(900, 3_000).boxed().toList());
+    assertThat(readSequences(0, 2_000 * intervalMs, TradeDates.NONE)).isEmpty();
   }
 
   private static Group createGroup(String id, LocalDate date) {

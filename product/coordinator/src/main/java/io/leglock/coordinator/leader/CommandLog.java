@@ -129,7 +129,10 @@ final class CommandLog {
 
   private boolean proposeBatch(Batch batch) {
     CommandBatch.writeHeader(
-        entry.clear(), term, context.lane().getUnixTimeMs(), batch.commandCount);
+        entry.clear(),
+        term,
+        context.state().computeEntryTimeMs(context.lane().getUnixTimeMs()),
+        batch.commandCount);
     Objects.requireNonNullElse(batch.commands, openCommands.toEncoded()).copyTo(entry);
     return context.replica().propose(entry.toByteArray());
   }

@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardState {
   public static final int ALL_ACCOUNTS = -1;
 
+  /** A larger lag is not compensated, so that a clock far ahead cannot freeze decision times. */
+  public static final long MAX_CLOCK_LAG_MS = 60_000;
+
   /** The leader begins no group beyond this. */
   public static final int MAX_OPEN_GROUPS = 32_768;
 
@@ -313,6 +316,13 @@ public final class ShardState {
   /** Returns how many outcomes are applied, which is the position of the next one. */
   public long getOutcomeCount() {
     return outcomeCount;
+  }
+
+  /** Returns the time for a new log entry, which a slow clock does not put before an outcome. */
+  public long computeEntryTimeMs(long unixTimeMs) {
+    return maxDecidedAtMs - unixTimeMs <= MAX_CLOCK_LAG_MS
+        ? Math.max(unixTimeMs, maxDecidedAtMs)
+        : unixTimeMs;
   }
 
   void setStop(@Nullable ShardStop stop) {
