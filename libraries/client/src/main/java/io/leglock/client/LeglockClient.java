@@ -100,7 +100,7 @@ public final class LeglockClient implements AutoCloseable {
    * On the client's own thread it acts as {@link #trySubmit}.
    */
   public CompletableFuture<GroupResult> submit(Group group, Duration startTimeout) {
-    return submitGroup(group, "", startTimeout, true);
+    return submitGroup(group, "", ActorHost.getNowNs(), startTimeout, true);
   }
 
   /** Never blocks: while {@code maxInFlight} requests are open, it refuses with OVERLOADED. */
@@ -114,7 +114,27 @@ public final class LeglockClient implements AutoCloseable {
    */
   public CompletableFuture<GroupResult> trySubmitOnBehalfOf(
       String tokenName, Group group, Duration startTimeout) {
-    return submitGroup(group, Objects.requireNonNull(tokenName, "tokenName"), startTimeout, false);
+    return submitGroup(
+        group,
+        Objects.requireNonNull(tokenName, "tokenName"),
+        ActorHost.getNowNs(),
+        startTimeout,
+        false);
+  }
+
+  /**
+   * Like {@link #trySubmitOnBehalfOf}, with an absolute deadline, which no pause of the caller can
+   * extend. After it, a known ID still gets its outcome.
+   *
+   * @param startDeadlineNs a value of {@link System#nanoTime}
+   */
+  public CompletableFuture<GroupResult> trySubmitBefore(
+      String tokenName, Group group, long startDeadlineNs) {
+    // In this order, a pause between the two readings can only make the deadline earlier.
+    long nowNs = ActorHost.getNowNs();
+    Duration startTimeout = Duration.ofNanos(Math.max(0, startDeadlineNs - System.nanoTime()));
+    return submitGroup(
+        group, Objects.requireNonNull(tokenName, "tokenName"), nowNs, startTimeout, false);
   }
 
   /** Reads a group's status. It never blocks: at {@code maxInFlight} the status is UNKNOWN. */
@@ -330,13 +350,12 @@ public final class LeglockClient implements AutoCloseable {
   }
 
   private CompletableFuture<GroupResult> submitGroup(
-      Group group, String tokenName, Duration startTimeout, boolean mayBlock) {
+      Group group, String tokenName, long nowNs, Duration startTimeout, boolean mayBlock) {
     // A null must fail on the caller's thread, and a retry must send the same legs.
     Objects.requireNonNull(group.id().text(), "id");
     Group snapshot = new Group(group.id(), List.copyOf(group.legs()), group.maxNetCost());
     snapshot.legs().forEach(leg -> Objects.requireNonNull(leg.side(), "side"));
     long startTimeoutNs = TimeUnit.NANOSECONDS.convert(startTimeout);
-    long nowNs = ActorHost.getNowNs();
     return startGroupRequest(
         mayBlock ? startTimeoutNs : 0,
         callback ->

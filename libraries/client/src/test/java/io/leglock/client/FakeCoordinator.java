@@ -41,6 +41,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -61,6 +62,9 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
   public final Map<GroupId, Group> groups = new ConcurrentHashMap<>();
   public final Semaphore submissions = new Semaphore(0);
   public final Topology topology;
+
+  /** The IDs that were submitted before their start deadline. The others commit too. */
+  public final Set<String> timelyIds = ConcurrentHashMap.newKeySet();
 
   /** A benchmark clears this, so that memory use is constant. */
   volatile boolean storesGroups = true;
@@ -161,6 +165,9 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
     }
     if (storesGroups) {
       groups.put(id, submit.group());
+      if (submit.startDeadlineNs() > ActorHost.getNowNs()) {
+        timelyIds.add(id.text());
+      }
     }
     if (id.text().equals(HELD_ID)) {
       heldSubmissions.add(() -> finishGroup(sender, submit));

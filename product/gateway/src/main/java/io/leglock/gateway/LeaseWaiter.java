@@ -14,7 +14,7 @@ public final class LeaseWaiter {
   private static final Executor POLL_EXECUTOR =
       CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS, Runnable::run);
 
-  private record Waiter(long startNs, long timeoutNs, CompletableFuture<Duration> result) {}
+  private record Waiter(long startNs, long timeoutNs, CompletableFuture<Void> result) {}
 
   private final PolicySource policy;
 
@@ -26,18 +26,16 @@ public final class LeaseWaiter {
   }
 
   /**
-   * Completes with the duration of the wait, once the node has a lease or {@code timeout} has
-   * passed, or at once if too many wait. The caller must then check the lease and its token.
+   * Completes once the node has a lease or {@code timeout} has passed, or at once if too many wait.
+   * The caller must then check the lease and its token.
    */
-  public CompletableFuture<Duration> awaitLease(Duration timeout) {
-    return policy.hasLease()
-        ? CompletableFuture.completedFuture(Duration.ZERO)
-        : addWaiter(timeout);
+  public CompletableFuture<Void> awaitLease(Duration timeout) {
+    return policy.hasLease() ? CompletableFuture.completedFuture(null) : addWaiter(timeout);
   }
 
-  private synchronized CompletableFuture<Duration> addWaiter(Duration timeout) {
+  private synchronized CompletableFuture<Void> addWaiter(Duration timeout) {
     if (waiters.size() >= MAX_WAITER_COUNT) {
-      return CompletableFuture.completedFuture(Duration.ZERO);
+      return CompletableFuture.completedFuture(null);
     }
     if (waiters.isEmpty()) {
       POLL_EXECUTOR.execute(this::pollLease);
@@ -49,7 +47,7 @@ public final class LeaseWaiter {
 
   private void pollLease() {
     for (Waiter waiter : removeFinishedWaiters()) {
-      waiter.result().complete(Duration.ofNanos(System.nanoTime() - waiter.startNs()));
+      waiter.result().complete(null);
     }
   }
 
@@ -65,10 +63,5 @@ public final class LeaseWaiter {
       POLL_EXECUTOR.execute(this::pollLease);
     }
     return finishedWaiters;
-  }
-
-  /** Returns what is left of {@code timeout} after {@code waitDuration}. */
-  public static Duration subtractWait(Duration timeout, Duration waitDuration) {
-    return waitDuration.compareTo(timeout) < 0 ? timeout.minus(waitDuration) : Duration.ZERO;
   }
 }

@@ -12,7 +12,11 @@ public final class ApiRequest {
   public final QueryStringDecoder uri;
   public final byte[] body;
 
-  ApiRequest(Grant grant, String token, QueryStringDecoder uri, byte[] body) {
+  /** The earliest {@link System#nanoTime} at which the request may have reached this host. */
+  public final long arrivalNs;
+
+  ApiRequest(Grant grant, String token, QueryStringDecoder uri, byte[] body, long arrivalNs) {
+    this.arrivalNs = arrivalNs;
     this.grant = grant;
     this.token = token;
     this.uri = uri;

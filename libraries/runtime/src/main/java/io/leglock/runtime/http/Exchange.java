@@ -32,6 +32,7 @@ final class Exchange {
   private boolean keepAlive;
   private boolean continueExpected;
   private boolean complete;
+  private long arrivalNs;
   private @Nullable CompletableFuture<ApiResponse> response;
 
   Exchange(HttpRequest head, RequestRouter router) {
@@ -48,7 +49,8 @@ final class Exchange {
   }
 
   /** Consumes the head or a part of the body. */
-  void readPart(HttpObject part) {
+  void readPart(HttpObject part, long partArrivalNs) {
+    arrivalNs = partArrivalNs;
     if (part.decoderResult().isFailure()) {
       failRequest(
           ProblemException.ofInvalid(
@@ -97,7 +99,8 @@ final class Exchange {
   /** Starts the handler if it can start and has not. {@code onAnswered} runs on any thread. */
   void startHandler(Runnable onAnswered) {
     if (complete && response == null) {
-      response = router.refreshMatch(match, matchedPolicy).startHandler(body.toByteArray());
+      response =
+          router.refreshMatch(match, matchedPolicy).startHandler(body.toByteArray(), arrivalNs);
       body = new ByteArrayOutputStream(0);
       var unused = response.thenRun(onAnswered);
     }

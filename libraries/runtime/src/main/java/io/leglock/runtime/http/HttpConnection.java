@@ -1,6 +1,7 @@
 package io.leglock.runtime.http;
 
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.tcp.ReadGate;
 import io.leglock.transport.ClientQuotas;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -33,6 +34,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final Queue<Exchange> exchanges = new ArrayDeque<>();
   private final AtomicBoolean writeScheduled = new AtomicBoolean();
   private final SocketChannel channel;
+  private final ReadGate readGate;
   private final RequestDecoder decoder;
   private final ClientQuotas.ConnectionUsage usage;
   private final RequestRouter router;
@@ -41,9 +43,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** The last of {@code exchanges}, while its request is incomplete. */
   private @Nullable Exchange partialExchange;
-
-  /** Complete requests that start only at the head of the queue, and hold their body until then. */
-  private int sequentialRequestCount;
 
   /** The last unanswered request that later submissions must wait for. */
   private @Nullable Exchange lastBarrier;
@@ -62,6 +61,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Metrics metrics,
       Duration idleTimeout) {
     this.channel = channel;
+    this.readGate = channel.pipeline().get(ReadGate.class);
     this.decoder = decoder;
     this.usage = usage;
     this.router = router;
@@ -99,7 +99,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     exchangeBytes -= exchange.getHeldBytes();
-    exchange.readPart(part);
+    exchange.readPart(part, readGate.getArrivalNs());
     exchangeBytes += exchange.getHeldBytes();
     if (exchange.isRequestComplete()) {
       partialExchange = null;
@@ -108,9 +108,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (exchange.isBarrier()) {
         lastBarrier = exchange;
       }
-      if (!exchange.isConcurrent()) {
-        sequentialRequestCount++;
-      } else if (lastBarrier == null) {
+      if (exchange.isConcurrent() && lastBarrier == null) {
         startHandler(exchange);
       }
       updateBackPressure();
@@ -155,9 +153,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     while (!exchanges.isEmpty() && channel.isWritable() && tryWriteResponse(exchanges.element())) {
       Exchange answered = exchanges.remove();
       exchangeBytes -= answered.getHeldBytes();
-      if (!answered.isConcurrent()) {
-        sequentialRequestCount--;
-      }
       if (answered.equals(lastBarrier)) {
         lastBarrier = null;
         exchanges.stream().filter(Exchange::isConcurrent).forEach(this::startHandler);
@@ -199,11 +194,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     // Only a response ends a pause, so a connection that awaits none keeps reading.
     boolean awaitsResponse = !exchanges.isEmpty() && exchanges.element().isRequestComplete();
     boolean holdsTooMuch = exchangeBytes > MAX_PIPELINED_BYTES || usage.isNearLimit();
-    boolean hasCapacity =
-        exchanges.size() < MAX_PIPELINED_REQUESTS
-            && sequentialRequestCount <= 1
-            && !(awaitsResponse && holdsTooMuch);
-    channel.config().setAutoRead(hasCapacity);
+    readGate.setReading(
+        exchanges.size() < MAX_PIPELINED_REQUESTS && !(awaitsResponse && holdsTooMuch));
   }
 
   /** Part of a request is not progress, so one timer covers idle, slow and non-reading clients. */

@@ -2,7 +2,6 @@ package io.leglock.runtime.http;
 
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.runtime.tcp.InputDelay;
 import io.leglock.runtime.tcp.TcpServer;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -18,12 +17,10 @@ public final class HttpServer implements AutoCloseable {
   private static final int WORKER_COUNT = 4;
 
   private final TcpServer server;
-  private final InputDelay inputDelay;
   private final ThreadPoolExecutor workers;
 
   public HttpServer(int eventLoopCount) {
     server = new TcpServer("http", eventLoopCount);
-    inputDelay = server.measureInputDelay();
     workers =
         new ThreadPoolExecutor(
             WORKER_COUNT,
@@ -48,10 +45,6 @@ public final class HttpServer implements AutoCloseable {
   /** Returns the threads for handlers that block. */
   public Executor getWorkers() {
     return workers;
-  }
-
-  public InputDelay getInputDelay() {
-    return inputDelay;
   }
 
   public int getPort() {

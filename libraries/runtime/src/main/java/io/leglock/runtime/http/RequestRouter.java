@@ -26,10 +26,11 @@ final class RequestRouter {
     }
 
     /** Starts the handler. The result always completes normally. */
-    CompletableFuture<ApiResponse> startHandler(byte[] body) {
+    CompletableFuture<ApiResponse> startHandler(byte[] body, long arrivalNs) {
       CompletableFuture<ApiResponse> response;
       try {
-        response = route.handler().handleRequest(new ApiRequest(grant, token, uri, body));
+        response =
+            route.handler().handleRequest(new ApiRequest(grant, token, uri, body, arrivalNs));
       } catch (RuntimeException e) {
         response = CompletableFuture.failedFuture(e);
       }

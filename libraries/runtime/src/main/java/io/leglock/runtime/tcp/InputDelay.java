@@ -1,7 +1,6 @@
 package io.leglock.runtime.tcp;
 
 import io.netty.util.concurrent.EventExecutor;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -12,14 +11,14 @@ import java.util.concurrent.atomic.AtomicInteger;
  * of a timer on each event loop. Without it, a paused, starting or overloaded gateway would give an
  * old request its whole start timeout.
  */
-public final class InputDelay {
-  /** Also the most by which a stall is underestimated. */
-  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+final class InputDelay {
+  /** A stall can begin this long before a timer is due. */
+  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /** Short, so that a stall stops counting once the loop has read its backlog. */
   private static final long INTERVAL_AFTER_STALL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  private static final long MIN_STALL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_STALL_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /** Covers a new connection's iterations after the stalled one: accept, register and read. */
   private static final int SAMPLE_COUNT = 4;
@@ -31,20 +30,17 @@ public final class InputDelay {
     timers.forEach(timer -> timer.scheduleAfter(INTERVAL_AFTER_STALL_NS));
   }
 
-  /** Returns what is left of {@code timeout}. */
-  public Duration subtractFrom(Duration timeout) {
-    long stallNs = measureStallNs();
-    return stallNs == 0 ? timeout : Duration.ofNanos(Math.max(0, timeout.toNanos() - stallNs));
-  }
-
-  /** Every loop counts, since one accepts for all. */
-  private long measureStallNs() {
+  /**
+   * Returns the {@link System#nanoTime} at which the input arrived. Every loop counts, since one
+   * accepts for all.
+   */
+  long estimateArrivalNs() {
     long nowNs = System.nanoTime();
     long delayNs = 0;
     for (LoopTimer timer : timers) {
       delayNs = Math.max(delayNs, Math.max(0, nowNs - timer.dueNs) + timer.recentLatenessNs);
     }
-    return delayNs < MIN_STALL_NS ? 0 : delayNs;
+    return delayNs < MIN_STALL_NS ? nowNs : nowNs - delayNs - INTERVAL_NS;
   }
 
   private final class LoopTimer implements Runnable {

@@ -2,24 +2,56 @@ package io.leglock.runtime.tcp;
 
 import io.leglock.transport.ClientQuotas;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.nio.AbstractNioChannel;
+import java.io.IOException;
+import java.nio.channels.SocketChannel;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Drops the input of an evicted connection, and blocks reads while auto-read is off. Netty's
- * decoders request a read of their own whenever their input ends inside a message, which would let
- * a client bypass the back pressure.
+ * Applies a connection's back pressure, and measures how long its input has waited. It also drops
+ * the input of an evicted connection. Only the connection's event loop may call it.
  */
-final class ReadGate extends ChannelDuplexHandler {
-  private final ClientQuotas.ConnectionUsage usage;
+public final class ReadGate extends ChannelDuplexHandler {
+  private static final int SAMPLE_INTERVAL_MS = 25;
 
-  ReadGate(ClientQuotas.ConnectionUsage usage) {
+  private final ArrivalClock clock = new ArrivalClock(System.nanoTime());
+  private final Channel channel;
+  private final ClientQuotas.ConnectionUsage usage;
+  private final InputDelay inputDelay;
+  private long arrivalNs = System.nanoTime();
+  private boolean isSampleScheduled;
+
+  ReadGate(Channel channel, ClientQuotas.ConnectionUsage usage, InputDelay inputDelay) {
+    this.channel = channel;
     this.usage = usage;
+    this.inputDelay = inputDelay;
+  }
+
+  /** Returns the earliest {@link System#nanoTime} at which the latest input may have arrived. */
+  public long getArrivalNs() {
+    return arrivalNs;
+  }
+
+  /** Stops or resumes reading the socket. */
+  public void setReading(boolean isReading) {
+    if (channel.config().isAutoRead() != isReading) {
+      channel.config().setAutoRead(isReading);
+      sampleSocket();
+    }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
+    arrivalNs =
+        clock.recordRead(
+            input.readableBytes(),
+            countUnreadBytes(),
+            inputDelay.estimateArrivalNs(),
+            System.nanoTime());
     if (usage.tryAdmitInput(input.readableBytes())) {
       context.fireChannelRead(input);
     } else {
@@ -28,9 +60,46 @@ final class ReadGate extends ChannelDuplexHandler {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    context.fireChannelReadComplete();
+    sampleSocket();
+  }
+
+  /**
+   * Netty's decoders request a read of their own whenever their input ends inside a message, which
+   * would let a client bypass the back pressure.
+   */
+  @Override
   public void read(ChannelHandlerContext context) {
-    if (context.channel().config().isAutoRead()) {
+    if (channel.config().isAutoRead()) {
       context.read();
+    }
+  }
+
+  private void sampleSocket() {
+    if (!channel.isActive()) {
+      return;
+    }
+    long nowNs = System.nanoTime();
+    clock.addSample(
+        countUnreadBytes(), channel.config().isAutoRead(), inputDelay.estimateArrivalNs(), nowNs);
+    if (clock.hasBacklog() && !isSampleScheduled) {
+      isSampleScheduled = true;
+      Runnable task =
+          () -> {
+            isSampleScheduled = false;
+            sampleSocket();
+          };
+      var unused = channel.eventLoop().schedule(task, SAMPLE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private int countUnreadBytes() {
+    try {
+      SocketChannel socket = (SocketChannel) ((AbstractNioChannel) channel).unsafe().ch();
+      return socket.socket().getInputStream().available();
+    } catch (IOException e) {
+      return 0; // The socket or its input is closed.
     }
   }
 }

@@ -33,6 +33,7 @@ public final class TcpServer implements AutoCloseable {
 
   private final String protocol;
   private final EventLoopGroup eventLoops;
+  private final InputDelay inputDelay;
   private int port;
 
   /** {@code protocol} is the lowercase prefix of thread names and metrics. */
@@ -41,6 +42,7 @@ public final class TcpServer implements AutoCloseable {
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             eventLoopCount, new DefaultThreadFactory(protocol, true), NioIoHandler.newFactory());
+    inputDelay = new InputDelay(eventLoops);
   }
 
   /** Listens on {@code endpoint}, or closes this server and throws. */
@@ -73,7 +75,7 @@ public final class TcpServer implements AutoCloseable {
                     }
                     ClientQuotas.ConnectionUsage usage =
                         ClientQuotas.PROCESS.addConnection(channel, metrics);
-                    channel.pipeline().addLast(new ReadGate(usage));
+                    channel.pipeline().addLast(new ReadGate(channel, usage, inputDelay));
                     if (tls != null) {
                       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                     }
@@ -90,11 +92,6 @@ public final class TcpServer implements AutoCloseable {
       throw new UncheckedIOException(new IOException(message, binding.cause()));
     }
     port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
-  }
-
-  /** Starts to measure how long input waits for the event loops. */
-  public InputDelay measureInputDelay() {
-    return new InputDelay(eventLoops);
   }
 
   public int getPort() {

@@ -25,7 +25,7 @@ class InputDelayTest {
           new FutureTask<>(
               () -> {
                 Thread.sleep(100);
-                return inputDelay.subtractFrom(START_TIMEOUT);
+                return measureDelay(inputDelay);
               });
       acceptorLoop
           .submit(
@@ -35,13 +35,17 @@ class InputDelayTest {
                 return null;
               })
           .get();
-      assertThat(readRequest.get()).isZero();
-      while (!inputDelay.subtractFrom(START_TIMEOUT).equals(START_TIMEOUT)) {
+      assertThat(readRequest.get()).isGreaterThanOrEqualTo(START_TIMEOUT);
+      while (measureDelay(inputDelay).toNanos() > 0) {
         Thread.sleep(10);
       }
     } finally {
       acceptorLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
       eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
     }
+  }
+
+  private static Duration measureDelay(InputDelay inputDelay) {
+    return Duration.ofNanos(System.nanoTime() - inputDelay.estimateArrivalNs());
   }
 }

@@ -102,7 +102,7 @@ final class BulkSubmitter {
   private CompletableFuture<Submission> submitUntilDeadline(
       Group group, long deadlineNs, boolean wasRefused) {
     return client
-        .trySubmit(group, Duration.ofNanos(Math.max(0, deadlineNs - System.nanoTime())))
+        .trySubmitBefore("", group, deadlineNs)
         .thenCompose(
             result -> {
               boolean isTransient =

@@ -1,6 +1,7 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.tcp.ReadGate;
 import io.leglock.transport.ClientQuotas;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -41,6 +42,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> {
   private static final long MAX_UNSENT_BYTES = 4L * ResendStore.MAX_BYTES;
 
   private final Channel channel;
+  private final ReadGate readGate;
   private final ClientQuotas.ConnectionUsage usage;
   private final SessionRegistry sessions;
   private final Metrics metrics;
@@ -54,6 +56,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> {
       SessionRegistry sessions,
       Metrics metrics) {
     this.channel = channel;
+    this.readGate = channel.pipeline().get(ReadGate.class);
     this.usage = usage;
     this.sessions = sessions;
     this.metrics = metrics;
@@ -83,7 +86,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> {
         return;
       }
     }
-    session.receiveMessage(text);
+    session.receiveMessage(text, readGate.getArrivalNs());
   }
 
   @Override
@@ -93,7 +96,7 @@ final class FixConnection extends SimpleChannelInboundHandler<String> {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    channel.config().setAutoRead(channel.isWritable());
+    readGate.setReading(channel.isWritable());
     scheduleBacklog();
   }
 

@@ -3,7 +3,9 @@ package io.leglock.gateway.fix;
 import io.leglock.client.LeglockClient;
 import io.leglock.protocol.metrics.Metrics;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -56,6 +58,10 @@ final class FixSession extends ApplicationAdapter {
   private @Nullable DropCopy dropCopy;
   private int highestReceivedSequence;
   private int outOfSequenceBytes;
+  private long lastArrivalNs;
+
+  /** The arrival times of the messages that wait behind a gap. */
+  private final Map<Integer, Long> queuedArrivalNsBySequence = new HashMap<>();
 
   FixSession(
       String compId,
@@ -104,8 +110,9 @@ final class FixSession extends ApplicationAdapter {
   }
 
   /** Any exception closes the connection. */
-  synchronized void receiveMessage(String text) throws Exception {
+  synchronized void receiveMessage(String text, long arrivalNs) throws Exception {
     requireAuthorized();
+    lastArrivalNs = arrivalNs;
     Message message;
     try {
       message = MessageUtils.parse(engine, OrderText.moveLegSymbolsFirst(text));
@@ -201,10 +208,13 @@ final class FixSession extends ApplicationAdapter {
     }
     FixFields header = new FixFields(request.getHeader());
     ReplyRoute route = ReplyRoute.ofRequest(header);
+    long arrivalNs =
+        queuedArrivalNsBySequence.getOrDefault(
+            request.getHeader().getInt(MsgSeqNum.FIELD), lastArrivalNs);
     CompletableFuture<List<OutgoingMessage>> replies =
         switch (header.readText(MsgType.FIELD)) {
           case MsgType.ORDER_LIST, MsgType.NEW_ORDER_MULTILEG ->
-              lists.submitList(request, header, orderTags, this::runOnEventLoop);
+              lists.submitList(request, header, orderTags, arrivalNs, this::runOnEventLoop);
           case MsgType.LIST_STATUS_REQUEST, MsgType.LIST_CANCEL_REQUEST ->
               lists.readStatus(request, this::runOnEventLoop);
           default -> throw new UnsupportedMessageType();
@@ -255,9 +265,15 @@ final class FixSession extends ApplicationAdapter {
     int expectedSequence = engine.getExpectedTargetNum();
     if (expectedSequence > highestReceivedSequence) {
       outOfSequenceBytes = 0;
+      queuedArrivalNsBySequence.clear();
     }
     highestReceivedSequence = Math.max(highestReceivedSequence, sequence);
-    outOfSequenceBytes += sequence > expectedSequence ? byteCount : 0;
+    if (sequence > expectedSequence) {
+      outOfSequenceBytes += byteCount;
+      queuedArrivalNsBySequence.put(sequence, lastArrivalNs);
+    } else {
+      queuedArrivalNsBySequence.remove(sequence);
+    }
     if (outOfSequenceBytes > MAX_OUT_OF_SEQUENCE_BYTES) {
       throw new IOException(
           outOfSequenceBytes + " bytes wait for the missing MsgSeqNum(34) " + expectedSequence);

@@ -87,7 +87,7 @@ final class ListService {
    * Returns the replies to a NewOrderList or a NewOrderMultileg, which {@code eventLoop} builds.
    */
   CompletableFuture<List<OutgoingMessage>> submitList(
-      Message request, FixFields header, OrderTags tags, Executor eventLoop) {
+      Message request, FixFields header, OrderTags tags, long arrivalNs, Executor eventLoop) {
     Supplier<String> defaultAccount = () -> getDefaultAccount(request);
     OrderMessage parsed =
         request instanceof NewOrderMultileg
@@ -102,12 +102,12 @@ final class ListService {
       return completedFuture(
           rejectAccount(list, ErrorCode.INVALID, String.valueOf(e.getMessage())));
     }
-    boolean isFresh;
+    Instant expiryTime;
     Group group;
     try {
       group = parsed.readGroup(id, tags);
       getMarkets().validateGroup(group);
-      isFresh = parsed.isNewerThan(Instant.now().minus(settings.maxListAge()));
+      expiryTime = parsed.readOriginTime().plus(settings.maxListAge());
     } catch (InvalidGroupException e) {
       GroupResult failure =
           GroupResult.ofError(id, null, ErrorCode.INVALID, String.valueOf(e.getMessage()));
@@ -117,20 +117,23 @@ final class ListService {
     if (clockError != null) {
       return answerFailure(list, group, clockError, eventLoop);
     }
+    // The monotonic clock is read first, so that a pause can only make the deadline earlier.
+    long nowNs = System.nanoTime();
+    long remainingAgeNs = TimeUnit.NANOSECONDS.convert(Duration.between(Instant.now(), expiryTime));
+    boolean isFresh = remainingAgeNs > 0;
+    long startDeadlineNs =
+        nowNs + Math.min(remainingAgeNs, arrivalNs + START_TIMEOUT.toNanos() - nowNs);
     boolean isRepeated = !recentLists.addCopy(group, list.clientOrderIds()) || list.isResent();
     return leaseWaiter
         .awaitLease(START_TIMEOUT)
         .thenCompose(
-            waitDuration ->
+            unused ->
                 runRequest(
                     id,
                     1,
                     () ->
                         isFresh
-                            ? client.trySubmitOnBehalfOf(
-                                grant.name(),
-                                group,
-                                LeaseWaiter.subtractWait(START_TIMEOUT, waitDuration))
+                            ? client.trySubmitBefore(grant.name(), group, startDeadlineNs)
                             : findOutcome(id, group)))
         .thenCompose(
             result ->

@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -155,19 +156,23 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
     }
   }
 
-  /** Returns whether the message provably originated after {@code threshold}. */
-  final boolean isNewerThan(Instant threshold) {
-    if (isBefore(header, SendingTime.FIELD, threshold)
-        || isBefore(header, OrigSendingTime.FIELD, threshold)) {
-      return false;
+  /** Returns the time from which the order's age counts, or the epoch if that is unknown. */
+  final Instant readOriginTime() {
+    List<Instant> times = new ArrayList<>();
+    times.add(header.readTimestamp(SendingTime.FIELD));
+    if (header.hasTag(OrigSendingTime.FIELD)) {
+      times.add(header.readTimestamp(OrigSendingTime.FIELD));
     }
     // The header of a PossResend copy is new, so only TransactTime(60) shows the age.
-    return !header.hasFlag(PossResend.FIELD)
-        || listOrders().stream()
-            .allMatch(
-                order ->
-                    order.hasTag(TransactTime.FIELD)
-                        && !isBefore(order, TransactTime.FIELD, threshold));
+    if (header.hasFlag(PossResend.FIELD)) {
+      for (FixFields order : listOrders()) {
+        times.add(
+            order.hasTag(TransactTime.FIELD)
+                ? order.readTimestamp(TransactTime.FIELD)
+                : Instant.EPOCH);
+      }
+    }
+    return Collections.min(times);
   }
 
   final int readAccount(FixFields order) {
@@ -191,9 +196,5 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
       throw fields.createError(tag, "a positive quantity");
     }
     return Decimals.normalize("quantity", quantity);
-  }
-
-  private static boolean isBefore(FixFields fields, int tag, Instant threshold) {
-    return fields.hasTag(tag) && fields.readTimestamp(tag).isBefore(threshold);
   }
 }

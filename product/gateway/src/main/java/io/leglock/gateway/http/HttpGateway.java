@@ -44,13 +44,7 @@ public final class HttpGateway {
     Executor workers = server.getWorkers();
     List<Route> routes =
         new ArrayList<>(
-            new TradingRoutes(
-                    client,
-                    node.accessPolicy(),
-                    localOutcomes,
-                    workers,
-                    server.getInputDelay(),
-                    node.metrics())
+            new TradingRoutes(client, node.accessPolicy(), localOutcomes, workers, node.metrics())
                 .listRoutes());
     routes.addAll(
         new MonitoringRoutes(node, shardStatuses, workers)

@@ -28,7 +28,6 @@ import io.leglock.runtime.http.ApiResponse;
 import io.leglock.runtime.http.ProblemException;
 import io.leglock.runtime.http.Route;
 import io.leglock.runtime.http.Route.Access;
-import io.leglock.runtime.tcp.InputDelay;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.time.Duration;
@@ -58,7 +57,6 @@ final class TradingRoutes {
   private final LeaseWaiter leaseWaiter;
   private final LocalOutcomes localOutcomes;
   private final Executor workers;
-  private final InputDelay inputDelay;
   private final AtomicLong noLeaderCount;
 
   TradingRoutes(
@@ -66,10 +64,8 @@ final class TradingRoutes {
       PolicySource policy,
       LocalOutcomes localOutcomes,
       Executor workers,
-      InputDelay inputDelay,
       Metrics metrics) {
     this.noLeaderCount = metrics.getNoLeaderCounter();
-    this.inputDelay = inputDelay;
     this.client = client;
     this.policy = policy;
     this.leaseWaiter = new LeaseWaiter(policy);
@@ -110,16 +106,11 @@ final class TradingRoutes {
     }
     Duration timeout =
         Objects.requireNonNullElse(submission.timeout(), ClientSettings.DEFAULT_START_TIMEOUT);
-    Duration startTimeout = inputDelay.subtractFrom(timeout);
+    long startDeadlineNs = request.arrivalNs + timeout.toNanos();
     // A stall shortens only the start timeout, because a known ID is answered after that too.
     return leaseWaiter
         .awaitLease(timeout)
-        .thenCompose(
-            waitDuration ->
-                startGroup(
-                    request.token,
-                    submission.group(),
-                    LeaseWaiter.subtractWait(startTimeout, waitDuration)))
+        .thenCompose(unused -> startGroup(request.token, submission.group(), startDeadlineNs))
         .thenCompose(localOutcomes::verifyRefusal)
         .thenApply(this::countRefusal)
         .thenApply(this::toResponse);
@@ -139,7 +130,7 @@ final class TradingRoutes {
   }
 
   private CompletableFuture<GroupResult> startGroup(
-      String token, Group group, Duration startTimeout) {
+      String token, Group group, long startDeadlineNs) {
     if (!policy.hasLease()) {
       return refuseGroup(group, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
     }
@@ -150,7 +141,7 @@ final class TradingRoutes {
     authorizeAccount(grant, group.id().account());
     return groupQuota.runRequest(
         grant,
-        () -> client.trySubmitOnBehalfOf(grant.name(), group, startTimeout),
+        () -> client.trySubmitBefore(grant.name(), group, startDeadlineNs),
         detail -> refuseGroup(group, ErrorCode.RATE_LIMITED, detail));
   }
 

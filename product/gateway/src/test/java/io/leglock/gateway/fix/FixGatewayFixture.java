@@ -12,6 +12,7 @@ import io.leglock.protocol.metrics.Metrics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -20,6 +21,9 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 abstract class FixGatewayFixture {
   static final String LOGON = "35=A|34=1|98=0|108=300|141=Y|554=secret";
+  static final String TWO_ORDERS =
+      "66=a|394=3|68=2|73=2|11=a1|67=1|1=A0007|100=V00|55=S0001|54=1|38=1|40=2|44=100"
+          + "|11=a2|67=2|1=A0007|100=V01|55=S0001|54=2|38=1|40=2|44=100";
   private static final AccessPolicy POLICY =
       new AccessPolicy(
           Map.of(
@@ -31,6 +35,9 @@ abstract class FixGatewayFixture {
   private LeglockClient client;
   FixGateway gateway;
   volatile boolean hasLease = true;
+
+  /** Blocks the thread of the next lease check for this long, like a pause of the process. */
+  final AtomicLong pauseMs = new AtomicLong();
 
   @BeforeEach
   void startServers() {
@@ -49,6 +56,11 @@ abstract class FixGatewayFixture {
 
               @Override
               public boolean hasLease() {
+                try {
+                  Thread.sleep(pauseMs.getAndSet(0));
+                } catch (InterruptedException e) {
+                  throw new AssertionError(e);
+                }
                 return hasLease;
               }
             },

@@ -49,6 +49,45 @@ class HttpConnectionTest extends GatewayFixture {
     }
   }
 
+  /** Most requests wait in the two sockets' buffers, because "hold" blocks every response. */
+  @Test
+  void timeUnderBackPressureCountsTowardTheStartTimeout() throws Exception {
+    int openCount = 1_024;
+    String requests =
+        IntStream.range(0, 300)
+            .mapToObj(index -> formatPost("late-" + index, 500))
+            .collect(Collectors.joining());
+    try (Socket socket = openSocket()) {
+      socket.setSendBufferSize(4 << 20);
+      writeText(socket, formatPost("hold"));
+      for (int index = 1; index < openCount; index++) {
+        writeText(socket, formatPost("open-" + index));
+      }
+      coordinator.submissions.acquire(openCount);
+      writeText(socket, requests);
+      socket.shutdownOutput();
+      Thread.sleep(1_000);
+      coordinator.timelyIds.clear();
+      coordinator.finishHeldGroups();
+
+      assertThat(readToEnd(socket).split("HTTP/1.1 ", -1)).hasSize(1 + openCount + 300);
+      assertThat(coordinator.timelyIds).noneMatch(id -> id.startsWith("late-"));
+    }
+  }
+
+  @Test
+  void submissionDoesNotWaitForEarlierReads() throws Exception {
+    try (Socket socket = openSocket()) {
+      writeText(socket, formatPost("hold") + "GET /health HTTP/1.1\r\n\r\n".repeat(2));
+      coordinator.submissions.acquire();
+      writeText(socket, formatPost("later"));
+      while (coordinator.groups.size() < 2) {
+        Thread.sleep(10);
+      }
+      assertThat(socket.getInputStream().available()).isZero();
+    }
+  }
+
   /** The buffers of all these requests together would exceed a token's memory limit. */
   @Test
   void releasesTheMemoryQuotaOfAnsweredRequests() throws IOException {
