@@ -6,7 +6,8 @@
  * candidate or leader lose its unsynced writes. With OLD_DISK=1, node 0 restarts once with any
  * prefix of its log and without its vote. With CHANGES=1, a leader may add or remove one voter.
  * MOVE=1 needs N=4 and both of those. The voters then go from {0, 1, 2} to {0, 2, 3}, node 1 may
- * lose its disk after its removal, and node 0 may restart with the placement from before the move.
+ * lose its disk after its removal, and both may restart with the placement from before the move.
+ * With UPGRADE=1, release 0.3.0 makes the move, and node 1 keeps its placement.
  * Each MUTANT value removes one rule and must produce a violation.
  */
 #ifndef N
@@ -33,6 +34,9 @@
 #ifndef MOVE
 #define MOVE 0
 #endif
+#ifndef UPGRADE
+#define UPGRADE 0
+#endif
 #ifndef MUTANT
 #define MUTANT 0
 #endif
@@ -53,6 +57,7 @@
 #define MOVE_OWN_MEMBERSHIP 15   /* a probe ignores the membership of a more advanced reply */
 #define MOVE_COUNTS_ERASED 16    /* a probe counts a desired voter that has no record */
 #define MOVE_SKIPS_PLACEMENT 17  /* a probe with an erased voter does not ask the desired nodes */
+#define MOVE_REMOVES_EARLY 18    /* a leader removes a voter before all others have its successor */
 
 #define FOLLOWER 0
 #define CANDIDATE 1
@@ -246,6 +251,8 @@ inline toggleVoter(node) {
   d_step {
     CHANGES && node < N && node != _pid && SELF.role == LEADER && SELF.lastIndex < ENTRIES &&
     (!MOVE || ((VOTERS(_pid) ^ MOVED_VOTERS) & BIT(node) && COUNT(VOTERS(_pid) ^ BIT(node)) >= 3)) &&
+    (!MOVE || node != FORMER_VOTER || UPGRADE || MUTANT == MOVE_REMOVES_EARLY ||
+      (SELF.matchSet[SELF.lastIndex] & MOVED_VOTERS) == MOVED_VOTERS) &&
     (TERM_OF(SELF.entries[SELF.commitIndex]) == SELF.term || MUTANT == CHANGE_BEFORE_COMMIT) &&
     (VOTERS_OF(SELF.entries[SELF.commitIndex]) == VOTERS(_pid) || MUTANT == CHANGE_DURING_CHANGE) ->
     appendAsLeader(VOTERS(_pid) ^ BIT(node))
@@ -294,7 +301,8 @@ end:
       newTokenSet = newTokenSet | BIT(_pid);
       seenTerm = MAX(seenTerm, SELF.term);
       replyPositions[_pid] = POSITION(_pid);
-      hasErasedReply = hasErasedReply || !IS_ACTIVE;
+      /* With the earlier placement, an erased node replies like a voter with an empty disk. */
+      hasErasedReply = hasErasedReply || (UPGRADE && !IS_ACTIVE);
       if
       :: POSITION(_pid) > latestPosition && MUTANT != MOVE_OWN_MEMBERSHIP -> adoptLatestLog()
       :: else

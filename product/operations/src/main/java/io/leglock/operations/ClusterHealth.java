@@ -35,9 +35,18 @@ public record ClusterHealth(
     List<ShardHealth> shards = new ArrayList<>();
     for (ShardConfig shard : config.shards()) {
       int index = shards.size();
+      boolean isConfigLogMoving =
+          index == 0
+              && shard.nodes().stream()
+                  .map(reports::get)
+                  .anyMatch(report -> report != null && report.isConfigLogMoving());
       shards.add(
           ShardHealth.assessShard(
-              index, shard.nodes(), replicas.getOrDefault(index, Map.of()), isReachable));
+              index,
+              shard.nodes(),
+              replicas.getOrDefault(index, Map.of()),
+              isReachable,
+              isConfigLogMoving));
     }
     return new ClusterHealth(config, reports, shards);
   }

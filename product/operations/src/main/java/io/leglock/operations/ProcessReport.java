@@ -20,6 +20,10 @@ public record ProcessReport(@Nullable String waitReason, @Nullable NodeStatus st
     return status == null ? 0 : status.streamValues("config_revision").sum();
   }
 
+  boolean isConfigLogMoving() {
+    return status != null && status.streamValues("config_log_moving").sum() > 0;
+  }
+
   public List<ShardStatus> shards() {
     return status == null ? List.of() : status.shards();
   }

@@ -42,12 +42,18 @@ public record ShardHealth(
     HEALTHY
   }
 
-  /** {@code replicas} holds the status of each reachable replica, by node name. */
+  /**
+   * Derives the state of {@code shard}.
+   *
+   * @param replicas the status of each reachable replica, by node name
+   * @param isConfigLogMoving whether the config log, which moves with shard 0, is still moving
+   */
   static ShardHealth assessShard(
       int shard,
       List<String> desiredNodes,
       Map<String, ShardStatus> replicas,
-      Predicate<String> isReachable) {
+      Predicate<String> isReachable,
+      boolean isConfigLogMoving) {
     Optional<ShardStatus> leader =
         replicas.values().stream()
             .filter(status -> status.leaderNode() == status.node())
@@ -97,6 +103,9 @@ public record ShardHealth(
     } else if (!Set.copyOf(votingNodes).equals(Set.copyOf(desiredNodes))) {
       state = State.MOVING;
       problems.add(0, "replicas are moving from " + votingNodes + " to " + desiredNodes);
+    } else if (isConfigLogMoving) {
+      state = State.MOVING;
+      problems.add(0, "the config log is moving to " + desiredNodes);
     }
     // The shard's state stays HEALTHY, so that a dead venue blocks no operation on the nodes.
     for (int venue : leader.map(ShardStatus::unverifiedVenues).orElse(List.of())) {

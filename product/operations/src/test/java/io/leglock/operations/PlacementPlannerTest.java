@@ -82,7 +82,7 @@ class PlacementPlannerTest {
         .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
   }
 
-  private static ClusterConfig createConfig(int nodeCount, int shardCount) {
+  static ClusterConfig createConfig(int nodeCount, int shardCount) {
     List<ProcessConfig> nodes = createNodes(nodeCount, nodeCount, 1);
     ProcessConfig venue = new ProcessConfig("V00", "venue", 1, 2, 0, null, false, null, Map.of());
     return new ClusterConfig(

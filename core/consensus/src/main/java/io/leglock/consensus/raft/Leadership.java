@@ -203,7 +203,12 @@ final class Leadership {
     }
     Membership next =
         MembershipPlanner.planStep(
-            current, desiredNodes, context.getNode(), this::isReady, entries.getLastIndex() + 1);
+            current,
+            desiredNodes,
+            context.getNode(),
+            this::isReady,
+            node -> core.getMatchIndex(node) >= current.index(),
+            entries.getLastIndex() + 1);
     if (next != null) {
       context.metrics().countEvent("raft_membership_step");
       core.changeMembership(next);

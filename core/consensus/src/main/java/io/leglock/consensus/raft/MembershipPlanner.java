@@ -12,16 +12,19 @@ final class MembershipPlanner {
 
   /**
    * Returns the membership to log at {@code index}, or null if no step is possible now. One learner
-   * at a time is added and then promoted. An undesired voter is removed once it has a replacement.
-   * The leader never removes itself.
+   * at a time is added and then promoted. An undesired voter is removed once it has a replacement
+   * that every desired voter knows of. Otherwise a voter that missed the move, an old disk and the
+   * erased former voter could restart the earlier membership. The leader never removes itself.
    *
    * @param isReady tests whether a member is responsive and caught up
+   * @param storesCurrent tests whether a member has synced the entry of {@code current}
    */
   static @Nullable Membership planStep(
       Membership current,
       List<Integer> desiredNodes,
       int leaderNode,
       IntPredicate isReady,
+      IntPredicate storesCurrent,
       long index) {
     List<Integer> voters = current.voters();
     List<Integer> learners = current.learners();
@@ -31,13 +34,17 @@ final class MembershipPlanner {
     Integer undesired =
         voters.stream()
             .filter(voter -> voter != leaderNode && !desiredNodes.contains(voter))
-            .min(Comparator.comparing(isReady::test))
+            .min(
+                Comparator.<Integer, Boolean>comparing(storesCurrent::test)
+                    .thenComparing(isReady::test))
             .orElse(null);
     if (undesired != null && voters.size() > desiredNodes.size()) {
       Membership smaller =
           new Membership(
               index, voters.stream().filter(voter -> !voter.equals(undesired)).toList(), learners);
-      return smaller.hasMajority(isReady) ? smaller : null;
+      boolean isReplacementKnown =
+          voters.stream().filter(desiredNodes::contains).allMatch(storesCurrent::test);
+      return isReplacementKnown && smaller.hasMajority(isReady) ? smaller : null;
     }
     if (!learners.isEmpty()) {
       return isReady.test(learners.get(0))

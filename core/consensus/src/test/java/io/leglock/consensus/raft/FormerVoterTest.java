@@ -48,9 +48,7 @@ class FormerVoterTest {
   @ValueSource(booleans = {false, true})
   void emptyVoterDoesNotTakeALaggingAndAnErasedVoterForAMajority(boolean isPlacementStale) {
     moveShard(List.of(3, 4, 5));
-    cluster.isolateNodes(List.of(4));
-    cluster.setDesiredNodes(0, List.of(3, 4, 0));
-    cluster.runUntil("the removal of node 5", () -> cluster.getNode(5).getMember(0) == null);
+    cluster.moveShardWithoutVoter(List.of(3, 4, 0), 4);
     restartWithEmptyDisk(5);
     cluster.getNode(0).kill();
     if (isPlacementStale) {
@@ -86,9 +84,7 @@ class FormerVoterTest {
   @Test
   void erasedInitialNodeDoesNotVoteInItsFormerMembership() {
     SimulatedNode.Disk backup = cluster.getNode(1).getDisk().copy();
-    cluster.isolateNodes(List.of(2));
-    cluster.setDesiredNodes(0, List.of(1, 2, 3));
-    cluster.runUntil("the removal of node 0", () -> cluster.getNode(0).getMember(0) == null);
+    cluster.moveShardWithoutVoter(List.of(1, 2, 3), 2);
     cluster.getNode(3).kill();
     cluster.getNode(1).kill();
     cluster.getNode(1).replaceDisk(backup);
@@ -99,6 +95,42 @@ class FormerVoterTest {
     cluster.assertNoProgress();
     cluster.getNode(3).start();
     cluster.awaitConvergence();
+  }
+
+  /** Nodes 0 and 2 have the initial placement, so only node 1 can know of node 3. */
+  @Test
+  void nodeThatIsErasedAsSoonAsItIsRemovedCausesNoLoss() {
+    SimulatedNode.Disk backup = cluster.getNode(0).getDisk().copy();
+    cluster.getNode(1).kill();
+    cluster.setDesiredNodes(0, List.of(0, 1, 3));
+    cluster.runFor(3000);
+    if (cluster.getNode(2).getMember(0) != null) {
+      cluster.getNode(1).start();
+      cluster.runUntil("the removal of node 2", () -> cluster.getNode(2).getMember(0) == null);
+      cluster.getNode(1).kill();
+      cluster.runFor(1000);
+    }
+    cluster.getNode(3).kill();
+    cluster.getNode(0).kill();
+    cluster.getNode(0).replaceDisk(backup);
+    INITIAL_NODES.forEach(node -> useStalePlacement(node, INITIAL_NODES));
+    restartWithEmptyDisk(2);
+    cluster.getNode(0).start();
+    cluster.getNode(1).start();
+
+    cluster.assertNoProgress();
+    cluster.getNode(3).start();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void moveThatWaitsForADeadVoterFinishesOnceThatIsReplacedToo() {
+    cluster.getNode(1).kill();
+    cluster.setDesiredNodes(0, List.of(0, 1, 3));
+    cluster.runFor(3000);
+    assertThat(cluster.getStatus(0).votingNodes()).containsExactlyInAnyOrder(0, 1, 2, 3);
+
+    moveShard(List.of(0, 4, 3));
   }
 
   @Test

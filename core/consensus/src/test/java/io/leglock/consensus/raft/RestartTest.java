@@ -258,9 +258,7 @@ class RestartTest {
   void replicaThatIsAddedBackDoesNotVoteForALogBelowItsTombstone() {
     SimulatedCluster cluster = SimulatedCluster.startShard(4, 3);
     List<Integer> nodes = cluster.listNodesLeaderFirst();
-    cluster.isolateNodes(List.of(nodes.get(2)));
-    cluster.setDesiredNodes(0, List.of(nodes.get(0), nodes.get(2), 3));
-    cluster.runUntil("the removal", () -> cluster.getNode(nodes.get(1)).getMember(0) == null);
+    cluster.moveShardWithoutVoter(List.of(nodes.get(0), nodes.get(2), 3), nodes.get(2));
     cluster.getNode(3).kill();
     restartWithEmptyDisk(cluster.getNode(nodes.get(0)));
     cluster.healPartition();

@@ -183,6 +183,17 @@ public final class SimulatedCluster {
     }
   }
 
+  /** Leaves {@code voter} isolated and with no entry of the move, as release 0.3.0 could. */
+  void moveShardWithoutVoter(List<Integer> desiredNodes, int voter) {
+    SimulatedNode.Disk disk = getNode(voter).getDisk().copy();
+    setDesiredNodes(0, desiredNodes);
+    awaitConvergence();
+    isolateNodes(List.of(voter));
+    getNode(voter).kill();
+    getNode(voter).replaceDisk(disk);
+    getNode(voter).start();
+  }
+
   void startAll() {
     nodes.forEach(SimulatedNode::start);
   }

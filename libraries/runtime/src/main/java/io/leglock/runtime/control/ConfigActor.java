@@ -87,6 +87,7 @@ final class ConfigActor implements Actor {
     long deadlineNs = follower.poll(nowNs);
     if (log != null) {
       deadlineNs = Math.min(deadlineNs, log.poll(nowNs));
+      metrics.getGauge("config_log_moving").set(log.isMoving() ? 1 : 0);
     }
     ConfigVersion version = store.getVersion();
     metrics.getGauge("config_revision").set(version.isCommitted() ? version.revision() : 0);

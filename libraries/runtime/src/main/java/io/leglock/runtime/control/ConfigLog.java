@@ -83,6 +83,14 @@ final class ConfigLog {
     return host.poll(nowNs);
   }
 
+  /** Returns whether this node's replica has other committed voters than the placement. */
+  boolean isMoving() {
+    return machine != null
+        && !machine.replica.isRemoved()
+        && !Set.copyOf(machine.replica.getStatus().votingNodes())
+            .equals(Set.copyOf(store.getTopology().shards().get(HOST_SHARD).nodes()));
+  }
+
   /** Refills a log that is behind the store, and drops the placements that know of their move. */
   private void updateLog(ConfigStateMachine leader) {
     ConfigRecord logged = leader.findLastRecord();

@@ -1,0 +1,43 @@
+package io.leglock.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.monitor.NodeStatus;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ClusterHealthTest {
+  private final ClusterConfig config = PlacementPlannerTest.createConfig(3, 1);
+
+  @Test
+  void moveLastsUntilTheConfigLogHasMovedToo() {
+    assertThat(findMoveProblem(1)).startsWith("shard 0: the config log is moving");
+    assertThat(findMoveProblem(0)).isNull();
+  }
+
+  private String findMoveProblem(long configLogMovingValue) {
+    Map<String, ProcessReport> reports =
+        Map.of(
+            "C0",
+            createReport(0, 0),
+            "C1",
+            createReport(1, configLogMovingValue),
+            "C2",
+            createReport(2, 0));
+    return ClusterHealth.assessReports(config, reports).findShardBelow(ShardHealth.State.DEGRADED);
+  }
+
+  private static ProcessReport createReport(int node, long configLogMovingValue) {
+    ShardStatus replica =
+        new ShardStatus(0, node, 0, 1, 9, List.of(0, 1, 2), null, List.of(), null, List.of());
+    NodeStatus.Sample sample =
+        new NodeStatus.Sample("config_log_moving", Map.of(), configLogMovingValue);
+    return new ProcessReport(
+        null,
+        new NodeStatus(
+            "C" + node, true, null, 0, List.of(replica), List.of(sample), List.of(), List.of()));
+  }
+}
