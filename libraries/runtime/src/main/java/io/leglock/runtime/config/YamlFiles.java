@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -19,6 +20,7 @@ import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
@@ -33,6 +35,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -54,6 +57,7 @@ public final class YamlFiles {
           .withCoercionConfig(LogicalType.Boolean, rejectShape(CoercionInputShape.Integer))
           .withCoercionConfig(LogicalType.Integer, rejectShape(CoercionInputShape.EmptyString))
           .withCoercionConfig(LogicalType.Float, rejectShape(CoercionInputShape.EmptyString))
+          .withConfigOverride(ArrayNode.class, override -> override.setMergeable(false))
           .enable(YAMLGenerator.Feature.MINIMIZE_QUOTES)
           .enable(YAMLGenerator.Feature.ALWAYS_QUOTE_NUMBERS_AS_STRINGS)
           .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
@@ -77,12 +81,23 @@ public final class YamlFiles {
 
   /** Parses YAML or JSON. {@code source} names the input in errors. */
   public static <T> T parseBytes(String source, byte[] content, Class<T> type) {
-    try (JsonParser parser = createValidatingParser(source, content)) {
+    Map<JsonPointer, String> errorsIfString = new LinkedHashMap<>();
+    try (JsonParser parser = createValidatingParser(source, content, errorsIfString)) {
       JsonNode tree = MAPPER.readTree(parser);
       if (tree == null || tree.isNull()) {
         throw new IllegalArgumentException(source + " is empty");
       }
-      return convertTree(tree, type);
+      T value = convertTree(tree, type);
+      if (!errorsIfString.isEmpty()) {
+        JsonNode typedTree = MAPPER.valueToTree(value);
+        errorsIfString.forEach(
+            (pointer, error) -> {
+              if (typedTree.at(pointer).isTextual()) {
+                throw new IllegalArgumentException(error);
+              }
+            });
+      }
+      return value;
     } catch (JsonProcessingException e) {
       throw createError(source, e);
     } catch (IOException e) {
@@ -156,9 +171,11 @@ public final class YamlFiles {
   /**
    * Jackson would read {@code 050} as octal 40, the alias {@code *a} as the string "a", and a field
    * with no value as an absent one, which for a limit means unlimited.
+   *
+   * @param errorsIfString gets each integer, such as {@code 0x10}, whose text a string would lose
    */
-  private static JsonParser createValidatingParser(String source, byte[] content)
-      throws IOException {
+  private static JsonParser createValidatingParser(
+      String source, byte[] content, Map<JsonPointer, String> errorsIfString) throws IOException {
     YAMLParser parser = MAPPER.getFactory().createParser(content);
     return new JsonParserDelegate(parser) {
       @Override
@@ -173,15 +190,26 @@ public final class YamlFiles {
         } else if (parser.hasToken(JsonToken.VALUE_NULL) && !parser.getParsingContext().inRoot()) {
           problem = "the value is missing";
         } else {
+          if (parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+              && !parser.getText().equals(parser.getNumberValue().toString())) {
+            errorsIfString.put(
+                parser.getParsingContext().pathAsPointer(),
+                formatError(
+                    "%s is the integer %s: quote a string"
+                        .formatted(parser.getText(), parser.getNumberValue())));
+          }
           return token;
         }
-        throw new IllegalArgumentException(
-            "%s: line %d: %s: %s"
-                .formatted(
-                    source,
-                    parser.currentTokenLocation().getLineNr(),
-                    parser.getParsingContext().pathAsPointer(),
-                    problem));
+        throw new IllegalArgumentException(formatError(problem));
+      }
+
+      private String formatError(String problem) {
+        return "%s: line %d: %s: %s"
+            .formatted(
+                source,
+                parser.currentTokenLocation().getLineNr(),
+                parser.getParsingContext().pathAsPointer(),
+                problem);
       }
     };
   }
