@@ -72,7 +72,7 @@ public record MarketsFile(@Nullable List<NamedAccount> accounts, @Nullable List<
     return current.withTables(mergeEntries(current.getAccounts(), accounts), listings);
   }
 
-  /** The numbered market needs no entry in the file. */
+  /** A venue of the numbered market needs no entry in the file, and keeps its status. */
   private Venue getUnlistedVenue(int index, Markets current) {
     String name = current.formatVenue(index);
     if (venues == null) {
@@ -81,7 +81,8 @@ public record MarketsFile(@Nullable List<NamedAccount> accounts, @Nullable List<
     boolean isNumbered =
         current.getCatalog().symbolCount() > 0
             && index < current.getCatalog().manifest().initialVenueCount();
-    return new Venue(name, isNumbered ? TradingStatus.ACTIVE : TradingStatus.RETIRED, List.of());
+    return new Venue(
+        name, isNumbered ? current.getVenueStatus(index) : TradingStatus.RETIRED, List.of());
   }
 
   private static Markets.Listing createListing(int index, Venue venue, Markets current) {

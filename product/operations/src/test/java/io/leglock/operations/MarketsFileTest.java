@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +134,22 @@ class MarketsFileTest {
     new MarketChange(staged, next).requireStableIntegers();
     assertThatThrownBy(new MarketChange(next, markets)::requireStableIntegers)
         .hasMessageContaining("would lose \"ESH7\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"retired, RETIRED", "suspended, SUSPENDED"})
+  void unlistedNumberedVenueKeepsItsStatus(String text, TradingStatus expectedStatus) {
+    Catalog numbered = new Catalog(2, 10, 10);
+    Markets changed =
+        MarketsFileReader.readText(
+                "markets.yaml", "venues: [{name: V01, status: %s}]".formatted(text), numbered)
+            .applyTo(Markets.of(numbered, Map.of()));
+
+    Markets next =
+        MarketsFileReader.readText("markets.yaml", "venues: [{name: V00}]", numbered)
+            .applyTo(changed);
+
+    assertThat(next.getVenueStatus(1)).isEqualTo(expectedStatus);
   }
 
   @Test
