@@ -7,6 +7,7 @@ import io.leglock.runtime.monitor.ProcessHttpClient;
 import io.leglock.transport.TlsErrors;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -18,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterHttpClient {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
   private final ProcessHttpClient client;
   private final ClusterDirectory directory;
@@ -50,6 +54,23 @@ public final class ClusterHttpClient {
 
   public byte[] sendCommand(ProcessConfig process, String path, String body) throws IOException {
     return sendRequest(process, path, body, COMMAND_TIMEOUT);
+  }
+
+  /** Repeats a command that gets status 503, as it does until a started node reaches a quorum. */
+  public byte[] sendCommandWithRetry(ProcessConfig process, String path, String body)
+      throws IOException {
+    long startNs = System.nanoTime();
+    while (true) {
+      try {
+        return sendCommand(process, path, body);
+      } catch (HttpStatusException e) {
+        if (e.getStatusCode() != HttpURLConnection.HTTP_UNAVAILABLE
+            || System.nanoTime() - startNs > RETRY_TIMEOUT.toNanos()) {
+          throw e;
+        }
+        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      }
+    }
   }
 
   public Map<String, Double> fetchMetrics(ProcessConfig process) throws IOException {

@@ -206,15 +206,22 @@ public final class ServerContext implements AutoCloseable {
   public NodeInfo registerServer(Server server, Map<String, NodeInfo.AdminHandler> configRoutes) {
     configStore.setListener(server);
     Map<String, NodeInfo.AdminHandler> commands = new HashMap<>(configRoutes);
-    if (linkFaults != null) {
-      commands.put(FaultRequest.PATH, createRoute(body -> injectFault(server, linkFaults, body)));
-    }
     if (recoveryMarkers != null) {
       RecoveryMarkers markers = recoveryMarkers;
       commands.put(
           RecoveryMarkers.JOIN_PATH,
           createTimeRoute(timeMs -> markers.joinRecovery(timeMs, System.currentTimeMillis())));
       commands.put(RecoveryMarkers.COMPLETE_PATH, createTimeRoute(markers::recordRecovery));
+    }
+    commands.replaceAll(
+        (path, handler) ->
+            (token, body) -> {
+              configStore.requireCurrentAdmin(token, ActorHost.getNowNs());
+              return handler.handleRequest(token, body);
+            });
+    // Only this route works without a quorum, since it ends an injected partition.
+    if (linkFaults != null) {
+      commands.put(FaultRequest.PATH, createRoute(body -> injectFault(server, linkFaults, body)));
     }
     return createNodeInfo(server::findWaitReason, commands);
   }

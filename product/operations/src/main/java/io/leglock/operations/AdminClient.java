@@ -99,7 +99,7 @@ public final class AdminClient {
     for (String path : List.of(RecoveryMarkers.JOIN_PATH, RecoveryMarkers.COMPLETE_PATH)) {
       for (ProcessConfig node : config.coordinators()) {
         if (!node.drained()) {
-          sendCommand(node.name(), path, Long.toString(timeMs));
+          http.sendCommandWithRetry(node, path, Long.toString(timeMs));
         }
       }
     }
@@ -178,6 +178,11 @@ public final class AdminClient {
     } catch (IOException e) {
       return false;
     }
+  }
+
+  /** Returns false on a host that has only venues. */
+  boolean hasToken() {
+    return directory.callerToken() != null || directory.hasAdminCredentials(config);
   }
 
   /** A coordinator's host has no admin token, but its service token grants the same. */

@@ -64,16 +64,28 @@ public final class ClusterOperator {
         });
   }
 
-  /** Restarts local processes one at a time, each only while every shard has all its replicas. */
+  /**
+   * Restarts local processes one at a time, each only while every shard has all its replicas. A
+   * venue's host has no token with which to read the shards, and waits only for its venues.
+   */
   public void restartProcesses(LocalCluster cluster, List<String> names) {
+    boolean awaitsShards =
+        cluster.getAdminClient().hasToken()
+            || names.stream()
+                .map(cluster.getConfig()::getProcess)
+                .anyMatch(ProcessConfig::isCoordinator);
     for (String name : names) {
-      awaitShards(ShardHealth.State.HEALTHY);
+      if (awaitsShards) {
+        awaitShards(ShardHealth.State.HEALTHY);
+      }
       progress.accept("Restarting " + name + ".");
       cluster.stop(name);
       cluster.start(name);
       cluster.awaitReady(List.of(name));
     }
-    awaitShards(ShardHealth.State.HEALTHY);
+    if (awaitsShards) {
+      awaitShards(ShardHealth.State.HEALTHY);
+    }
   }
 
   private void movePlacement(Function<ClusterConfig, List<ProcessConfig>> listNodes) {

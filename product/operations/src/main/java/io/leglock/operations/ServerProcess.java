@@ -62,6 +62,8 @@ public final class ServerProcess {
             .directory(directory.root().toFile())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    // A venue is another party, and a node has its own token.
+    builder.environment().remove("LEGLOCK_TOKEN");
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
     try {

@@ -1,5 +1,6 @@
 package io.leglock.operations;
 
+import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
@@ -9,14 +10,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Replaces the admin and service tokens in two steps, so that the cluster keeps serving. */
 public final class TokenRotation {
   private static final String RETIRED_SUFFIX = "-retired-";
+
+  /** Marks a token that was in a replaced file, but had another name than that file's token. */
+  private static final String FILE_SUFFIX = "-file";
+
   private static final Pattern RETIRED_NAME =
-      Pattern.compile("(admin|service-C\\d+)" + RETIRED_SUFFIX + "\\d+");
+      Pattern.compile("(admin|service-C\\d+)(" + FILE_SUFFIX + ")?" + RETIRED_SUFFIX + "\\d+");
 
   private final ClusterDirectory directory;
   private final ConfigClient client;
@@ -43,13 +51,17 @@ public final class TokenRotation {
                 Tokens.generateToken()));
       }
     }
+    Map<String, String> namesByReplacedHash = new HashMap<>();
     for (NewToken token : tokens) {
       if (!Files.exists(token.file())) {
         throw new ClusterException(
             token.file() + " is missing: use the directory in which the cluster was created");
       }
+      namesByReplacedHash.put(
+          AccessPolicy.hashToken(Files.readString(token.file()).strip()), token.name());
     }
-    ClusterConfig config = client.changeConfig(current -> addTokens(current, tokens));
+    ClusterConfig config =
+        client.changeConfig(current -> addTokens(current, tokens, namesByReplacedHash));
     tokens.forEach(token -> AtomicFiles.writeSecret(token.file(), token.secret() + "\n"));
     if (Files.exists(HostBundles.getBundlePath(directory, ""))) {
       HostBundles.rewriteBundles(directory, config);
@@ -65,11 +77,24 @@ public final class TokenRotation {
                     .toList()));
   }
 
-  private static ClusterConfig addTokens(ClusterConfig config, List<NewToken> newTokens) {
+  /** Returns {@code name} without the suffix of a retired token. */
+  static String getOriginalName(String name) {
+    Matcher matcher = RETIRED_NAME.matcher(name);
+    return matcher.matches() ? matcher.group(1) : name;
+  }
+
+  private static ClusterConfig addTokens(
+      ClusterConfig config, List<NewToken> newTokens, Map<String, String> namesByReplacedHash) {
+    String suffix = RETIRED_SUFFIX + config.revision();
     List<TokenConfig> entries = new ArrayList<>();
     for (TokenConfig entry : config.tokens()) {
-      boolean isReplaced = newTokens.stream().anyMatch(token -> token.name().equals(entry.name()));
-      String name = isReplaced ? entry.name() + RETIRED_SUFFIX + config.revision() : entry.name();
+      String name = entry.name();
+      if (newTokens.stream().map(NewToken::name).anyMatch(name::equals)) {
+        name += suffix;
+      } else if (namesByReplacedHash.containsKey(entry.sha256())
+          && !RETIRED_NAME.matcher(name).matches()) {
+        name = namesByReplacedHash.get(entry.sha256()) + FILE_SUFFIX + suffix;
+      }
       entries.add(new TokenConfig(name, entry.sha256(), entry.accounts(), entry.admin()));
     }
     newTokens.forEach(token -> entries.add(Tokens.createAdminEntry(token.name(), token.secret())));

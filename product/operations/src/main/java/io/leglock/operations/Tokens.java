@@ -52,7 +52,7 @@ public final class Tokens {
         getServiceTokenName(node), directory.getServiceTokenFile(node.name()), createToken);
   }
 
-  /** Returns {@code config} without the service tokens of its drained nodes. */
+  /** Returns {@code config} without the current and retired service tokens of its drained nodes. */
   static ClusterConfig revokeDrainedTokens(ClusterConfig config) {
     Set<String> names =
         config.coordinators().stream()
@@ -60,7 +60,9 @@ public final class Tokens {
             .map(Tokens::getServiceTokenName)
             .collect(Collectors.toSet());
     return config.withTokens(
-        config.tokens().stream().filter(token -> !names.contains(token.name())).toList());
+        config.tokens().stream()
+            .filter(token -> !names.contains(TokenRotation.getOriginalName(token.name())))
+            .toList());
   }
 
   public static String getServiceTokenName(ProcessConfig node) {

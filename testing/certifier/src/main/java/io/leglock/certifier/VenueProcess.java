@@ -32,6 +32,7 @@ final class VenueProcess implements AutoCloseable {
         new ProcessBuilder(arguments)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    builder.environment().remove("LEGLOCK_TOKEN");
     dataDirectory = directory.getDataDirectory(directory.readConfig().getProcess(NAME));
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }

@@ -189,6 +189,13 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
     return readToken(getServiceTokenFile(name));
   }
 
+  /** Returns whether this is the directory of an operator or of a coordinator node. */
+  public boolean hasAdminCredentials(ClusterConfig config) {
+    return Files.exists(getAdminTokenFile())
+        || config.coordinators().stream()
+            .anyMatch(node -> Files.exists(getServiceTokenFile(node.name())));
+  }
+
   public Path getCaFile() {
     return root.resolve("ca.pem");
   }

@@ -6,7 +6,6 @@ import io.leglock.runtime.config.FixedSettings;
 import io.leglock.runtime.config.MarketDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -106,7 +105,7 @@ final class ConfigFiles {
       stamp.writeIfNewer(committed.withoutPolicy());
     }
     // A venue's config has no tokens, so it must not replace the file of a node or an operator.
-    if (self.isCoordinator() || !hasAdminCredentials(committed.config())) {
+    if (self.isCoordinator() || !directory.hasAdminCredentials(committed.config())) {
       try {
         directory.writeConfigIfNewer(committed.config());
         if (self.isCoordinator()) {
@@ -138,11 +137,5 @@ final class ConfigFiles {
         directory.configFile(),
         problem);
     return stored;
-  }
-
-  private boolean hasAdminCredentials(ClusterConfig config) {
-    return Files.exists(directory.getAdminTokenFile())
-        || config.coordinators().stream()
-            .anyMatch(node -> Files.exists(directory.getServiceTokenFile(node.name())));
   }
 }

@@ -42,6 +42,13 @@ final class ConfigFollower {
   private final Random random;
   private final long nonce;
   private final ConfigLease lease = new ConfigLease();
+
+  /** Also counts the replies with a diverged version. It permits only the admin routes. */
+  private final ConfigLease contactLease = new ConfigLease();
+
+  /** The fetched versions that are neither an ancestor nor a successor of this process's. */
+  private final Map<Integer, ConfigVersion> divergedVersionsByNode = new HashMap<>();
+
   private final VenueReports venueReports;
   private final Map<Integer, ConfigVersion> versionsByNode = new HashMap<>();
 
@@ -201,6 +208,8 @@ final class ConfigFollower {
       if (permitsRenewal(reply)) {
         recordReply(node, reply.sentNs(), reply.isCaughtUp());
       }
+    } else if (divergedVersionsByNode.containsValue(reply.version())) {
+      recordContact(node, reply.sentNs(), reply.isCaughtUp());
     } else if (nowNs >= nextFetchNs) {
       nextFetchNs = nowNs + FETCH_TIMEOUT_NS;
       sendPoll(Address.ofCoordinator(node, 0), true, nowNs);
@@ -300,6 +309,7 @@ final class ConfigFollower {
     if (self.role() == Address.Role.VENUE) {
       lease.renewForVenue(polledNs);
     } else {
+      recordContact(node, polledNs, isNodeCaughtUp);
       lease.recordReply(node, polledNs, isNodeCaughtUp);
       listShardsOf(node).forEach(lease::renewFromShard);
     }
@@ -307,6 +317,12 @@ final class ConfigFollower {
     if (!isAwaitingVenues) {
       store.extendLease(lease.getExpiryNs());
     }
+  }
+
+  private void recordContact(int node, long polledNs, boolean isNodeCaughtUp) {
+    contactLease.recordReply(node, polledNs, isNodeCaughtUp);
+    listShardsOf(node).forEach(contactLease::renewFromShard);
+    store.setContactExpiry(contactLease.getExpiryNs());
   }
 
   /** Returns the node list of each shard that {@code node} hosts. */
@@ -324,11 +340,14 @@ final class ConfigFollower {
     List<String> actual = FixedSettings.formatImmutableSettings(store.getConfig());
     if (!actual.equals(expected)) {
       LOG.error("this process has the settings {}, but C{} has {}", actual, node, expected);
-    } else if (!isNode() || self.index() < received.config().coordinators().size()) {
-      // A new node waits for a revision that lists it.
-      if (store.adoptIfNewer(received)) {
-        nextFetchNs = 0;
-      }
+      return;
+    }
+    // A new node waits for a revision that lists it.
+    boolean isListed = !isNode() || self.index() < received.config().coordinators().size();
+    if (!isListed || !received.isDescendantOf(store.getRecord())) {
+      divergedVersionsByNode.put(node, received.toVersion());
+    } else if (store.adoptIfNewer(received)) {
+      nextFetchNs = 0;
     }
   }
 }

@@ -40,10 +40,10 @@ public final class ConfigRoutes {
   /** Returns the former placements that can grant a lease. Only the log's leader answers. */
   public static final String FORMER_PLACEMENTS_PATH = "/v1/config/former-placements";
 
-  /** Returns the node's {@link ConfigReport}. It needs no lease. */
+  /** Returns the node's {@link ConfigReport}. It needs only a quorum. */
   public static final String REPORT_PATH = "/v1/config/report";
 
-  /** Adopts the {@link ConfigRecord} in the body, or returns false. It needs no lease. */
+  /** Adopts the {@link ConfigRecord} in the body, or returns false. It needs only a quorum. */
   public static final String REINSTATE_PATH = "/v1/config/reinstate";
 
   private static final long COMMIT_TIMEOUT_SECONDS = 10;
@@ -85,7 +85,6 @@ public final class ConfigRoutes {
   }
 
   private byte[] storeMarketTable(byte[] body) {
-    requireNoLostQuorum();
     try {
       MarketTable table = MarketTable.decodeBytes(Base64.getDecoder().decode(body));
       store.getMarketStore().addTable(table);
@@ -96,18 +95,15 @@ public final class ConfigRoutes {
   }
 
   private byte[] pullMarketTable(String hash) {
-    requireNoLostQuorum();
     MarketTable table = store.getMarketStore().findStoredTable(hash);
     return encodeJson(table == null ? "" : Base64.getEncoder().encodeToString(table.getBytes()));
   }
 
   private byte[] reportConfig() {
-    requireNoLostQuorum();
     return encodeJson(store.createReport());
   }
 
   private byte[] reinstateConfig(byte[] body) {
-    requireNoLostQuorum();
     ConfigRecord next =
         ConfigRecord.parseText("the body", new String(body, StandardCharsets.UTF_8));
     FixedSettings.validateImmutableSettings(store.getConfig(), next.config());
@@ -117,13 +113,6 @@ public final class ConfigRoutes {
           return CompletableFuture.completedFuture(
               store.getRecord().containsVersion(next.toVersion()));
         });
-  }
-
-  /** A recovery must work without a lease, but not with a token that a cut-off node still has. */
-  private void requireNoLostQuorum() {
-    if (store.hasLostQuorum() && store.findMissingEvidence().isEmpty()) {
-      throw new RequestFailedException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
-    }
   }
 
   private byte[] pullConfig() {

@@ -1,10 +1,12 @@
 package io.leglock.runtime.control;
 
+import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.market.MarketTable;
+import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.transport.ActorHost;
@@ -45,6 +47,7 @@ public final class ConfigStore implements PolicySource {
   private volatile Topology topology;
   private volatile long leaseExpiryNs;
   private volatile long quorumExpiryNs;
+  private volatile long contactExpiryNs;
   private Listener listener = config -> {};
 
   ConfigStore(ConfigRecord initial, Consumer<ConfigRecord> recordWriter, MarketStore marketStore) {
@@ -219,9 +222,23 @@ public final class ConfigStore implements PolicySource {
     return leaseExpiryNs < quorumExpiryNs;
   }
 
-  /** Returns whether the process has had a quorum, and may have missed a revocation since. */
-  boolean hasLostQuorum() {
-    return quorumExpiryNs != 0 && ActorHost.getNowNs() >= quorumExpiryNs;
+  /** Like {@link #setQuorumExpiry}, but nodes with a diverged history count toward the quorum. */
+  void setContactExpiry(long expiryNs) {
+    contactExpiryNs = expiryNs;
+  }
+
+  /**
+   * Throws unless {@code token} is an admin token, and a quorum has recently reported no successor
+   * of this config. A recovery needs this check, because a rollback withholds the lease.
+   */
+  public void requireCurrentAdmin(String token, long nowNs) {
+    if (nowNs >= contactExpiryNs) {
+      throw new RequestFailedException(
+          ErrorCode.NO_QUORUM, findWaitReason().orElse(NO_LEASE_REASON));
+    }
+    if (!policy.isAdmin(token)) {
+      throw new RequestFailedException(ErrorCode.FORBIDDEN, "the token is not an admin token");
+    }
   }
 
   MarketStore getMarketStore() {

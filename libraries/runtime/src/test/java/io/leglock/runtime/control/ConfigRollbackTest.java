@@ -3,6 +3,8 @@ package io.leglock.runtime.control;
 import static io.leglock.runtime.control.SimulatedConfigCluster.ADMIN_TOKEN;
 import static io.leglock.runtime.control.SimulatedConfigCluster.SEED_CONFIG;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.market.Manifest;
@@ -81,6 +83,37 @@ class ConfigRollbackTest {
       assertThat(cluster.venue.hasLease()).isFalse();
     }
     assertStopped("V00 has revision 6");
+  }
+
+  @Test
+  void cutOffNodeRefusesAdminRequestsAlthoughItKnowsOfANewerRevision() {
+    cluster.sides[4] = 1;
+    cluster.commitChange(this::incrementRevision);
+    cluster.startNode(4, cluster.nodes[4].copyDisk());
+    cluster.advanceTime(3_000);
+
+    assertThat(cluster.nodes[4].store.findRollbackReason()).isPresent();
+    assertThatThrownBy(() -> cluster.nodes[4].store.requireCurrentAdmin(ADMIN_TOKEN, cluster.nowNs))
+        .isInstanceOf(RequestFailedException.class);
+  }
+
+  @Test
+  void nodesWithDivergedHistoriesAcceptAdminRequests() {
+    cluster.commitChange(config -> addAccount(config, "zoe"));
+    Disk divergedDisk = cluster.nodes[2].copyDisk();
+    cluster.isVenueReachable = false;
+    cluster.startNodes(oldDisks);
+    cluster.advanceTime(4_000);
+    cluster.commitChange(this::incrementRevision);
+    cluster.startNodes(cluster.copyDisks());
+    cluster.startNode(2, divergedDisk);
+    cluster.advanceTime(5_000);
+
+    for (Node node : cluster.nodes) {
+      assertThat(node.hasLease()).isFalse();
+      assertThatCode(() -> node.store.requireCurrentAdmin(ADMIN_TOKEN, cluster.nowNs))
+          .doesNotThrowAnyException();
+    }
   }
 
   @Test

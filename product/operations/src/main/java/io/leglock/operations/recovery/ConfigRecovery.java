@@ -167,7 +167,7 @@ public final class ConfigRecovery {
       for (MarketTable table : merge.getMarkets().getTablesByHash().values()) {
         String body = Base64.getEncoder().encodeToString(table.getBytes());
         for (ProcessConfig node : nodes) {
-          http.sendCommand(node, ConfigRoutes.MARKET_TABLE_PATH, body);
+          http.sendCommandWithRetry(node, ConfigRoutes.MARKET_TABLE_PATH, body);
         }
         directory.getMarketDirectory().writeTable(table);
       }
@@ -191,7 +191,8 @@ public final class ConfigRecovery {
         () -> {
           for (ProcessConfig node : nodes) {
             try {
-              String text = callNode(node, ConfigRoutes.PULL_PATH, "", String.class);
+              String text =
+                  JSON.readValue(http.sendCommand(node, ConfigRoutes.PULL_PATH, ""), String.class);
               if (!ConfigRecord.parseText(node.name(), text)
                   .containsVersion(expected.toVersion())) {
                 return node.name() + " lacks " + expected.toVersion().formatText();
@@ -304,7 +305,7 @@ public final class ConfigRecovery {
             });
     if (!errors.isEmpty()) {
       throw new ClusterException(
-          "cannot read the config of %s. If a node has older tokens than admin.token, copy config.committed to its host and restart it"
+          "cannot read the config of %s. Start every node. If one has older tokens than admin.token, or waits for a replaced node, copy config.committed to its host and restart it"
               .formatted(errors));
     }
     if (reports.isEmpty()) {
@@ -332,6 +333,6 @@ public final class ConfigRecovery {
 
   private <T> T callNode(ProcessConfig node, String path, String body, Class<T> type)
       throws IOException {
-    return JSON.readValue(http.sendCommand(node, path, body), type);
+    return JSON.readValue(http.sendCommandWithRetry(node, path, body), type);
   }
 }
