@@ -5,7 +5,6 @@ import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
-import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.Welcome;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -39,10 +38,7 @@ class ClusterRequest extends Request {
 
   static ClusterRequest forTradeDates(
       int shard, @Nullable TradeDateChange change, long resultDeadlineNs) {
-    return new ClusterRequest(
-        shard,
-        (attemptId, link) -> new TradeDateRequest(attemptId, shard, change),
-        resultDeadlineNs);
+    return new TradeDateCall(shard, change, resultDeadlineNs);
   }
 
   @Override

@@ -118,6 +118,10 @@ final class Dispatcher {
       onRejection(links.getLink(sender), request, rejection, nowNs);
     } else if (reply instanceof LeaderTiming timing && request instanceof SubmitRequest submit) {
       clientStage.recordDuration(submit.getAgeNs(nowNs) - timing.durationNs());
+    } else if (request.tryConsumeInterimReply(reply)) {
+      if (request.recordAnswer(reply.requestId(), /* startedNothing= */ true)) {
+        sendRequest(request, nowNs);
+      }
     } else {
       removeRequest(request);
       request.reportReply(reply, nowNs);

@@ -81,6 +81,11 @@ abstract class Request {
     return false;
   }
 
+  /** Returns whether {@code reply} is no result, but prepares the next attempt. */
+  boolean tryConsumeInterimReply(ClientReply reply) {
+    return false;
+  }
+
   /** Returns when a request that has started nothing stops waiting for a leader. */
   long getStartDeadlineNs() {
     return resultDeadlineNs;

@@ -158,7 +158,7 @@ final class ClientConnections {
         && (dates.change() == null || grant.admin())) {
       ShardReplica shard = findShardOrReply(requester, dates.shard());
       if (shard != null) {
-        shard.changeTradeDate(requester, dates.change());
+        shard.changeTradeDate(requester, dates);
       }
     } else if (request instanceof MarketTableQuery query) {
       sendMarketTable(requester, grant, query.hash());

@@ -65,6 +65,10 @@ public final class LaneContext {
     return settings;
   }
 
+  public int getRingSize() {
+    return settings.computeRingSize(topology.shards().size());
+  }
+
   public Network getNetwork() {
     return network;
   }

@@ -13,7 +13,6 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.ShardStop;
-import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
@@ -31,6 +30,7 @@ import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.protocol.message.replica.ArchiveRequest;
 import io.leglock.protocol.message.replica.RatePermitReply;
@@ -90,7 +90,7 @@ final class ShardReplica implements ReplicatedStateMachine {
     this.index = index;
     this.lane = lane;
     this.archive = archive;
-    this.state = new ShardState(archive, lane.getSettings().ringSize(), lane.getMetrics());
+    this.state = new ShardState(archive, lane.getRingSize(), lane.getMetrics());
     this.archiveTransfer = new ArchiveTransfer(index, lane, archive);
     this.feedPages = new FeedPages(state, archive);
     this.noticeBroadcaster = noticeBroadcaster;
@@ -203,10 +203,10 @@ final class ShardReplica implements ReplicatedStateMachine {
     }
   }
 
-  void changeTradeDate(Requester requester, @Nullable TradeDateChange change) {
+  void changeTradeDate(Requester requester, TradeDateRequest request) {
     ShardLeader localLeader = getLeaderOrRedirect(requester);
     if (localLeader != null) {
-      localLeader.changeTradeDate(requester, change);
+      localLeader.changeTradeDate(requester, request);
     }
   }
 

@@ -9,11 +9,14 @@ import java.util.concurrent.TimeUnit;
 /**
  * The settings that every shard of a cluster shares.
  *
- * @param ringSize the rows for open groups in each of a shard's rings. More groups overflow.
+ * @param ringSize the most rows for open groups in each of a shard's rings. More groups overflow.
  */
 public record ShardSettings(int lockTtlMs, int ringSize, ConsensusSettings consensus) {
   /** Holds the groups of 160 ms at 100,000 a second. */
   private static final int DEFAULT_RING_SIZE = 16_384;
+
+  /** A row takes 448 bytes on a leader, so a node's rings take at most 112 MiB. */
+  private static final int MAX_NODE_ROW_COUNT = 16 * DEFAULT_RING_SIZE;
 
   private static final long MAX_CLOCK_DRIFT_PPM = 1_000;
   private static final long LOG_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -24,6 +27,11 @@ public record ShardSettings(int lockTtlMs, int ringSize, ConsensusSettings conse
 
   public ShardSettings(int lockTtlMs) {
     this(lockTtlMs, DEFAULT_RING_SIZE, ConsensusSettings.DEFAULT);
+  }
+
+  /** Returns the ring size of each of {@code shardCount} shards, all of which one node may host. */
+  public int computeRingSize(int shardCount) {
+    return Math.min(ringSize, Integer.highestOneBit(MAX_NODE_ROW_COUNT / shardCount));
   }
 
   /** Returns how long after sending RESERVE a lock is provably live, and COMMIT may be proposed. */

@@ -73,7 +73,7 @@ class RollbackTest {
   @Test
   void stopsAShardThatLostOnlyTheCloseOfATradeDate() {
     TradeDateChange close = new TradeDateChange(20_822, TradeDateStatus.State.CLOSED, 0);
-    assertLossStopsShard(() -> script.shard.changeTradeDate(script.createRequester(), close));
+    assertLossStopsShard(() -> script.changeTradeDate(close));
   }
 
   private void assertLossStopsShard(Runnable lostChange) {

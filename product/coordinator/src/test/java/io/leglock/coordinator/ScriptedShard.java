@@ -12,6 +12,7 @@ import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
@@ -25,6 +26,7 @@ import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
@@ -149,6 +151,11 @@ final class ScriptedShard implements ReplicaHost, Replica {
     while (!lane.localMessages.isEmpty()) {
       shard.onNodeMessage(lane.getSelf(), lane.localMessages.remove());
     }
+  }
+
+  /** Sends a change that follows every earlier one. */
+  void changeTradeDate(TradeDateChange change) {
+    shard.changeTradeDate(createRequester(), new TradeDateRequest(1, 0, change, Long.MAX_VALUE));
   }
 
   void receiveFrom(int venue, ShardMessage message) {

@@ -12,12 +12,15 @@ import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.client.TradeDateReply;
+import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.commit.Vote;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -27,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TradeDateTest {
@@ -52,8 +56,7 @@ class TradeDateTest {
   @Test
   void beginsNothingOnceTheCloseIsProposed() {
     abortGroup("known", DATE);
-    script.shard.changeTradeDate(
-        script.createRequester(), new TradeDateChange(EPOCH_DAY, State.CLOSED, 0));
+    script.changeTradeDate(new TradeDateChange(EPOCH_DAY, State.CLOSED, 0));
     nextSequence++;
     submitNeedingOutcome("new");
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
@@ -67,6 +70,34 @@ class TradeDateTest {
     assertThat(changeDate(State.OPEN, 0))
         .isEqualTo(new TradeDateStatus(EPOCH_DAY, State.OPEN, 1, 0));
     abortGroup("new", DATE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OPEN, CLOSED", "CLOSED, OPEN"})
+  void delayedCopyOfAChangeDoesNotUndoALaterOne(State earlierState, State laterState) {
+    abortGroup("a", DATE);
+    TradeDateRequest earlier = createRequest(earlierState);
+    assertThat(sendRequests(earlier, earlier))
+        .hasExactlyElementsOfTypes(TradeDateReply.class, TradeDateReply.class);
+    assertThat(sendRequests(createRequest(laterState), earlier))
+        .hasExactlyElementsOfTypes(TradeDateReply.class, Rejection.class);
+
+    script.electLeader();
+    assertThat(sendRequests(earlier)).hasExactlyElementsOfTypes(Rejection.class);
+    assertThat(readDates().statuses())
+        .extracting(TradeDateStatus::state)
+        .containsExactly(laterState);
+  }
+
+  @Test
+  void changeSurvivesOtherGroupsAndAFailoverAfterItsRead() {
+    TradeDateRequest close = createRequest(State.CLOSED);
+    abortGroup("a", DATE);
+    script.electLeader();
+    assertThat(sendRequests(close)).hasExactlyElementsOfTypes(TradeDateReply.class);
+    assertThat(readDates().statuses())
+        .extracting(TradeDateStatus::state)
+        .containsExactly(State.CLOSED);
   }
 
   @Test
@@ -158,6 +189,23 @@ class TradeDateTest {
     return ScriptedShard.createGroup(7, id).withTradeDate(date);
   }
 
+  private TradeDateRequest createRequest(State state) {
+    return new TradeDateRequest(
+        1, 0, new TradeDateChange(EPOCH_DAY, state, 0), readDates().nextSequence());
+  }
+
+  private TradeDateReply readDates() {
+    return (TradeDateReply) sendRequests(new TradeDateRequest(1, 0, null, 0)).get(0);
+  }
+
+  private List<Message> sendRequests(TradeDateRequest... requests) {
+    for (TradeDateRequest request : requests) {
+      script.shard.changeTradeDate(script.createRequester(), request);
+    }
+    script.commitLog();
+    return script.takeMessages(CLIENT);
+  }
+
   private void setClock(LocalDate date) {
     script.unixTimeMs = TimeUnit.DAYS.toMillis(date.toEpochDay());
   }
@@ -192,8 +240,7 @@ class TradeDateTest {
 
   private TradeDateStatus changeDate(State state, long expectedOutcomeCount) {
     script.discardMessages();
-    script.shard.changeTradeDate(
-        script.createRequester(), new TradeDateChange(EPOCH_DAY, state, expectedOutcomeCount));
+    script.changeTradeDate(new TradeDateChange(EPOCH_DAY, state, expectedOutcomeCount));
     nextSequence++;
     script.commitLog();
     TradeDateReply reply = (TradeDateReply) script.takeMessages(CLIENT).get(0);

@@ -38,7 +38,7 @@ final class Attempts {
   private long nextSequence;
 
   Attempts(ShardContext context, VenueLinks venueLinks) {
-    this.rows = Attempt.createRing(context.lane().getSettings().ringSize());
+    this.rows = Attempt.createRing(context.lane().getRingSize());
     this.state = context.state();
     this.venueLinks = venueLinks;
     this.network = context.lane().getNetwork();

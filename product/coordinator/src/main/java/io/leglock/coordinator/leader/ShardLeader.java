@@ -12,7 +12,6 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.GroupListener;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
@@ -27,6 +26,7 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
+import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Inquiry;
@@ -286,11 +286,11 @@ public final class ShardLeader implements GroupListener {
     admission.setHalted(requester, request);
   }
 
-  public void changeTradeDate(Requester requester, @Nullable TradeDateChange change) {
-    if (change != null) {
+  public void changeTradeDate(Requester requester, TradeDateRequest request) {
+    if (request.change() != null) {
       consumeSequence();
     }
-    tradeDates.applyChange(requester, change);
+    tradeDates.applyChange(requester, request);
   }
 
   /**

@@ -9,8 +9,9 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.TradeDateReply;
+import io.leglock.protocol.message.client.TradeDateRequest;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +33,9 @@ final class TradeDateAdmission {
   /** The dates with a proposed group, until they are dropped. */
   private final IntHashSet storedEpochDays = new IntHashSet();
 
-  /** The date of each close that is proposed and not yet applied. */
-  private final IntArrayList closingEpochDays = new IntArrayList();
+  /** The changes that are proposed and not yet applied. */
+  private final Int2ObjectHashMap<TradeDateStatus.State> proposedStateByEpochDay =
+      new Int2ObjectHashMap<>();
 
   TradeDateAdmission(ShardContext context, CommandLog log) {
     this.context = context;
@@ -62,25 +64,49 @@ final class TradeDateAdmission {
     return storedEpochDays.size();
   }
 
-  /** Logs {@code change} unless it is null, and replies with the dates once that is applied. */
-  void applyChange(Requester requester, @Nullable TradeDateChange change) {
+  /** Logs the request's change unless it is outdated, and replies once the log is applied. */
+  void applyChange(Requester requester, TradeDateRequest request) {
     if (!log.hasCallbackCapacity()) {
       requester.sendError(ErrorCode.OVERLOADED, "the shard's log is full");
       return;
     }
-    if (change != null) {
+    TradeDateChange change = request.change();
+    if (change == null) {
+      log.runAfterApply(() -> sendDates(requester));
+    } else if (proposedStateByEpochDay.containsKey(change.epochDay())
+        || request.readSequence() < context.state().getTradeDateChangeSequence(change.epochDay())) {
+      log.runAfterApply(() -> answerOutdatedChange(requester, change));
+    } else {
       log.append(new Command.ChangeTradeDate(change));
-      if (change.state() == TradeDateStatus.State.CLOSED) {
-        closingEpochDays.addInt(change.epochDay());
-        log.runAfterApply(() -> closingEpochDays.removeInt(change.epochDay()));
-      }
+      proposedStateByEpochDay.put(change.epochDay(), change.state());
+      log.runAfterApply(
+          () -> {
+            proposedStateByEpochDay.remove(change.epochDay());
+            sendDates(requester);
+          });
     }
-    log.runAfterApply(
-        () -> {
-          storedEpochDays.removeAll(context.archive().listDroppedEpochDays());
-          requester.sendReply(
-              new TradeDateReply(requester.requestId(), context.state().listTradeDates()));
-        });
+  }
+
+  /** A repeated change succeeds while its date has the state that it asks for, or is dropped. */
+  private void answerOutdatedChange(Requester requester, TradeDateChange change) {
+    TradeDateStatus.State state = context.state().getTradeDateState(change.epochDay());
+    if (state == change.state() || state == TradeDateStatus.State.DROPPED) {
+      sendDates(requester);
+    } else {
+      requester.sendError(
+          ErrorCode.CONFLICT,
+          "tradeDate %s stays %s, because it may have changed after this request was made"
+              .formatted(TradeDates.formatEpochDay(change.epochDay()), state));
+    }
+  }
+
+  private void sendDates(Requester requester) {
+    storedEpochDays.removeAll(context.archive().listDroppedEpochDays());
+    requester.sendReply(
+        new TradeDateReply(
+            requester.requestId(),
+            context.state().listTradeDates(),
+            context.state().getNextSequence()));
   }
 
   private @Nullable Refusal checkDatedId(GroupId id) {
@@ -93,7 +119,7 @@ final class TradeDateAdmission {
           ErrorCode.TRADE_DATE_CLOSED,
           "tradeDate %s is closed, so id \"%s\" cannot start".formatted(id.tradeDate(), id.text()));
     }
-    if (closingEpochDays.containsInt(epochDay)) {
+    if (proposedStateByEpochDay.get(epochDay) == TradeDateStatus.State.CLOSED) {
       // A deposed leader never applies its close, so this refusal is one that clients repeat.
       return new Refusal(
           ErrorCode.OVERLOADED,

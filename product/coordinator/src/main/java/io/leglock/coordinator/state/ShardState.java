@@ -26,7 +26,9 @@ import io.leglock.protocol.table.RowRing;
 import io.leglock.storage.archive.ArchivedGroup;
 import io.leglock.storage.archive.ShardArchive;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -64,6 +66,8 @@ public final class ShardState {
   private @Nullable ShardStop stop;
   private VenueBounds venueBounds = new VenueBounds();
   private TradeDateTable tradeDates = new TradeDateTable();
+  private final Map<Integer, Long> changeSequenceByEpochDay = new HashMap<>();
+  private long snapshotSequence;
   private CompletedGroups completedGroups = new CompletedGroups();
   private long feedOffset;
   private boolean hasDivergedArchive;
@@ -291,6 +295,7 @@ public final class ShardState {
   void changeTradeDate(TradeDateChange change) {
     boolean hasOpenGroup =
         listOpenGroups().stream().anyMatch(open -> open.getId().epochDay() == change.epochDay());
+    changeSequenceByEpochDay.put(change.epochDay(), nextSequence);
     if (tradeDates.tryApplyChange(change, hasOpenGroup)) {
       dropPartitions();
     }
@@ -307,6 +312,14 @@ public final class ShardState {
 
   public TradeDateStatus.State getTradeDateState(int epochDay) {
     return tradeDates.getState(epochDay);
+  }
+
+  /**
+   * Returns an upper bound on the next sequence number at the last change of {@code epochDay}. No
+   * snapshot stores it, so a restored snapshot counts as a change of every date.
+   */
+  public long getTradeDateChangeSequence(int epochDay) {
+    return Math.max(snapshotSequence, changeSequenceByEpochDay.getOrDefault(epochDay, 0L));
   }
 
   public List<TradeDateStatus> listTradeDates() {
@@ -521,6 +534,7 @@ public final class ShardState {
     dropPartitions();
     maxDecidedAtMs = version >= 3 ? in.readLong() : 0;
     nextSequence = in.readLong();
+    snapshotSequence = nextSequence;
     maxPendingCount = in.readLong();
     listOpenGroups().forEach(OpenGroup::removeRow);
     in.readList(group -> OpenGroup.restoreRow(openGroups, group, version));

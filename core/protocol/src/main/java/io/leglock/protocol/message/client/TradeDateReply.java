@@ -6,8 +6,12 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.MessageType;
 import java.util.List;
 
-/** Every trade date that has a group at a shard, or that is not open there. */
-public record TradeDateReply(long requestId, List<TradeDateStatus> statuses)
+/**
+ * Every trade date that has a group at a shard, or that is not open there.
+ *
+ * @param nextSequence the shard's next sequence number, which each change of a date advances
+ */
+public record TradeDateReply(long requestId, List<TradeDateStatus> statuses, long nextSequence)
     implements ClientReply {
   @Override
   public MessageType getType() {
@@ -16,10 +20,10 @@ public record TradeDateReply(long requestId, List<TradeDateStatus> statuses)
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).writeList(statuses);
+    out.writeLong(requestId).writeList(statuses).writeLong(nextSequence);
   }
 
   public static TradeDateReply decode(Decoder in) {
-    return new TradeDateReply(in.readLong(), in.readList(TradeDateStatus::decode));
+    return new TradeDateReply(in.readLong(), in.readList(TradeDateStatus::decode), in.readLong());
   }
 }

@@ -6,8 +6,14 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.MessageType;
 import org.jspecify.annotations.Nullable;
 
-/** Applies {@code change}, if there is one, and then lists the trade dates of {@code shard}. */
-public record TradeDateRequest(long requestId, int shard, @Nullable TradeDateChange change)
+/**
+ * Applies {@code change}, if there is one, and then lists the trade dates of {@code shard}.
+ *
+ * @param readSequence the {@link TradeDateReply#nextSequence} that the caller read before its first
+ *     attempt. {@code change} is not applied if the date has had another change since.
+ */
+public record TradeDateRequest(
+    long requestId, int shard, @Nullable TradeDateChange change, long readSequence)
     implements ClientRequest {
   @Override
   public MessageType getType() {
@@ -16,11 +22,11 @@ public record TradeDateRequest(long requestId, int shard, @Nullable TradeDateCha
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).writeInt(shard).writeNullable(change);
+    out.writeLong(requestId).writeInt(shard).writeNullable(change).writeLong(readSequence);
   }
 
   public static TradeDateRequest decode(Decoder in) {
     return new TradeDateRequest(
-        in.readLong(), in.readInt(), in.readNullable(TradeDateChange::decode));
+        in.readLong(), in.readInt(), in.readNullable(TradeDateChange::decode), in.readLong());
   }
 }
