@@ -26,7 +26,11 @@ public record ShardSettings(int lockTtlMs, int ringSize, ConsensusSettings conse
   }
 
   public ShardSettings(int lockTtlMs) {
-    this(lockTtlMs, DEFAULT_RING_SIZE, ConsensusSettings.DEFAULT);
+    this(lockTtlMs, ConsensusSettings.DEFAULT);
+  }
+
+  public ShardSettings(int lockTtlMs, ConsensusSettings consensus) {
+    this(lockTtlMs, DEFAULT_RING_SIZE, consensus);
   }
 
   /** Returns the ring size of each of {@code shardCount} shards, all of which one node may host. */

@@ -1,6 +1,7 @@
 package io.leglock.server;
 
 import io.leglock.client.LeglockClient;
+import io.leglock.consensus.ConsensusSettings;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.coordinator.leader.LeaderMetrics;
@@ -83,7 +84,10 @@ final class CoordinatorServer implements Server {
                         address,
                         initialTopology,
                         context.configStore.getPolicy(),
-                        new ShardSettings(config.lockTtlMs()),
+                        new ShardSettings(
+                            config.lockTtlMs(),
+                            ConsensusSettings.createForHeap(
+                                Runtime.getRuntime().maxMemory(), config.laneCount())),
                         host,
                         log,
                         shard -> archives.computeIfAbsent(shard, store::openArchive),

@@ -243,7 +243,7 @@ final class RaftReplica implements Replica {
     }
   }
 
-  void onTick() {
+  void onTick(long maxRetainedBytes) {
     if (isStopped || leaderConflict != null) {
       return;
     }
@@ -251,9 +251,7 @@ final class RaftReplica implements Replica {
     long appliedIndex = applier.getAppliedIndex();
     long unneededIndex = current == null ? appliedIndex : current.findUnneededIndex();
     entries.trim(
-        unneededIndex - context.settings().retainedEntryCount(),
-        appliedIndex,
-        context.settings().maxRetainedBytes());
+        unneededIndex - context.settings().retainedEntryCount(), appliedIndex, maxRetainedBytes);
     if (current != null && current.hasQuorumContact()) {
       election.onLeaderContact();
       current.onTick(desiredNodes);

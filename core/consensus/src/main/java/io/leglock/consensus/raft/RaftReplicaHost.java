@@ -170,7 +170,7 @@ public final class RaftReplicaHost implements ReplicaHost {
     for (int index = replicas.size() - 1; index >= 0; index--) {
       RaftReplica replica = replicas.get(index);
       if (isTick) {
-        replica.onTick();
+        replica.onTick(context.settings().maxRetainedBytes() / replicas.size());
       }
       deadlineNs = Math.min(deadlineNs, replica.poll());
       if (replica.isRemoved()) {
