@@ -62,8 +62,8 @@ public final class CoordinatorLane implements Actor {
     this.archiveOpener = archiveOpener;
     this.clients = new ClientConnections(context, shards);
     context.nowNs = nowNs;
-    replicaHost.listStoredShards().forEach(this::openShard);
-    applyPlacement();
+    replicaHost.listStoredShards().forEach(index -> openShard(index, archiveOpener.apply(index)));
+    applyPlacement(/* isStarting= */ true);
   }
 
   public void updateConfiguration(Topology topology, AccessPolicy policy) {
@@ -74,7 +74,7 @@ public final class CoordinatorLane implements Actor {
     if (hasNewCatalog) {
       clients.broadcastTopology();
     }
-    applyPlacement();
+    applyPlacement(/* isStarting= */ false);
   }
 
   /** Has the lane redirect clients from {@code expiryNs} on. Without a call it never does. */
@@ -166,7 +166,7 @@ public final class CoordinatorLane implements Actor {
 
   private void runMaintenance() {
     if (shards.values().removeIf(ShardReplica::isRemoved)) {
-      applyPlacement();
+      applyPlacement(/* isStarting= */ false);
     }
     List<ShardStatus> statuses = new ArrayList<>();
     long archivedCount = 0;
@@ -179,7 +179,7 @@ public final class CoordinatorLane implements Actor {
     shardStatuses = List.copyOf(statuses);
   }
 
-  private void applyPlacement() {
+  private void applyPlacement(boolean isStarting) {
     List<ShardPlacement> placements = context.topology.shards();
     for (int index = 0; index < placements.size(); index++) {
       List<Integer> nodes = placements.get(index).nodes();
@@ -187,7 +187,12 @@ public final class CoordinatorLane implements Actor {
       if (shard != null) {
         shard.setDesiredNodes(nodes);
       } else if (context.coversShard(index) && needsReplica(index, placements.get(index))) {
-        openShard(index);
+        ShardArchive archive = archiveOpener.apply(index);
+        if (!isStarting || replicaHost.isRemovedFrom(index)) {
+          // Since the shard left this node, a recovery may have put its outcomes in another order.
+          archive.deleteContent();
+        }
+        openShard(index, archive);
       }
     }
   }
@@ -199,10 +204,8 @@ public final class CoordinatorLane implements Actor {
         || (placement.initialNodes().contains(node) && !replicaHost.isRemovedFrom(shard));
   }
 
-  private void openShard(int index) {
+  private void openShard(int index, ShardArchive archive) {
     shards.put(
-        index,
-        new ShardReplica(
-            index, context, replicaHost, archiveOpener.apply(index), clients::broadcastNotice));
+        index, new ShardReplica(index, context, replicaHost, archive, clients::broadcastNotice));
   }
 }

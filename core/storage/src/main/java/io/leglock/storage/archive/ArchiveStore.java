@@ -226,11 +226,40 @@ public final class ArchiveStore implements AutoCloseable {
     if (archive != null) {
       archive.discardFiles();
     }
-    for (Path run : DurableFiles.listEntries(getIndexDirectory(name))) {
-      mergeScheduler.deleteFile(run);
-    }
-    Files.deleteIfExists(getIndexDirectory(name));
+    deleteEntry(getIndexDirectory(name));
     mergeScheduler.deleteFile(getPath(name + GROUP_FILE_SUFFIX));
+  }
+
+  /** Durably deletes every partition and marker of {@code shard}. Its owner must not use them. */
+  void deleteShard(int shard) {
+    List.of(writer, indexer, merger).forEach(ArchiveWorker::awaitTasks);
+    String prefix = formatPartitionName(shard, TradeDates.NONE) + ".";
+    try {
+      for (Map.Entry<String, FileArchive> entry : openArchives.entrySet()) {
+        if ((entry.getKey() + ".").startsWith(prefix)) {
+          entry.getValue().discardFiles();
+        }
+      }
+      for (Path entry : DurableFiles.listEntries(directory.getPath())) {
+        if (String.valueOf(entry.getFileName()).startsWith(prefix)) {
+          deleteEntry(entry);
+        }
+      }
+      directory.syncEntries();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void deleteEntry(Path path) throws IOException {
+    if (Files.isDirectory(path)) {
+      for (Path run : DurableFiles.listEntries(path)) {
+        deleteEntry(run);
+      }
+      Files.delete(path);
+    } else {
+      mergeScheduler.deleteFile(path);
+    }
   }
 
   Path getIndexDirectory(String name) {

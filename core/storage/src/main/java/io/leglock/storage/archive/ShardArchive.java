@@ -36,7 +36,7 @@ public final class ShardArchive {
   private final SortedMap<Integer, OutcomeArchive> partitions = new TreeMap<>();
   private final Set<Integer> droppedEpochDays = new TreeSet<>();
   private final Map<Integer, Long> sizesAtLastFlush = new HashMap<>();
-  private final OutcomeArchive undatedPartition;
+  private OutcomeArchive undatedPartition;
 
   /** The partition of the last append, which nearly every lookup and append uses too. */
   private OutcomeArchive currentPartition;
@@ -138,6 +138,21 @@ public final class ShardArchive {
       currentEpochDay = TradeDates.NONE;
       store.dropPartition(shard, epochDay);
     }
+  }
+
+  /** Deletes every group and marker, and waits until that is durable. */
+  public void deleteContent() {
+    if (getSize() == 0 && !hasJoined()) {
+      return;
+    }
+    store.deleteShard(shard);
+    partitions.clear();
+    droppedEpochDays.clear();
+    sizesAtLastFlush.clear();
+    hasSkippedAbsentId = false;
+    undatedPartition = getOrCreatePartition(TradeDates.NONE);
+    currentPartition = undatedPartition;
+    currentEpochDay = TradeDates.NONE;
   }
 
   public boolean isDropped(int epochDay) {
