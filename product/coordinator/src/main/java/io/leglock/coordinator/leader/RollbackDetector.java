@@ -11,10 +11,12 @@ import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ShardProgress;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,13 @@ final class RollbackDetector {
   private final Runnable verificationListener;
   private final SortedMap<Integer, ShardProgress> boundByVenue;
   private final Set<Integer> venuesWithLoggedBound;
+  private final Set<Integer> loggedOnVenues = new HashSet<>();
+
+  /**
+   * Each venue below this index got a bound at the cold start. Others may have been added since.
+   */
+  private final int boundedVenueCount;
+
   private final long coldStartSequence;
   private final long logonDeadlineNs;
   private boolean isAwaitingLogons = true;
@@ -54,6 +63,10 @@ final class RollbackDetector {
     this.verificationListener = verificationListener;
     List<ShardProgress> newBounds = isColdStart ? computeBounds(context) : List.of();
     boundByVenue = context.state().getVenueBounds().mergeBounds(newBounds);
+    boundedVenueCount =
+        Math.max(
+            context.lane().getTopology().catalog().manifest().initialVenueCount(),
+            boundByVenue.isEmpty() ? 0 : boundByVenue.lastKey() + 1);
     List<ShardProgress> loggedBounds =
         context.replica().hasContinuousVoter() ? List.of() : newBounds;
     venuesWithLoggedBound = context.state().getVenueBounds().mergeBounds(loggedBounds).keySet();
@@ -107,15 +120,22 @@ final class RollbackDetector {
   }
 
   Set<Integer> listUnverifiedVenues() {
-    return boundByVenue.keySet();
+    Set<Integer> venues = new HashSet<>(boundByVenue.keySet());
+    IntStream.range(boundedVenueCount, context.lane().getTopology().catalog().venueCount())
+        .filter(venue -> !isVerified(venue))
+        .forEach(venues::add);
+    return venues;
   }
 
+  /** A venue that the config got after the cold start has no bound, but may know of lost groups. */
   boolean isVerified(int venue) {
-    return boundByVenue.isEmpty() || !boundByVenue.containsKey(venue);
+    return boundByVenue.isEmpty()
+        || (!boundByVenue.containsKey(venue)
+            && (venue < boundedVenueCount || loggedOnVenues.contains(venue)));
   }
 
   boolean hasVerifiedVenue(Group group) {
-    return boundByVenue.isEmpty() || !boundByVenue.keySet().containsAll(group.listVenues());
+    return boundByVenue.isEmpty() || group.listVenues().stream().anyMatch(this::isVerified);
   }
 
   /** Returns whether a rollback may have lost an outcome of the begun {@code attempt}. */
@@ -167,12 +187,14 @@ final class RollbackDetector {
       proposeStop("venue " + NameFormat.VENUE.format(venue) + " " + evidence);
       return false;
     }
-    if (bound != null && reply.term() > term) {
+    if (!isVerified(venue) && reply.term() > term) {
       // A rollback may have lost terms and no group. The venue fences this term, so try the next.
       context.replica().resignLeadership();
-    } else if (bound != null && reply.term() == term) {
-      boundByVenue.remove(venue);
-      log.append(new Command.VerifyVenue(venue));
+    } else if (!isVerified(venue) && reply.term() == term) {
+      loggedOnVenues.add(venue);
+      if (boundByVenue.remove(venue) != null) {
+        log.append(new Command.VerifyVenue(venue));
+      }
       verificationListener.run();
     }
     return reply.term() == term;
