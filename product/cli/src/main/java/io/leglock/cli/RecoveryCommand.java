@@ -12,10 +12,10 @@ import io.leglock.operations.ShardHealth;
 import io.leglock.operations.recovery.Backup;
 import io.leglock.operations.recovery.ClusterRecovery;
 import io.leglock.operations.recovery.ConfigRecovery;
-import io.leglock.operations.recovery.GroupEvidence;
 import io.leglock.operations.recovery.LedgerSet;
 import io.leglock.operations.recovery.Reconciler;
 import io.leglock.operations.recovery.ShardClient;
+import io.leglock.operations.recovery.StoppedVenues;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -61,7 +62,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
           config,
           client.getMarkets().join(),
           IntStream.range(0, config.shards().size())
-              .mapToObj(shard -> new ShardClient(client, shard))
+              .mapToObj(shard -> new ShardClient(client::sendRecoveryRequest, shard))
               .toList());
     } catch (CompletionException e) {
       throw new ClusterException(String.valueOf(e.getMessage()), e);
@@ -80,10 +81,9 @@ abstract class RecoveryCommand implements Callable<Integer> {
     if (id.tradeDate() != null) {
       line.put("tradeDate", TradeDates.formatEpochDay(id.epochDay()));
     }
-    System.out.println(line.put("finding", finding));
+    printLine(line.put("finding", finding).toString());
   }
 
-  /** Throws if the write fails, because the caller then deletes what may be the only copy. */
   private static void printDroppedOutcome(Markets markets, FinalGroup group) {
     StringWriter line = new StringWriter();
     try (JsonGenerator out = GroupJson.FACTORY.createGenerator(line)) {
@@ -94,6 +94,11 @@ abstract class RecoveryCommand implements Callable<Integer> {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    printLine(line.toString());
+  }
+
+  /** Throws if the write fails, because a repeat may be unable to print {@code line} again. */
+  private static void printLine(String line) {
     System.out.println(line);
     if (System.out.checkError()) {
       throw new ClusterException("cannot write to standard output");
@@ -162,8 +167,18 @@ abstract class RecoveryCommand implements Callable<Integer> {
         description = "Venues, or `config`, of which no whole and current copy exists.")
     private List<String> incompleteInputs = new ArrayList<>();
 
+    private @Nullable StoppedVenues stoppedVenues;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+      try (StoppedVenues venues = new StoppedVenues(cluster.getDirectory())) {
+        stoppedVenues = venues;
+        recoverConfig();
+        return super.call();
+      }
+    }
+
+    private void recoverConfig() throws IOException, InterruptedException {
       ClusterConfig config = cluster.getDirectory().readConfig();
       requireProcessStates(config);
       ledgers.createLedgerSet(cluster.getDirectory(), config, Set.of()).requireOwnLedgers();
@@ -176,7 +191,6 @@ abstract class RecoveryCommand implements Callable<Integer> {
               incompleteInputs.contains(CONFIG_INPUT));
       plan.unknowns().forEach(unknown -> System.err.println("Warning: " + unknown + "."));
       recovery.reinstateConfig(plan);
-      return super.call();
     }
 
     @Override
@@ -199,6 +213,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
               System.err::println);
       recovery.loadShards(
           () -> config.venues().forEach(venue -> ledgerSet.requireCurrentLedger(venue, admin)));
+      requireProcessStates(config);
       // An interrupted command must not leave serving shards that accept an earlier data directory.
       admin.recordRecovery(System.currentTimeMillis());
       recovery.resumeShards();
@@ -233,15 +248,9 @@ abstract class RecoveryCommand implements Callable<Integer> {
     }
 
     /** A running venue still writes its ledger, and would not ask for the restored trades. */
-    private void requireProcessStates(ClusterConfig config) {
+    private void requireProcessStates(ClusterConfig config) throws IOException {
+      Objects.requireNonNull(stoppedVenues).requireStopped(config);
       AdminClient admin = new AdminClient(cluster.getDirectory());
-      List<String> runningVenues =
-          config.venues().stream().map(ProcessConfig::name).filter(admin::isListening).toList();
-      if (!runningVenues.isEmpty()) {
-        throw new ClusterException(
-            "stop the venues first: leglock cluster down --only "
-                + String.join(",", runningVenues));
-      }
       for (ProcessConfig node : config.coordinators()) {
         if (!node.drained() && !admin.isListening(node.name())) {
           throw new ClusterException(
@@ -271,17 +280,11 @@ abstract class RecoveryCommand implements Callable<Integer> {
       Reconciler reconciler = new Reconciler(shards, ledgerSet);
       long outcomeCount = reconciler.scanRanges();
       Thread.sleep(config.lockTtlMs() + TERMINATION_MS);
-      reconciler.loadEvidence();
-      List<GroupEvidence> differences =
-          shards.stream()
-              .flatMap(shard -> reconciler.listEvidence(shard).stream())
-              .filter(evidence -> evidence.findDifference(markets) != null)
-              .toList();
-      differences.forEach(
-          evidence -> printFinding(markets, evidence.getId(), evidence.findDifference(markets)));
-      System.err.printf(
-          "Compared %d outcomes: %d groups differ.%n", outcomeCount, differences.size());
-      return differences.isEmpty() ? 0 : 1;
+      long differenceCount =
+          reconciler.reportDifferences(
+              markets, (id, finding) -> printFinding(markets, id, finding));
+      System.err.printf("Compared %d outcomes: %d groups differ.%n", outcomeCount, differenceCount);
+      return differenceCount == 0 ? 0 : 1;
     }
   }
 }

@@ -3,6 +3,7 @@ package io.leglock.coordinator;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.CompletedGroups;
+import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.coordinator.state.SequenceGaps;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.codec.Encoder;
@@ -17,20 +18,18 @@ import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.ShardControls;
-import io.leglock.storage.archive.ArchivedGroup;
 import io.leglock.storage.archive.GroupPage;
 import io.leglock.storage.log.CorruptLogException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Serves backups and recoveries on a shard's Raft leader, which a stopped shard has too. */
 record RecoveryService(ShardContext context) {
   private static final int PAGE_GROUPS = 1_024;
+  private static final int LOOKUP_BYTES = 256 << 10;
 
   void onRequest(Requester requester, RecoveryRequest request) {
     RecoveryChange change = request.change();
@@ -62,21 +61,45 @@ record RecoveryService(ShardContext context) {
                 group -> group.position() >= request.position(),
                 state.getOutcomeCount(),
                 PAGE_GROUPS);
-    List<FinalGroup> groups =
-        Stream.concat(
-                page.groups().stream().map(ArchivedGroup::finalGroup),
-                request.ids().stream().map(context.archive()::find).filter(Objects::nonNull))
-            .map(state.getCompletedGroups()::resolveGroup)
-            .toList();
+    List<FinalGroup> groups = new ArrayList<>();
+    page.groups()
+        .forEach(group -> groups.add(state.getCompletedGroups().resolveGroup(group.finalGroup())));
+    List<FinalGroup> openGroups = new ArrayList<>();
+    int answeredIdCount = findGroups(request.ids(), groups, openGroups);
     requester.sendReply(
         new RecoveryReply(
             requester.requestId(),
             state.getStop(),
             new ShardControls(state.listHalts(), state.listTradeDates()),
             groups,
-            request.ids().stream().filter(mapOpenSequences()::containsKey).toList(),
+            openGroups,
+            answeredIdCount,
             page.nextPosition(),
             state.getNextSequence()));
+  }
+
+  /** Adds the groups of a prefix of {@code ids} that fits one reply, and returns its length. */
+  private int findGroups(
+      List<GroupId> ids, List<FinalGroup> archivedGroups, List<FinalGroup> openGroups) {
+    Map<GroupId, Long> sequenceById = ids.isEmpty() ? Map.of() : mapOpenSequences();
+    Encoder replyBytes = new Encoder();
+    int idCount = 0;
+    while (idCount < ids.size() && replyBytes.getLength() < LOOKUP_BYTES) {
+      GroupId id = ids.get(idCount++);
+      FinalGroup archived = context.archive().find(id);
+      OpenGroup open =
+          sequenceById.containsKey(id) ? context.state().findOpenGroup(sequenceById.get(id)) : null;
+      if (archived != null) {
+        FinalGroup group = context.state().getCompletedGroups().resolveGroup(archived);
+        archivedGroups.add(group);
+        replyBytes.write(group);
+      } else if (open != null) {
+        FinalGroup group = open.toFinalGroup();
+        openGroups.add(group);
+        replyBytes.write(group);
+      }
+    }
+    return idCount;
   }
 
   /** An ID keeps the group that the shard has for it, even one that began after the loss. */

@@ -99,7 +99,11 @@ class RecoveryServiceTest {
 
   @Test
   void keepsAnOutcomeThatWasNotRebuilt() {
-    FinalGroup original = createStoredGroup(GROUP, ABORT, ScriptedShard.SUBMITTER);
+    FinalGroup original =
+        createStoredGroup(
+            GROUP,
+            Outcome.ofAbort(AbortReason.of(AbortCode.LEADER_CHANGED)),
+            ScriptedShard.SUBMITTER);
     recoverShard(original);
     recoverShard(WHOLE_GROUP);
 
@@ -136,6 +140,25 @@ class RecoveryServiceTest {
     script.submitGroup(dated);
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.TRADE_DATE_DROPPED);
     assertThat(((FeedPage) readFeed(0)).groups()).containsExactly(WHOLE_GROUP);
+  }
+
+  @Test
+  void keepsTheTimeAndTheConflictCheckOfAnOutcomeWithoutProvenance() {
+    recoverShard(new FinalGroup(5, GROUP, COMMIT));
+
+    assertThat(resubmitGroup(GROUP).getDecidedAt()).isNull();
+    script.submitGroup(GROUP.withMaxNetCost(BigDecimal.TEN));
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void rejectsANetLimitThatTheFillsOfARebuiltGroupExceed() {
+    recoverShard(WHOLE_GROUP);
+
+    script.submitGroup(
+        GROUP.withMaxNetCost(GROUP.computeNetCost(COMMIT.fills()).subtract(BigDecimal.ONE)));
+
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT);
   }
 
   @Test

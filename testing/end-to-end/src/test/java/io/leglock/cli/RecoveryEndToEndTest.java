@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leglock.operations.AdminClient;
+import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
 import io.leglock.runtime.fault.FaultRequest;
 import java.io.IOException;
@@ -151,6 +152,18 @@ class RecoveryEndToEndTest {
         .hasSize(2 * GROUP_COUNT)
         .allMatch(line -> line.contains("V01"));
     assertThat(listReservations("lost")).hasSize(2 * GROUP_COUNT);
+  }
+
+  @Test
+  void refusesWhileAVenueIsPaused() {
+    cluster.runCommand("cluster down --only V00");
+    try (LocalCluster processes = LocalCluster.openDetached(cluster.directory)) {
+      processes.pause("V01");
+      assertRefusal(
+          "--accept-incomplete V01", "stop the venues first: leglock cluster down --only V01");
+    } finally {
+      cluster.killProcesses("V01");
+    }
   }
 
   @Test

@@ -9,20 +9,28 @@ public record FinalGroup(long sequence, Group group, Outcome outcome) implements
 
   /** Returns whether the ledgers may be the only source, which have no {@code maxNetCost}. */
   public boolean isRebuilt() {
-    return outcome.provenance() != null && outcome.getSubmittedBy() == null;
+    return outcome.getDecidedAt() != null && outcome.getSubmittedBy() == null;
+  }
+
+  /** Returns whether a recovery aborted this group because no ledger had an execution of it. */
+  public boolean hasLostReason() {
+    return AbortReason.of(AbortCode.REASON_LOST).equals(outcome.abortReason());
+  }
+
+  public Submitter getSubmitter() {
+    Provenance provenance = outcome.provenance();
+    return provenance == null ? Submitter.UNKNOWN : provenance.submitter();
   }
 
   /** Release 0.2.0 did not mark lost legs, but a rebuilt abort often has some. */
   public boolean mayLackLegs() {
-    return outcome.hasLostLegs()
-        || group.legs().size() < Group.MIN_LEG_COUNT
-        || AbortReason.of(AbortCode.REASON_LOST).equals(outcome.abortReason());
+    return outcome.hasLostLegs() || group.legs().size() < Group.MIN_LEG_COUNT || hasLostReason();
   }
 
   /** Returns whether {@code stored} is this group, as rebuilt from less complete ledgers. */
   public boolean completes(FinalGroup stored) {
     return stored.sequence == sequence
-        && stored.isRebuilt()
+        && (stored.isRebuilt() || stored.hasLostReason())
         && (stored.outcome.isCommitted() == outcome.isCommitted()
             ? stored.group.legs().size() < group.legs().size()
             : outcome.isCommitted() && stored.mayLackLegs());

@@ -56,7 +56,10 @@ public record Outcome(
 
   /** Returns when the outcome was decided, or null if release 0.1.0 decided it. */
   public @Nullable Instant getDecidedAt() {
-    return provenance == null ? null : Instant.ofEpochMilli(provenance.decidedAtMs());
+    // A recovery stores the time 0 for an outcome without a provenance.
+    return provenance == null || provenance.decidedAtMs() == 0
+        ? null
+        : Instant.ofEpochMilli(provenance.decidedAtMs());
   }
 
   /** Returns the name of the token that began the group, or null if release 0.1.0 began it. */

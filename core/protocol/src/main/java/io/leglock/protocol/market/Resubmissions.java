@@ -4,6 +4,7 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ public final class Resubmissions {
     if (markets.haveSameTerms(stored.group(), submitted)) {
       return outcome;
     }
-    if (!stored.isRebuilt()) {
+    if (!stored.isRebuilt() || exceedsNetLimit(stored, submitted.maxNetCost())) {
       return null;
     }
     List<Integer> storedVenues = stored.group().listVenues();
@@ -50,5 +51,15 @@ public final class Resubmissions {
                         fill.units()))
             .toList(),
         outcome.provenance());
+  }
+
+  /**
+   * Returns whether the fills prove that {@code stored} had another limit than {@code maxNetCost}.
+   */
+  private static boolean exceedsNetLimit(FinalGroup stored, @Nullable BigDecimal maxNetCost) {
+    return maxNetCost != null
+        && stored.outcome().isCommitted()
+        && !stored.mayLackLegs()
+        && stored.group().computeNetCost(stored.outcome().fills()).compareTo(maxNetCost) > 0;
   }
 }

@@ -20,6 +20,7 @@ public final class LedgerReader {
       new Int2ObjectHashMap<>();
   private final Map<Integer, Long> nextSequenceByShard = new HashMap<>();
   private final Map<Integer, Long> watermarkByShard = new HashMap<>();
+  private final Map<Integer, List<Long>> unsettledSequencesByShard = new HashMap<>();
   private final LedgerDecoder decoder = new LedgerDecoder(new EventVisitor());
 
   public LedgerReader(Consumer<LedgerEvent> eventConsumer) {
@@ -43,6 +44,12 @@ public final class LedgerReader {
     return watermarkByShard.getOrDefault(shard, 0L);
   }
 
+  /** Returns whether a watermark has closed the group, given that it involves this venue. */
+  public boolean isForgotten(int shard, long sequence) {
+    return sequence < getWatermark(shard)
+        && !unsettledSequencesByShard.getOrDefault(shard, List.of()).contains(sequence);
+  }
+
   private final class EventVisitor implements LedgerVisitor {
     @Override
     public void onVerdictWord(int shard, long firstSequence, long word) {
@@ -53,7 +60,10 @@ public final class LedgerReader {
     @Override
     public void onWatermark(int shard, long watermark, List<Long> unsettledSequences) {
       nextSequenceByShard.merge(shard, watermark, Math::max);
-      watermarkByShard.merge(shard, watermark, Math::max);
+      if (watermark >= getWatermark(shard)) {
+        watermarkByShard.put(shard, watermark);
+        unsettledSequencesByShard.put(shard, unsettledSequences);
+      }
     }
 
     @Override

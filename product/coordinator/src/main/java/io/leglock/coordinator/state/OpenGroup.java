@@ -4,10 +4,14 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.table.RowRing;
@@ -139,6 +143,16 @@ public final class OpenGroup implements Encodable {
     return getPhase() == Phase.BEGUN
         ? List.of()
         : getCommitOutcome().toValue(Outcome::decode).fills();
+  }
+
+  /** Returns this group with its COMMIT decision, or with a placeholder abort if it has none. */
+  public FinalGroup toFinalGroup() {
+    Outcome outcome =
+        getPhase() == Phase.BEGUN
+            ? Outcome.ofAbort(AbortReason.of(AbortCode.REASON_LOST))
+            : Outcome.ofCommit(getFills());
+    Provenance provenance = new Provenance(Math.max(0, getDecidedAtMs()), getSubmitter());
+    return new FinalGroup(getSequence(), getGroup(), outcome.withProvenance(provenance));
   }
 
   /** Returns the time of the COMMIT decision, so that a lost OUTCOME is logged again unchanged. */

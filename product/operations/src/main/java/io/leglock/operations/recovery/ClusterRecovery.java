@@ -1,6 +1,8 @@
 package io.leglock.operations.recovery;
 
 import io.leglock.operations.ClusterException;
+import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.LockEvent;
 import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
@@ -11,15 +13,19 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.ShardControls;
+import io.leglock.protocol.paxos.Witnesses;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,12 +76,16 @@ public record ClusterRecovery(
     reconciler.scanRanges();
     reconciler.loadEvidence();
     for (ShardClient shard : shards) {
+      addLoggedGroups(shard, reconciler.listEvidence(shard));
       reconciler.listEvidence(shard).forEach(this::requireLedgerEvents);
     }
 
     ledgers.requireWholeLedgers();
     SortedSet<Integer> lackingVenues = new TreeSet<>();
     shards.forEach(shard -> loadLedgers(shard, reconciler.listEvidence(shard), lackingVenues));
+    // A venue on another host may have run since the first check.
+    ledgerCheck.run();
+    ledgers.requireWholeLedgers();
     for (int venue : lackingVenues) {
       progress.accept(
           "Warning: the ledger of %s lacks trades. IDs that no other input has can trade again."
@@ -192,11 +202,32 @@ public record ClusterRecovery(
     }
   }
 
+  private static void addLoggedGroups(ShardClient shard, List<GroupEvidence> evidenceList) {
+    Map<GroupId, List<GroupEvidence>> attemptsById =
+        evidenceList.stream()
+            .filter(evidence -> evidence.stored == null)
+            .collect(Collectors.groupingBy(GroupEvidence::getId));
+    for (FinalGroup open : shard.readOpenGroups(List.copyOf(attemptsById.keySet()))) {
+      for (GroupEvidence evidence : attemptsById.getOrDefault(open.group().id(), List.of())) {
+        if (evidence.getSequence() == open.sequence()) {
+          evidence.logged = open;
+        }
+      }
+    }
+  }
+
   /** Each venue of a committed group has synced its lock. */
   private void requireLedgerEvents(GroupEvidence evidence) {
     if (evidence.stored == null) {
       FinalGroup group = evidence.rebuildGroup(markets);
       requireNames(group);
+      LedgerEvent lock = evidence.findOneVenueLock();
+      if (lock != null && isForgottenByWitness(lock)) {
+        ledgers.reportIncomplete(
+            lock.venue(),
+            "it ends before the outcome of group \"%s\", which no input has"
+                .formatted(evidence.getId().text()));
+      }
       if (group.outcome().isCommitted()) {
         for (int venue : evidence.listMissingVenues()) {
           ledgers.reportIncomplete(
@@ -206,24 +237,55 @@ public record ClusterRecovery(
     }
   }
 
+  /** A witness forgets a one-venue group only once the shard has logged its outcome. */
+  private boolean isForgottenByWitness(LedgerEvent lock) {
+    int witness =
+        Witnesses.findWitness(lock.venue(), markets.getCatalog().manifest().initialVenueCount());
+    return witness != Witnesses.NONE && ledgers.isForgotten(witness, lock.shard(), lock.sequence());
+  }
+
+  /**
+   * A venue may have executed a logged COMMIT decision and lost that with its disk, so the protocol
+   * ends such a group. The exception is a one-venue group whose outcome a lost log may have held.
+   */
+  private boolean mustStayOpen(GroupEvidence evidence) {
+    if (evidence.logged == null
+        || !evidence.logged.outcome().isCommitted()
+        || !evidence.isUndecided()) {
+      return false;
+    }
+    LedgerEvent lock = evidence.findOneVenueLock();
+    return lock == null
+        || (!isForgottenByWitness(lock)
+            && (lock.event() == LockEvent.RESERVED || ledgers.isIncomplete(lock.venue())));
+  }
+
   private void loadLedgers(
       ShardClient shard, List<GroupEvidence> evidenceList, Set<Integer> lackingVenues) {
     List<FinalGroup> rebuiltGroups = new ArrayList<>();
     List<FinalGroup> unsettledGroups = new ArrayList<>();
     for (GroupEvidence evidence : evidenceList) {
-      FinalGroup group = evidence.stored;
-      FinalGroup rebuilt = evidence.eventsByVenue.isEmpty() ? null : evidence.rebuildGroup(markets);
-      if (rebuilt != null && (group == null || rebuilt.completes(group))) {
-        group = rebuilt;
-        rebuiltGroups.add(rebuilt);
-        reporter.accept(evidence.getId(), describeRebuiltGroup(evidence, rebuilt));
+      if (mustStayOpen(evidence)) {
+        continue;
       }
-      if (group != null && group.outcome().isCommitted()) {
+      FinalGroup rebuilt = evidence.eventsByVenue.isEmpty() ? null : evidence.rebuildGroup(markets);
+      boolean isChanged = false;
+      if (rebuilt != null && (evidence.stored == null || rebuilt.completes(evidence.stored))) {
+        evidence.stored = rebuilt;
+        rebuiltGroups.add(rebuilt);
+        isChanged = true;
+      }
+      FinalGroup group = Objects.requireNonNull(evidence.stored);
+      reportUnknownFields(shard, evidence, group, isChanged);
+      if (group.outcome().isCommitted()) {
         lackingVenues.addAll(evidence.listMissingVenues());
         if (!evidence.listLockedVenues().isEmpty()) {
           unsettledGroups.add(group);
         }
-      } else if (rebuilt != null && rebuilt.outcome().isCommitted()) {
+      }
+      if (group.outcome().isCommitted()
+          ? evidence.hasAbortedLeg()
+          : rebuilt != null && rebuilt.outcome().isCommitted()) {
         reporter.accept(evidence.getId(), "differs: " + evidence.findDifference(markets));
       }
     }
@@ -240,16 +302,29 @@ public record ClusterRecovery(
         "ran twice: this attempt was " + formatStatus(group) + ", and the shard keeps the other");
   }
 
-  private String describeRebuiltGroup(GroupEvidence evidence, FinalGroup group) {
+  /**
+   * Every run reports lost legs and unknown executions, since an earlier one's output may be lost.
+   */
+  private void reportUnknownFields(
+      ShardClient shard, GroupEvidence evidence, FinalGroup group, boolean isChanged) {
+    // A ledger that ended while the shard went on cannot be told from an old copy.
     boolean mayLackExecution =
-        Stream.concat(evidence.listMissingVenues().stream(), evidence.listLockedVenues().stream())
-            .anyMatch(ledgers::isIncomplete);
-    return "rebuilt as "
-        + formatStatus(group)
-        + "; unknown: submitter, maxNetCost"
-        + (group.outcome().isCommitted() ? "" : ", reason")
-        + (evidence.hasEveryLeg() ? "" : ", some legs")
-        + (evidence.isUndecided() && mayLackExecution ? ", whether they executed" : "");
+        evidence.isUndecided()
+            && group.hasLostReason()
+            && ((group.isRebuilt() && group.sequence() < ledgers.getMaxWatermark(shard.index()))
+                || Stream.concat(
+                        evidence.listMissingVenues().stream(), evidence.listLockedVenues().stream())
+                    .anyMatch(ledgers::isIncomplete));
+    String fields =
+        (group.isRebuilt() ? ", submitter, maxNetCost" : "")
+            + (group.hasLostReason() ? ", reason" : "")
+            + (group.outcome().hasLostLegs() ? ", some legs" : "")
+            + (mayLackExecution ? ", whether they executed" : "");
+    if (!fields.isEmpty() && (isChanged || mayLackExecution || group.outcome().hasLostLegs())) {
+      reporter.accept(
+          evidence.getId(),
+          "rebuilt as " + formatStatus(group) + "; unknown:" + fields.substring(1));
+    }
   }
 
   private static String formatStatus(FinalGroup group) {

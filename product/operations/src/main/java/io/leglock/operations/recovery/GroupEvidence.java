@@ -13,10 +13,12 @@ import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.message.client.RecoveryReply;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -27,22 +29,36 @@ public final class GroupEvidence {
   final SortedMap<Integer, List<LedgerEvent>> eventsByVenue = new TreeMap<>();
   @Nullable FinalGroup stored;
 
+  /** The attempt as in {@link RecoveryReply#openGroups}, if the shard has it without an outcome. */
+  @Nullable FinalGroup logged;
+
   public GroupId getId() {
     return stored != null ? stored.group().id() : listLastEvents().get(0).order().id();
   }
 
+  long getSequence() {
+    return stored != null ? stored.sequence() : listLastEvents().get(0).sequence();
+  }
+
   /** Returns how the ledgers differ from the stored outcome, or null if they agree. */
   public @Nullable String findDifference(Markets markets) {
+    boolean isPartial =
+        stored != null
+            && stored.outcome().isCommitted()
+            && (stored.mayLackLegs()
+                || !stored.group().listVenues().containsAll(listMissingVenues()));
     if (stored != null
+        && !isPartial
         && listLockedVenues().isEmpty()
         && listExecutions().equals(Reconciler.listExecutions(stored))) {
       return null;
     }
-    return "the shard has %s, and the ledgers have %s"
+    return "the shard has %s%s, and the ledgers have %s"
         .formatted(
             stored == null
                 ? "no outcome"
                 : stored.outcome().isCommitted() ? "COMMITTED" : "ABORTED",
+            isPartial ? " but lacks some legs" : "",
             listLastEvents().stream()
                 .map(event -> event.event() + " at " + markets.formatVenue(event.venue()))
                 .toList());
@@ -56,7 +72,25 @@ public final class GroupEvidence {
   }
 
   boolean isUndecided() {
-    return listLockedVenues().size() == eventsByVenue.size();
+    return !eventsByVenue.isEmpty() && listLockedVenues().size() == eventsByVenue.size();
+  }
+
+  /** Returns whether a venue has ended its part without executing it. */
+  boolean hasAbortedLeg() {
+    return listLastEvents().stream()
+        .map(LedgerEvent::event)
+        .anyMatch(
+            event ->
+                event == LockEvent.REJECTED
+                    || event == LockEvent.RELEASED
+                    || event == LockEvent.EXPIRED);
+  }
+
+  /** Returns the last event of a one-venue group whose lock is open, and otherwise null. */
+  @Nullable LedgerEvent findOneVenueLock() {
+    return isUndecided() && listLastEvents().get(0).venues().size() == 1
+        ? listLastEvents().get(0)
+        : null;
   }
 
   /** Returns the group's venues whose ledgers have no event of it. */
@@ -70,20 +104,54 @@ public final class GroupEvidence {
   }
 
   /** An execution that a shard restored to a ledger does not list the group's venues. */
-  boolean hasEveryLeg() {
+  private boolean hasEveryLeg() {
     return listMissingVenues().isEmpty()
         && listLastEvents().stream().anyMatch(event -> !event.venues().isEmpty());
   }
 
   /**
-   * Returns the group with the legs that the ledgers have. It is committed if any leg has executed.
+   * Returns the group with all that the shard and the ledgers have of it. It is committed if any
+   * leg has executed.
    */
   FinalGroup rebuildGroup(Markets markets) {
+    FinalGroup rebuilt = rebuildFromLedgers(markets);
+    FinalGroup known = stored == null || stored.isRebuilt() ? logged : stored;
+    if (known == null || !hasOrdersOf(known.group())) {
+      return rebuilt;
+    }
+    Outcome outcome = rebuilt.outcome();
+    if (outcome.isCommitted()
+        && Reconciler.listExecutions(known).containsAll(Reconciler.listExecutions(rebuilt))) {
+      return known;
+    }
+    if (outcome.isCommitted() && rebuilt.group().legs().size() < known.group().legs().size()) {
+      // No input has the other legs' fills, and a replay must not send those legs without them.
+      return rebuilt;
+    }
+    long decidedAtMs = Objects.requireNonNull(outcome.provenance()).decidedAtMs();
+    return new FinalGroup(
+        known.sequence(),
+        known.group(),
+        outcome.withProvenance(new Provenance(decidedAtMs, known.getSubmitter())));
+  }
+
+  /** After a rollback, an attempt with other legs can have the same ID and sequence number. */
+  private boolean hasOrdersOf(Group group) {
+    return group.listVenues().containsAll(listMissingVenues())
+        && listLastEvents().stream()
+            .allMatch(event -> event.order().equals(group.toVenueOrder(event.venue())));
+  }
+
+  private FinalGroup rebuildFromLedgers(Markets markets) {
     SortedMap<Integer, Leg> legByIndex = new TreeMap<>();
     List<Fill> venueFills = new ArrayList<>();
     for (List<LedgerEvent> events : eventsByVenue.values()) {
       events.get(0).order().legs().forEach(leg -> legByIndex.put(leg.index(), leg.leg()));
-      venueFills.addAll(events.get(0).fills());
+      events.stream()
+          .map(LedgerEvent::fills)
+          .filter(fills -> !fills.isEmpty())
+          .findFirst()
+          .ifPresent(venueFills::addAll);
     }
     List<Leg> legs = List.copyOf(legByIndex.values());
     List<Fill> fills = new ArrayList<>();

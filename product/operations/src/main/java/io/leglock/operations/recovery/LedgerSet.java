@@ -116,6 +116,10 @@ public final class LedgerSet {
     return readerByVenue.stream().map(reader -> reader.getNextSequence(shard)).toList();
   }
 
+  boolean isForgotten(int venue, int shard, long sequence) {
+    return readerByVenue.get(venue).isForgotten(shard, sequence);
+  }
+
   long getMaxWatermark(int shard) {
     return readerByVenue.stream().mapToLong(reader -> reader.getWatermark(shard)).max().orElse(0);
   }

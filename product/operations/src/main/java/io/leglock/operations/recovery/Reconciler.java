@@ -8,6 +8,7 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Units;
 import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.commit.Execution;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -106,8 +107,24 @@ public final class Reconciler {
         .sum();
   }
 
+  /** Runs the second pass, and returns how many groups it passed to {@code reporter}. */
+  public long reportDifferences(Markets markets, BiConsumer<GroupId, String> reporter) {
+    loadEvidence();
+    long differenceCount = 0;
+    for (ShardClient shard : shards) {
+      for (GroupEvidence evidence : listEvidence(shard)) {
+        String difference = evidence.findDifference(markets);
+        if (difference != null) {
+          reporter.accept(evidence.getId(), difference);
+          differenceCount++;
+        }
+      }
+    }
+    return differenceCount;
+  }
+
   /** Runs the second pass. */
-  public void loadEvidence() {
+  void loadEvidence() {
     readLedgers(
         (scan, event) ->
             scan.addEvidence(
@@ -132,7 +149,7 @@ public final class Reconciler {
   }
 
   /** Returns every group of the ranges that differ, in sequence order. */
-  public List<GroupEvidence> listEvidence(ShardClient shard) {
+  List<GroupEvidence> listEvidence(ShardClient shard) {
     return getScan(shard).evidenceByAttempt.entrySet().stream()
         .sorted(Comparator.comparingLong(entry -> entry.getKey().sequence()))
         .map(Map.Entry::getValue)

@@ -11,18 +11,29 @@ import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.ShardControls;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's outcomes, and writes to it while it is stopped. Each method blocks. */
-public record ShardClient(LeglockClient client, int index) {
-  /** With their IDs, the groups stay under the frame limit of a request. */
-  private static final int MAX_BATCH_BYTES = 12 << 10;
+public record ShardClient(Sender client, int index) {
+  /** The signature of {@link LeglockClient#sendRecoveryRequest}. */
+  public interface Sender {
+    CompletableFuture<RecoveryReply> sendRecoveryRequest(
+        int shard, LongFunction<RecoveryRequest> requestFactory);
+  }
+
+  /** A request stays under its frame limit with this many bytes of groups, or IDs. */
+  private static final int MAX_BATCH_BYTES = 24 << 10;
+
+  private static final int MAX_BATCH_IDS = 256;
 
   /** Reads the shard's state. Its {@code nextPosition} is the outcome count. */
   RecoveryReply readState() {
@@ -43,6 +54,22 @@ public record ShardClient(LeglockClient client, int index) {
     }
   }
 
+  /** Returns the {@link RecoveryReply#openGroups} of {@code ids}. */
+  List<FinalGroup> readOpenGroups(List<GroupId> ids) {
+    List<FinalGroup> openGroups = new ArrayList<>();
+    readGroups(ids, reply -> openGroups.addAll(reply.openGroups()));
+    return openGroups;
+  }
+
+  private void readGroups(List<GroupId> ids, Consumer<RecoveryReply> replyConsumer) {
+    for (int start = 0; start < ids.size(); ) {
+      List<GroupId> batch = ids.subList(start, Math.min(ids.size(), start + MAX_BATCH_IDS));
+      RecoveryReply reply = sendRequest(false, null, Long.MAX_VALUE, batch);
+      replyConsumer.accept(reply);
+      start += reply.answeredIdCount();
+    }
+  }
+
   void stopShard() {
     sendRequest(true, null, Long.MAX_VALUE, List.of());
   }
@@ -59,14 +86,19 @@ public record ShardClient(LeglockClient client, int index) {
       repeatedGroups.addAll(writeOutcomes(groups.subList(groups.size() / 2, groups.size())));
       return repeatedGroups;
     }
-    RecoveryReply reply =
-        applyChange(new RecoveryChange(ShardControls.NONE, groups, List.of(), List.of()));
+    applyChange(new RecoveryChange(ShardControls.NONE, groups, List.of(), List.of()));
     Map<GroupId, FinalGroup> storedById = new HashMap<>();
-    reply.groups().forEach(stored -> storedById.put(stored.group().id(), stored));
+    Set<GroupId> openIds = new HashSet<>();
+    readGroups(
+        groups.stream().map(group -> group.group().id()).toList(),
+        reply -> {
+          reply.groups().forEach(stored -> storedById.put(stored.group().id(), stored));
+          reply.openGroups().forEach(open -> openIds.add(open.group().id()));
+        });
     for (FinalGroup group : groups) {
       GroupId id = group.group().id();
       FinalGroup stored = storedById.get(id);
-      if (stored == null ? !reply.openIds().contains(id) : group.completes(stored)) {
+      if (stored == null ? !openIds.contains(id) : group.completes(stored)) {
         throw new ClusterException(
             "shard %d did not store group \"%s\": repeat the command".formatted(index, id.text()));
       }
@@ -79,14 +111,16 @@ public record ShardClient(LeglockClient client, int index) {
 
   /** After a rollback of the venues too, another attempt can have the same sequence number. */
   private static boolean isOtherAttempt(FinalGroup stored, FinalGroup group) {
-    return (stored.sequence() == group.sequence() && (stored.isRebuilt() || group.isRebuilt()))
+    return (stored.sequence() == group.sequence()
+            && (stored.isRebuilt()
+                || group.isRebuilt()
+                || stored.getSubmitter().equals(group.getSubmitter())))
         ? stored.outcome().isCommitted() != group.outcome().isCommitted()
         : !stored.outcome().equals(group.outcome());
   }
 
   RecoveryReply applyChange(RecoveryChange change) {
-    List<GroupId> ids = change.groups().stream().map(group -> group.group().id()).toList();
-    RecoveryReply reply = sendRequest(false, change, Long.MAX_VALUE, ids);
+    RecoveryReply reply = sendRequest(false, change, Long.MAX_VALUE, List.of());
     if (reply.stop() == null && change.ledgerEnds().isEmpty()) {
       throw new ClusterException("shard " + index + " is no longer stopped: repeat the command");
     }

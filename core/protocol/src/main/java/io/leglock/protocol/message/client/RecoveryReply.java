@@ -4,7 +4,6 @@ import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.MessageType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +12,17 @@ import org.jspecify.annotations.Nullable;
  * Answers a {@link RecoveryRequest}.
  *
  * @param groups the outcomes from the request's position, and those of its IDs
- * @param openIds the request's IDs that have begun and are not closed
+ * @param openGroups those of the request's IDs that have begun and have no outcome, each with the
+ *     fills of its COMMIT decision, or else with an abort
+ * @param answeredIdCount how many of the request's IDs this reply covers, which bounds its size
  */
 public record RecoveryReply(
     long requestId,
     @Nullable ShardStop stop,
     ShardControls controls,
     List<FinalGroup> groups,
-    List<GroupId> openIds,
+    List<FinalGroup> openGroups,
+    int answeredIdCount,
     long nextPosition,
     long nextSequence)
     implements ClientReply {
@@ -32,7 +34,8 @@ public record RecoveryReply(
   @Override
   public void encode(Encoder out) {
     out.writeLong(requestId).writeNullable(stop).write(controls).writeList(groups);
-    out.writeList(openIds).writeLong(nextPosition).writeLong(nextSequence);
+    out.writeList(openGroups).writeInt(answeredIdCount);
+    out.writeLong(nextPosition).writeLong(nextSequence);
   }
 
   public static RecoveryReply decode(Decoder in) {
@@ -41,7 +44,8 @@ public record RecoveryReply(
         in.readNullable(ShardStop::decode),
         ShardControls.decode(in),
         in.readList(FinalGroup::decode),
-        in.readList(GroupId::decode),
+        in.readList(FinalGroup::decode),
+        in.readInt(),
         in.readLong(),
         in.readLong());
   }

@@ -1,0 +1,161 @@
+package io.leglock.operations.recovery;
+
+import static io.leglock.operations.recovery.RecoveryFixture.createGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leglock.participant.ledger.EntryType;
+import io.leglock.participant.ledger.LedgerWriter;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.commit.Resolved;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterRecoveryTest {
+  private static final Group GROUP = createGroup("basket", 0, 1);
+  private static final Group ONE_VENUE_GROUP = createGroup("single", 0, 0);
+  private static final List<Fill> FILLS = List.of(new Fill(0, 1, 10_000), new Fill(1, 1, 10_000));
+
+  @TempDir private Path root;
+  private RecoveryFixture cluster;
+
+  @BeforeEach
+  void createCluster() {
+    cluster = new RecoveryFixture(root);
+  }
+
+  @Test
+  void keepsTheLoggedLegsAndFillsThatALedgerLost() {
+    cluster.decideCommit(0, GROUP);
+    cluster.appendLock(1, 0, GROUP, EntryType.EXECUTED);
+
+    cluster.recoverShards(null, 0);
+
+    FinalGroup stored = cluster.listOutcomes().get(0);
+    assertThat(stored.group()).isEqualTo(GROUP);
+    assertThat(stored.outcome().fills()).isEqualTo(FILLS);
+    assertThat(stored.outcome().getSubmittedBy()).isEqualTo("admin");
+    assertThat(cluster.findings).isEmpty();
+  }
+
+  @Test
+  void leavesALoggedCommitDecisionToTheVenuesIfNoLedgerHasAVerdict() {
+    cluster.decideCommit(0, GROUP);
+    cluster.appendLock(0, 0, GROUP);
+
+    cluster.recoverShards(null, 1);
+    assertThat(cluster.listOutcomes()).isEmpty();
+    cluster.deliverMessage(Address.ofVenue(0), new Resolved(0, 0, Verdict.COMMIT, 0));
+
+    assertThat(cluster.listOutcomes().get(0).outcome().fills()).isEqualTo(FILLS);
+  }
+
+  @Test
+  void keepsTheLoggedTermsOfAnAbortAndOfItsLaterCompletion() {
+    cluster.beginGroup(GROUP);
+    cluster.appendLock(0, 0, GROUP);
+    cluster.recoverShards(null, 1);
+    assertThat(cluster.listOutcomes()).extracting(FinalGroup::group).containsExactly(GROUP);
+    assertThat(cluster.findings)
+        .containsExactly("basket: rebuilt as ABORTED; unknown: reason, whether they executed");
+
+    cluster.appendLock(1, 0, GROUP, EntryType.EXECUTED);
+    cluster.recoverShards(null);
+
+    FinalGroup stored = cluster.listOutcomes().get(0);
+    assertThat(stored.group()).isEqualTo(GROUP);
+    assertThat(stored.outcome().fills()).isEqualTo(FILLS);
+    assertThat(stored.outcome().getSubmittedBy()).isEqualTo("admin");
+  }
+
+  @Test
+  void ignoresALoggedGroupWithOtherLegsThanTheLedgers() {
+    cluster.decideCommit(0, createGroup("basket", 0, 2));
+    cluster.appendLock(0, 0, GROUP, EntryType.EXECUTED);
+    cluster.appendLock(1, 0, GROUP, EntryType.EXECUTED);
+
+    cluster.recoverShards(null);
+
+    assertThat(cluster.listOutcomes().get(0).group().legs()).isEqualTo(GROUP.legs());
+  }
+
+  @Test
+  void refusesALedgerWithTheOnlyLockOfAGroupThatItsWitnessSawFinish() {
+    cluster.appendLock(0, 0, ONE_VENUE_GROUP);
+    cluster.getLedger(1).appendWatermark(0, 1, List.of());
+
+    assertThatThrownBy(() -> cluster.recoverShards(null))
+        .hasMessageContainingAll("group \"single\"", "--accept-incomplete V00`");
+    assertThat(cluster.listOutcomes()).isEmpty();
+
+    cluster.recoverShards(null, 0);
+    assertThat(cluster.findings).singleElement().asString().endsWith("whether they executed");
+  }
+
+  @Test
+  void acceptsAnOpenLockOfAGroupThatItsWitnessListsAsOpen() {
+    cluster.appendLock(0, 0, ONE_VENUE_GROUP);
+    cluster.getLedger(1).appendWatermark(0, 1, List.of(0L));
+
+    cluster.recoverShards(null);
+
+    assertThat(cluster.listOutcomes().get(0).outcome().isCommitted()).isFalse();
+  }
+
+  @Test
+  void reportsAnUndecidedGroupBelowTheWatermarkOfAnotherLedger() {
+    cluster.appendLock(0, 0, GROUP);
+    cluster.appendLock(1, 0, GROUP);
+    cluster.getLedger(2).appendWatermark(0, 1, List.of());
+
+    cluster.recoverShards(null);
+
+    assertThat(cluster.findings).singleElement().asString().endsWith("whether they executed");
+  }
+
+  @Test
+  void reportsAPartialGroupInEveryRecoveryAndReconciliation() {
+    cluster.appendLock(0, 0, GROUP, EntryType.EXECUTED);
+
+    cluster.recoverShards(null, 1);
+    assertThat(cluster.listDifferences()).singleElement().asString().contains("lacks some legs");
+
+    cluster.recoverShards(null, 1);
+    assertThat(cluster.findings)
+        .containsExactly("basket: rebuilt as COMMITTED; unknown: submitter, maxNetCost, some legs");
+  }
+
+  @Test
+  void reportsAGroupThatOneVenueExecutedAndAnotherReleased() {
+    cluster.appendLock(0, 0, GROUP, EntryType.EXECUTED);
+    cluster.appendLock(1, 0, GROUP, EntryType.EXPIRED);
+
+    cluster.recoverShards(null);
+
+    assertThat(cluster.findings)
+        .contains(
+            "basket: differs: the shard has COMMITTED, and the ledgers have [EXECUTED at V00, EXPIRED at V01]");
+  }
+
+  @Test
+  void rebuildsTheFillsOfALockWhoseReservationIsInALostSegment() {
+    cluster.appendLock(0, 0, GROUP, EntryType.EXECUTED);
+    LedgerWriter ledger = cluster.getLedger(1);
+    ledger.appendCheckpoint(
+        () -> ledger.appendTerms(EntryType.OPEN_LOCK, 0, 0, RecoveryFixture.createTerms(GROUP, 1)));
+    ledger.recordTime(0);
+    ledger.appendKey(EntryType.IN_DOUBT, 0, 0);
+    ledger.appendKey(EntryType.EXECUTED, 0, 0);
+
+    cluster.recoverShards(null, 1);
+
+    assertThat(cluster.listOutcomes().get(0).outcome().fills()).isEqualTo(FILLS);
+  }
+}
