@@ -4,6 +4,7 @@ import io.leglock.gateway.json.GroupRequest;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.market.Markets;
 import java.io.BufferedInputStream;
@@ -18,7 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Validated groups in a private temporary file. All are added before the first is read. */
@@ -32,6 +38,8 @@ final class GroupSpool implements AutoCloseable {
   private final FileChannel file;
   private final DataOutputStream out;
   private final Encoder encoder = new Encoder();
+  private final Map<Integer, GroupId> firstIdByAccount = new HashMap<>();
+  private final Set<Integer> epochDays = new HashSet<>();
   private @Nullable DataInputStream in;
   private int groupCount;
 
@@ -58,9 +66,12 @@ final class GroupSpool implements AutoCloseable {
     if (groupCount == MAX_GROUP_COUNT) {
       throw new InvalidGroupException("the input has more than " + MAX_GROUP_COUNT + " groups");
     }
+    Group group = applyTradeDate(request.group());
+    firstIdByAccount.putIfAbsent(group.id().account(), group.id());
+    epochDays.add(group.id().epochDay());
     encoder
         .clear()
-        .write(applyTradeDate(request.group()))
+        .write(group)
         .writeLong(Objects.requireNonNullElse(request.timeout(), defaultTimeout).toMillis());
     try {
       out.writeShort(encoder.getLength());
@@ -75,6 +86,21 @@ final class GroupSpool implements AutoCloseable {
 
   int getGroupCount() {
     return groupCount;
+  }
+
+  /** Returns one ID of each account. */
+  List<GroupId> listAccountIds() {
+    return List.copyOf(firstIdByAccount.values());
+  }
+
+  /** Returns the number of different trade dates, where no date counts as one. */
+  int getTradeDateCount() {
+    return epochDays.size();
+  }
+
+  /** Makes the first group the next to be read. */
+  void resetPosition() {
+    in = null;
   }
 
   /** Returns the next group, which always has a timeout. */

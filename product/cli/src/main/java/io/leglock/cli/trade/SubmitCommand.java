@@ -90,16 +90,16 @@ public final class SubmitCommand implements Callable<Integer> {
       return processInput(offlineMarkets, null);
     }
     try (LeglockClient client = options.connectClient()) {
-      return processInput(ClientOptions.awaitReply(client.getMarkets()), dryRun ? null : client);
+      return processInput(ClientOptions.awaitReply(client.getMarkets()), client);
     }
   }
 
-  /** Without {@code client}, prints the groups. */
+  /** {@code client} is null in a dry run that needs no cluster. */
   private int processInput(Markets markets, @Nullable LeglockClient client) throws IOException {
     try (GroupSpool spool =
         new GroupSpool(markets, tradeDate.parseDate(), Duration.ofMillis(timeoutMs))) {
-      readInput(spool, markets);
-      if (client == null) {
+      readInput(spool, markets, client);
+      if (dryRun || client == null) {
         printGroups(spool, markets);
         return 0;
       }
@@ -107,7 +107,8 @@ public final class SubmitCommand implements Callable<Integer> {
     }
   }
 
-  private void readInput(GroupSpool spool, Markets markets) throws IOException {
+  private void readInput(GroupSpool spool, Markets markets, @Nullable LeglockClient client)
+      throws IOException {
     if (file == null && id != null && account != null) {
       Group group =
           TextFields.parseArguments(markets.createId(account, id), legs, maxNetCost, markets);
@@ -122,6 +123,9 @@ public final class SubmitCommand implements Callable<Integer> {
         GroupFileReader.readGroups(in, ignoredColumns, markets, spool::addGroup);
         if (spool.getGroupCount() == 0) {
           throw new InvalidGroupException("the input has no group");
+        }
+        if (client != null && (dryRun || spool.getGroupCount() > 1)) {
+          new SpoolValidator(client, markets).validateGroups(spool);
         }
       } catch (InvalidGroupException e) {
         throw new InvalidGroupException(file + ": " + e.getMessage() + "; nothing was submitted");
