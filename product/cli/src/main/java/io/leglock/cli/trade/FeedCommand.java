@@ -4,7 +4,8 @@ import io.leglock.client.FeedBatch;
 import io.leglock.client.LeglockClient;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.validation.FieldChecks;
-import io.leglock.runtime.config.AtomicFiles;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +47,9 @@ public final class FeedCommand implements Callable<Integer> {
             : Files.readString(cursorFile).strip();
     Instant sinceTime = since == null ? null : FieldChecks.parseTime("--since", since);
     try (LeglockClient client = options.connectClient()) {
-      ResultPrinter printer = new ResultPrinter(client);
+      FileOutputStream stdout = new FileOutputStream(FileDescriptor.out);
+      FeedOutput output = new FeedOutput(stdout, Path.of("/dev/stdout"));
+      ResultPrinter printer = new ResultPrinter(client, stdout);
       while (true) {
         FeedBatch batch =
             ClientOptions.awaitReply(client.readFeed(cursor, sinceTime, tradeDate.parseDate()));
@@ -56,7 +59,7 @@ public final class FeedCommand implements Callable<Integer> {
         // The cursor is saved after the output, so an interruption repeats a page but loses none.
         printer.flushOutput();
         if (cursorFile != null && !batch.cursor().equals(cursor)) {
-          AtomicFiles.writeText(cursorFile, batch.cursor() + "\n");
+          output.saveCursor(cursorFile, batch.cursor());
         }
         cursor = batch.cursor();
         if (batch.atEnd()) {
