@@ -246,6 +246,11 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     return router.directory.getSeedAddresses();
   }
 
+  /** Returns the cluster's ID, which is empty until a client's first handshake. */
+  public String getClusterId() {
+    return router.directory.getClusterId();
+  }
+
   public boolean isHostThread() {
     return loop.inEventLoop();
   }

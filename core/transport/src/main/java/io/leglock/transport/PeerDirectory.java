@@ -19,7 +19,7 @@ final class PeerDirectory {
   private final List<Endpoint> seeds;
   private final @Nullable RecoveryFence fence;
   private volatile @Nullable Topology topology;
-  private String clusterId;
+  private volatile String clusterId;
   private int nextClientIndex;
 
   PeerDirectory(HostSettings settings) {
@@ -28,6 +28,10 @@ final class PeerDirectory {
     fence = settings.recoveryFence();
     topology = settings.topology();
     clusterId = settings.clusterId();
+  }
+
+  String getClusterId() {
+    return clusterId;
   }
 
   static boolean isSeed(Address address) {

@@ -51,6 +51,10 @@ final class ClientThread implements Actor, AutoCloseable {
     }
   }
 
+  String getClusterId() {
+    return host.getClusterId();
+  }
+
   boolean isCurrentThread() {
     return host.isHostThread();
   }

@@ -1,5 +1,7 @@
 package io.leglock.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.MalformedDataException;
@@ -7,26 +9,22 @@ import io.leglock.protocol.message.client.ErrorCode;
 import java.util.Base64;
 import java.util.zip.CRC32C;
 
-/** Converts between one feed position for each shard and a checksummed, URL-safe string. */
+/**
+ * Converts between one feed position for each shard and a checksummed, URL-safe string. Version 2
+ * has a checksum of the cluster ID. Version 1, of releases up to 0.3.0, fits any cluster.
+ */
 final class FeedCursor {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+  private static final int VERSION_WITHOUT_CLUSTER = 1;
 
   private FeedCursor() {}
 
-  static String formatPositions(long[] positions) {
-    Encoder out = new Encoder().writeInt(VERSION).writeInt(positions.length);
-    for (long position : positions) {
-      out.writeLong(position);
-    }
-    CRC32C checksum = new CRC32C();
-    checksum.update(out.toByteArray());
-    return Base64.getUrlEncoder()
-        .withoutPadding()
-        .encodeToString(out.writeLong(checksum.getValue()).toByteArray());
+  static String formatPositions(String clusterId, long[] positions) {
+    return encodeCursor(VERSION, computeChecksum(clusterId.getBytes(UTF_8)), positions);
   }
 
-  static long[] parsePositions(String cursor, int shardCount) {
-    long[] positions = cursor.isEmpty() ? new long[shardCount] : decodePositions(cursor);
+  static long[] parsePositions(String cursor, String clusterId, int shardCount) {
+    long[] positions = cursor.isEmpty() ? new long[shardCount] : decodePositions(cursor, clusterId);
     if (positions.length != shardCount) {
       throw new RequestFailedException(
           ErrorCode.INVALID,
@@ -37,16 +35,46 @@ final class FeedCursor {
   }
 
   /** Returns no position if {@code cursor} is damaged. */
-  private static long[] decodePositions(String cursor) {
+  private static long[] decodePositions(String cursor, String clusterId) {
+    long expectedChecksum = computeChecksum(clusterId.getBytes(UTF_8));
     try {
       Decoder in = new Decoder(Base64.getUrlDecoder().decode(cursor));
-      in.readInt();
+      int version = in.readInt() == VERSION_WITHOUT_CLUSTER ? VERSION_WITHOUT_CLUSTER : VERSION;
+      long clusterChecksum = version == VERSION ? in.readLong() : expectedChecksum;
       long[] positions =
           in.readList(Decoder::readLong).stream().mapToLong(Long::longValue).toArray();
-      // Formatting again checks the version and the checksum.
-      return formatPositions(positions).equals(cursor) ? positions : new long[0];
+      // Encoding again checks the version and the checksum.
+      if (!encodeCursor(version, clusterChecksum, positions).equals(cursor)) {
+        return new long[0];
+      }
+      if (clusterChecksum != expectedChecksum) {
+        throw new RequestFailedException(
+            ErrorCode.INVALID,
+            "cursor \"%.80s\" is from another cluster than %s".formatted(cursor, clusterId));
+      }
+      return positions;
     } catch (IllegalArgumentException | MalformedDataException e) {
       return new long[0];
     }
+  }
+
+  private static String encodeCursor(int version, long clusterChecksum, long[] positions) {
+    Encoder out = new Encoder().writeInt(version);
+    if (version == VERSION) {
+      out.writeLong(clusterChecksum);
+    }
+    out.writeInt(positions.length);
+    for (long position : positions) {
+      out.writeLong(position);
+    }
+    return Base64.getUrlEncoder()
+        .withoutPadding()
+        .encodeToString(out.writeLong(computeChecksum(out.toByteArray())).toByteArray());
+  }
+
+  private static long computeChecksum(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return checksum.getValue();
   }
 }

@@ -4,7 +4,6 @@ import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus;
-import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
@@ -27,7 +26,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -163,7 +161,7 @@ public final class LeglockClient implements AutoCloseable {
     return marketCache.getMarkets(ActorHost.getNowNs() + resultTimeoutNs);
   }
 
-  /** Reads one page of each shard's outcomes after {@code cursor}, for the token's accounts. */
+  /** Reads a few megabytes of the outcomes after {@code cursor}, for the token's accounts. */
   public CompletableFuture<FeedBatch> readFeed(String cursor) {
     return readFeed(cursor, null, null);
   }
@@ -184,18 +182,13 @@ public final class LeglockClient implements AutoCloseable {
     int epochDay = TradeDates.toEpochDay(tradeDate);
     return getTopology()
         .thenCompose(
-            topology -> {
-              long[] positions = FeedCursor.parsePositions(cursor, topology.shards().size());
-              return askAllShards(
-                  topology,
-                  (shard, deadlineNs) ->
-                      new ClusterRequest(
-                          shard,
-                          (attemptId, link) ->
-                              new FeedQuery(attemptId, shard, positions[shard], sinceMs, epochDay),
-                          deadlineNs));
-            })
-        .thenApply(LeglockClient::mergeFeedPages);
+            topology ->
+                new FeedRead(
+                        cursor,
+                        thread.getClusterId(),
+                        topology.shards().size(),
+                        (shard, position) -> readFeedPage(shard, position, sinceMs, epochDay))
+                    .readBatch());
   }
 
   /**
@@ -458,16 +451,13 @@ public final class LeglockClient implements AutoCloseable {
         .toList();
   }
 
-  private static FeedBatch mergeFeedPages(List<ClientReply> pages) {
-    List<FinalGroup> groups = new ArrayList<>();
-    long[] positions = new long[pages.size()];
-    boolean atEnd = true;
-    for (int shard = 0; shard < pages.size(); shard++) {
-      FeedPage page = (FeedPage) pages.get(shard);
-      groups.addAll(page.groups());
-      positions[shard] = page.nextPosition();
-      atEnd &= page.atEnd();
-    }
-    return new FeedBatch(groups, FeedCursor.formatPositions(positions), atEnd);
+  private CompletableFuture<FeedPage> readFeedPage(
+      int shard, long position, long sinceMs, int epochDay) {
+    return startClusterRequest(
+            new ClusterRequest(
+                shard,
+                (attemptId, link) -> new FeedQuery(attemptId, shard, position, sinceMs, epochDay),
+                ActorHost.getNowNs() + resultTimeoutNs))
+        .thenApply(FeedPage.class::cast);
   }
 }

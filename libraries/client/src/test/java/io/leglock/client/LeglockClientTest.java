@@ -120,12 +120,12 @@ class LeglockClientTest {
           .startsWith("startTimeout PT-1S is outside");
       assertThat(client.getStatus(createGroup("a").id(), 5).get().detail())
           .isEqualTo("node 5 is outside 0 to 0");
-      String validCursor = FeedCursor.formatPositions(new long[] {1, 2, 3});
+      String validCursor = FeedCursor.formatPositions("test-cluster", new long[] {1, 2, 3});
       for (String cursor :
           List.of(
               "not base64!",
               validCursor.substring(0, 4) + "B" + validCursor.substring(5),
-              FeedCursor.formatPositions(new long[2]))) {
+              FeedCursor.formatPositions("test-cluster", new long[2]))) {
         assertThatThrownBy(() -> client.readFeed(cursor).get())
             .hasMessageContaining("cursor \"" + cursor + "\" is not a feed cursor");
       }

@@ -1,0 +1,119 @@
+package io.leglock.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The input, output and cursor files of {@code submit} and {@code feed}, on a real cluster. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class TradingFilesEndToEndTest {
+  private static final Path MARKETS = Path.of("../../examples/markets.yaml");
+  private static final String HEADER =
+      "id,account,tradeDate,venue,symbol,side,quantity,limitPrice\n";
+  private static final String ACCOUNT = "index-arb/basis";
+  private static final String SUBMIT = "submit --timeout-ms 60000 ";
+
+  private CliCluster cluster;
+  private Path root;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws IOException {
+    root = directory;
+    cluster = new CliCluster(root.resolve("cluster"));
+    cluster.runCommand("cluster up --lanes 1 --lock-ttl-ms 10000 --markets " + MARKETS);
+    cluster.runCommand(SUBMIT + writeCsv(createRows("traded", "", "VOO")));
+  }
+
+  @AfterAll
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void submitsNothingIfANewGroupHasARetiredInstrument() throws IOException {
+    Path markets =
+        Files.writeString(
+            root.resolve("markets.yaml"),
+            Files.readString(MARKETS).replaceAll(".*symbol: VOO.*\n", ""));
+    cluster.runCommand("markets apply " + markets);
+    String validRows = createRows("valid", "", "SPY");
+    Path file = writeCsv(validRows + createRows("new", "", "VOO"));
+
+    cluster.assertCommandError(SUBMIT + file + " --dry-run", "symbol \"VOO\" is retired");
+    cluster.assertCommandError(SUBMIT + file, "symbol \"VOO\" is retired");
+
+    assertThat(
+            cluster
+                .runCommand(SUBMIT + writeCsv(validRows + createRows("traded", "", "VOO")))
+                .lines())
+        .map(line -> line.contains("replayed"))
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void submitsNothingIfANewGroupHasAClosedDate() throws IOException {
+    cluster.runCommand("trade-date close 2020-01-08");
+    Path file =
+        writeCsv(createRows("undated", "", "SPY") + createRows("late", "2020-01-08", "SPY"));
+
+    cluster.assertCommandError(SUBMIT + file, "tradeDate 2020-01-08 is closed");
+    assertThat(cluster.tryCommand("status undated --account " + ACCOUNT).stdout())
+        .contains("NOT_FOUND");
+  }
+
+  @Test
+  void submitsNothingIfTheTokenLacksAnAccountAndRefusesAForeignCursor() throws IOException {
+    Path cursor = root.resolve("foreign-cursor");
+    try (CliCluster other = new CliCluster(root.resolve("other"))) {
+      other.runCommand("cluster up --lanes 1 " + CliCluster.SIZE_OPTIONS);
+      Path token =
+          Files.writeString(
+              root.resolve("token"), other.runCommand("token create desk --accounts A0007"));
+      String rows = "g7,A0007,,V00,S0001,BUY,1,150\ng7,A0007,,V01,S0002,SELL,1,50\n";
+
+      other.assertCommandError(
+          SUBMIT + writeCsv(rows + rows.replace("7", "8")) + " --token-file " + token,
+          "does not cover account A0008");
+      assertThat(other.runCommand("feed --cursor-file " + cursor)).isEmpty();
+    }
+
+    cluster.assertCommandError("feed --cursor-file " + cursor, "is from another cluster");
+  }
+
+  @Test
+  void feedStartsANewLineAfterAnInterruptedWrite() throws IOException {
+    Path output = Files.writeString(root.resolve("outcomes.jsonl"), "{\"id\":\"tra");
+    ProcessBuilder feed =
+        createBuilder("feed --cursor-file " + root.resolve("cursor"))
+            .redirectOutput(Redirect.appendTo(output.toFile()));
+
+    assertThat(CliProcess.runProcess(feed).exitCode()).isZero();
+
+    assertThat(Files.readAllLines(output))
+        .startsWith("{\"id\":\"tra")
+        .anyMatch(line -> line.contains("\"traded\""));
+  }
+
+  private ProcessBuilder createBuilder(String command) {
+    return CliProcess.createBuilder(
+        List.of((command + " --dir " + cluster.directory.root()).split(" ")));
+  }
+
+  private static String createRows(String id, String tradeDate, String symbol) {
+    String prefix = id + "," + ACCOUNT + "," + tradeDate;
+    return "%s,ARCA,%s,BUY,1,700\n%s,NASDAQ,IVV,SELL,1,500\n".formatted(prefix, symbol, prefix);
+  }
+
+  private Path writeCsv(String rows) throws IOException {
+    return Files.writeString(Files.createTempFile(root, "legs", ".csv"), HEADER + rows);
+  }
+}
