@@ -3,6 +3,7 @@ import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.storage.archive.ArchivedGroup;
+import io.leglock.storage.archive.GroupPage;
 import io.leglock.storage.archive.OutcomeArchive;
 import java.util.List;
 import java.util.function.Predicate;
@@ -22,8 +23,8 @@ final class CountingArchive implements OutcomeArchive {
   }
 
   @Override
-  public List<ArchivedGroup> readGroups(Predicate<ArchivedGroup> startCondition, long endPosition, int maxCount) {
-    return List.of();
+  public GroupPage readGroups(Predicate<ArchivedGroup> startCondition, long endPosition, int maxCount) {
+    return new GroupPage(List.of(), endPosition);
   }
 
   @Override

@@ -14,10 +14,19 @@ public record VenueOrder(GroupId id, List<IndexedLeg> legs) implements Encodable
    * and with at most {@link Leg#MAX_FILL_COUNT} fills. Otherwise returns the reason for the abort.
    */
   public @Nullable AbortReason checkFills(List<Fill> fills) {
+    return checkFills(fills, Leg.MAX_FILL_COUNT);
+  }
+
+  /** Returns whether {@code fills} pass {@link #checkFills(List)} in all but their count. */
+  public boolean isFilledBy(List<Fill> fills) {
+    return checkFills(fills, Integer.MAX_VALUE) == null;
+  }
+
+  private @Nullable AbortReason checkFills(List<Fill> fills, int maxFillCount) {
     int matchedCount = 0;
     for (IndexedLeg leg : legs) {
       int fillCount = countValidFills(leg, fills);
-      if (fillCount == 0 || fillCount > Leg.MAX_FILL_COUNT) {
+      if (fillCount == 0 || fillCount > maxFillCount) {
         return createRefusal(leg);
       }
       matchedCount += fillCount;

@@ -97,10 +97,10 @@ public final class LockTable {
     liquidity.release(lock.hold, nowNs);
   }
 
-  /** Returns to the books a hold that has become no lock. */
-  public void releaseInvalidHold(Liquidity.Hold hold, long nowNs) {
+  /** Returns to the books a hold that has too many fills to become a lock. */
+  public void releaseOversizedHold(Liquidity.Hold hold, long nowNs) {
     liquidity.release(hold, nowNs);
-    metrics.countEvent("invalid_hold_released");
+    metrics.countEvent("oversized_hold_released");
   }
 
   /** Records a no vote as ABORT, so that a repeated RESERVE cannot get a yes. */

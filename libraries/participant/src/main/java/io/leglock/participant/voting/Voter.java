@@ -89,7 +89,12 @@ public final class Voter {
     LockTerms terms = new LockTerms(reserve.getOrder(), hold.fills(), reserve.getVenues());
     AbortReason fillError = terms.order().checkFills(terms.fills());
     if (fillError != null) {
-      lockTable.releaseInvalidHold(hold, nowNs);
+      if (!terms.order().isFilledBy(terms.fills())) {
+        throw new IllegalStateException(
+            "the books' fills %.1000s do not cover %s within its limits"
+                .formatted(terms.fills(), terms.order()));
+      }
+      lockTable.releaseOversizedHold(hold, nowNs);
       return castFirstVote(shard, reserve, new Liquidity.Refusal(fillError), nowNs);
     }
     long expiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(reserve.getTtlMs());
