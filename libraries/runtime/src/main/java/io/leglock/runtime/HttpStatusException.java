@@ -21,6 +21,10 @@ public final class HttpStatusException extends IOException {
     return statusCode;
   }
 
+  public boolean isTokenError() {
+    return statusCode == 401 || statusCode == 403;
+  }
+
   /** Returns the {@code detail} of a problem response, or else the whole message. */
   public String getDetail() {
     try {

@@ -1,6 +1,7 @@
 package io.leglock.cli;
 
 import io.leglock.operations.ClassArchive;
+import io.leglock.operations.ConfigClient;
 import io.leglock.operations.CpuAffinity;
 import io.leglock.operations.Host;
 import io.leglock.operations.HostBundles;
@@ -13,6 +14,7 @@ import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -176,6 +178,7 @@ final class ClusterCommand {
           "Renews the CAs and certificates, issues missing credentials and rewrites the hosts' directories.")
   void renewCertificates(@Mixin ClusterOption cluster) throws IOException {
     ClusterDirectory directory = cluster.getDirectory();
+    new ConfigClient(directory, Duration.ZERO, System.err::println).tryUpdateFiles();
     ClusterConfig config = directory.readConfig();
     if (!Provisioner.issueMissingCredentials(directory, config) && config.usesTls()) {
       Provisioner.renewCertificates(directory, config);

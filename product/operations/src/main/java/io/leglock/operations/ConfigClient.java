@@ -66,9 +66,7 @@ public final class ConfigClient {
     try {
       return new ConfigClient(directory, Duration.ZERO, progress).fetchConfig();
     } catch (ClusterException e) {
-      progress.accept(
-          "Warning: reading %s, which may be out of date: %s"
-              .formatted(directory.configFile(), e.getMessage()));
+      warnOfOutdatedFile(e);
       return directory.readConfig();
     }
   }
@@ -83,6 +81,10 @@ public final class ConfigClient {
    * previous one.
    */
   public ClusterConfig changeConfig(UnaryOperator<ClusterConfig> change) {
+    return commitChange(change).config();
+  }
+
+  private ConfigRecord commitChange(UnaryOperator<ClusterConfig> change) {
     ClusterConfig current;
     ConfigRecord committed;
     do {
@@ -94,8 +96,7 @@ public final class ConfigClient {
       committed = tryCommit(parent, proposed);
     } while (committed == null);
     ClusterConfig next = committed.config();
-    RecordFile.writeHostCopy(directory, committed);
-    directory.writeConfigIfNewer(next);
+    updateFiles(committed);
 
     // An empty change is how an operator waits for an earlier one that did not complete.
     boolean needsCompletion =
@@ -104,21 +105,51 @@ public final class ConfigClient {
             || !Objects.equals(next.markets(), current.markets())
             || next.withRevision(current.revision()).equals(current);
     awaitDistribution(next, needsCompletion);
-    return next;
+    return committed;
+  }
+
+  /** Brings this directory up to the cluster's revision, or warns if no node answers. */
+  public void tryUpdateFiles() {
+    try {
+      updateFiles(fetchRecord());
+    } catch (ClusterException e) {
+      warnOfOutdatedFile(e);
+    }
+  }
+
+  private void updateFiles(ConfigRecord committed) {
+    RecordFile.writeHostCopy(directory, committed);
+    directory
+        .writeConfigIfNewer(
+            committed.config(),
+            file ->
+                committed.containsFile(file)
+                    || committed.containsFile(Tokens.revokeDrainedTokens(file)))
+        .ifPresent(warning -> progress.accept("Warning: " + warning));
+  }
+
+  private void warnOfOutdatedFile(ClusterException cause) {
+    progress.accept(
+        "Warning: reading %s, which may be out of date: %s"
+            .formatted(directory.configFile(), cause.getMessage()));
   }
 
   /** Commits {@code file}, which must be an edited copy of the current revision. */
   public void applyFile(Path file) {
     ClusterConfig edited = YamlFiles.readFile(file, ClusterConfig.class);
-    changeConfig(
-        current -> {
-          if (edited.revision() != current.revision()) {
-            throw new ClusterException(
-                "%s has revision %d, but the cluster has %d: run `leglock cluster pull` and repeat the edit"
-                    .formatted(file, edited.revision(), current.revision()));
-          }
-          return edited;
-        });
+    List<ConfigChange> history =
+        commitChange(
+                current -> {
+                  if (edited.revision() != current.revision()) {
+                    throw new ClusterException(
+                        "%s has revision %d, but the cluster has %d: run `leglock cluster pull` and repeat the edit"
+                            .formatted(file, edited.revision(), current.revision()));
+                  }
+                  return edited;
+                })
+            .history();
+    String description = history.get(history.size() - 1).description();
+    progress.accept(description.isEmpty() ? file + " has no changes." : "Changed " + description);
   }
 
   /** This host's copy is the only evidence of a rollback of the nodes and the venues together. */
@@ -162,12 +193,14 @@ public final class ConfigClient {
       byte[] answer =
           sendToAnyNode(parent.config(), ConfigRoutes.CHANGE_PATH, YamlFiles.formatValue(next));
       return parent.withChange(JSON.readValue(answer, ConfigChange.class), next);
-    } catch (HttpStatusException e) {
-      if (e.getStatusCode() == CONFLICT_STATUS) {
-        return null;
-      }
-      throw new ClusterException(e.getDetail(), e);
     } catch (IOException | ClusterException e) {
+      // A rejected token says nothing about an earlier attempt whose reply was lost.
+      if (e instanceof HttpStatusException error && !error.isTokenError()) {
+        if (error.getStatusCode() == CONFLICT_STATUS) {
+          return null;
+        }
+        throw new ClusterException(error.getDetail(), e);
+      }
       throw new ClusterException(
           "revision %d may or may not be committed, see `leglock cluster history`: %s"
               .formatted(next.revision(), e.getMessage()),

@@ -83,8 +83,8 @@ public final class Provisioner {
   }
 
   /**
-   * Writes the venue tokens, the audit token and the CAs, where they are missing, and the fallback
-   * config. Returns whether it created the CAs, and with them new certificates.
+   * Writes the venue tokens, the audit token and the CAs, where they are missing. Returns whether
+   * it created the CAs, and with them new certificates.
    */
   public static boolean issueMissingCredentials(ClusterDirectory directory, ClusterConfig config) {
     boolean needsAuthorities =
@@ -107,7 +107,6 @@ public final class Provisioner {
     config
         .venues()
         .forEach(venue -> Tokens.issueIfMissing(directory.getVenueTokenFile(venue.name())));
-    directory.writeFallbackConfig(config);
     return needsAuthorities;
   }
 

@@ -199,7 +199,7 @@ public record ClusterConfig(
         source.shards,
         source.tokens,
         source.limits,
-        venues,
+        venues.stream().limit(source.venues.size()).toList(),
         source.markets);
   }
 

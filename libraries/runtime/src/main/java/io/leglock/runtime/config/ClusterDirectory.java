@@ -19,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +59,16 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
     return Files.exists(configFile);
   }
 
+  /** Returns the fallback if that is newer, as it is once a revision has outdated an edit. */
   public ClusterConfig readConfig() {
     requireConfig();
-    return readConfigFile(configFile);
+    ClusterConfig file = readConfigFile(configFile);
+    ClusterConfig fallback = findValidConfig(getFallbackConfigFile());
+    return fallback != null
+            && fallback.clusterId().equals(file.clusterId())
+            && fallback.revision() > file.revision()
+        ? fallback
+        : file;
   }
 
   /** Like {@link #readConfig}, but warns and returns the last valid copy if the file is invalid. */
@@ -99,37 +108,55 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
     writeFallbackConfig(config);
   }
 
-  /** Returns the valid copy of the config that operator commands use if the file is invalid. */
+  /** Returns the unedited copy of the config, for when the file is invalid or outdated. */
   public Path getFallbackConfigFile() {
     return root.resolve(configFile.getFileName() + ".last-valid");
   }
 
-  public void writeFallbackConfig(ClusterConfig config) {
+  private void writeFallbackConfig(ClusterConfig config) {
     AtomicFiles.writeText(getFallbackConfigFile(), YamlFiles.formatValue(config));
   }
 
   /**
-   * Replaces the file and its fallback if they are older. An invalid file is an edit in progress,
-   * and stays.
+   * Replaces the file and its fallback if they are older. An invalid or edited file stays.
+   *
+   * @param isCommitted whether the cluster has committed the given content of the file
+   * @return a warning if the file stays because of a valid edit
    */
-  public void writeConfigIfNewer(ClusterConfig config) {
-    FileLocks.callLocked(
+  public Optional<String> writeConfigIfNewer(
+      ClusterConfig config, Predicate<ClusterConfig> isCommitted) {
+    return FileLocks.callLocked(
         root.resolve(".config.lock"),
         () -> {
-          if (config.revision() > readRevision(configFile, Long.MAX_VALUE)) {
-            writeConfig(config);
-          } else if (config.revision() > readRevision(getFallbackConfigFile(), -1)) {
+          ClusterConfig file = findValidConfig(configFile);
+          ClusterConfig fallback = findValidConfig(getFallbackConfigFile());
+          Optional<String> warning = Optional.empty();
+          if (file != null && config.revision() > file.revision()) {
+            // Nobody can apply a venue's file, which has no tokens.
+            if (file.equals(fallback)
+                || file.tokens().isEmpty()
+                || file.withRevision(config.revision()).equals(config)
+                || isCommitted.test(file)) {
+              AtomicFiles.writeText(configFile, YamlFiles.formatValue(config));
+            } else {
+              warning =
+                  Optional.of(
+                      "%s has an edit of an earlier revision than %d, which is ignored: run `leglock cluster pull` and repeat the edit"
+                          .formatted(configFile, config.revision()));
+            }
+          }
+          if (fallback == null || config.revision() > fallback.revision()) {
             writeFallbackConfig(config);
           }
-          return true;
+          return warning;
         });
   }
 
-  private static long readRevision(Path file, long revisionIfInvalid) {
+  private static @Nullable ClusterConfig findValidConfig(Path file) {
     try {
-      return readConfigFile(file).revision();
+      return readConfigFile(file);
     } catch (IllegalArgumentException | UncheckedIOException e) {
-      return revisionIfInvalid;
+      return null;
     }
   }
 

@@ -12,7 +12,10 @@ import java.nio.charset.StandardCharsets;
  */
 public record ConfigChange(
     long revision, String hash, String author, String time, String description) {
-  /** The author of the first committed revision. No token name has parentheses. */
+  /**
+   * The author of the first revision, and of edited start-up settings. No token name has
+   * parentheses.
+   */
   static final String FILE_AUTHOR = "(cluster.yaml)";
 
   static String computeHash(String previousHash, String content) {
@@ -21,7 +24,7 @@ public record ConfigChange(
 
   /** A description can quote a limit. */
   ConfigChange withoutDetails() {
-    return new ConfigChange(revision, hash, "", time, "");
+    return new ConfigChange(revision, hash, author.equals(FILE_AUTHOR) ? author : "", time, "");
   }
 
   /** No field has a control character. */

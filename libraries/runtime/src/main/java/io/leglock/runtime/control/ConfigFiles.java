@@ -50,7 +50,7 @@ final class ConfigFiles {
     return copies;
   }
 
-  /** Returns the config with which the process starts. */
+  /** Returns the revision with which the process starts. */
   ConfigRecord selectRecord(Map<String, ConfigRecord> copies) {
     ConfigRecord stored = findUsableCopy(copies, RecordFile.ofDirectory(dataPath));
     ConfigRecord hostCopy = findUsableCopy(copies, RecordFile.ofHost(directory));
@@ -69,9 +69,18 @@ final class ConfigFiles {
       }
       return uncommitted;
     }
-    return fileConfig.revision() < stored.config().revision()
-        ? stored
-        : stored.withConfig(mergeFileSettings(stored.config()));
+    return stored;
+  }
+
+  /** Returns whether the file's settings may be committed as the successor of {@code stored}. */
+  boolean isEditOf(ClusterConfig stored) {
+    // Only a command adds or drains a node, since that changes the tokens too.
+    return fileConfig.revision() == stored.revision()
+        && listDrainedFlags(fileConfig).equals(listDrainedFlags(stored));
+  }
+
+  private static List<Boolean> listDrainedFlags(ClusterConfig config) {
+    return config.coordinators().stream().map(ProcessConfig::drained).toList();
   }
 
   private @Nullable ConfigRecord findUsableCopy(Map<String, ConfigRecord> copies, RecordFile file) {
@@ -107,7 +116,9 @@ final class ConfigFiles {
     // A venue's config has no tokens, so it must not replace the file of a node or an operator.
     if (self.isCoordinator() || !directory.hasAdminCredentials(committed.config())) {
       try {
-        directory.writeConfigIfNewer(committed.config());
+        directory
+            .writeConfigIfNewer(committed.config(), committed::containsFile)
+            .ifPresent(LOG::warn);
         if (self.isCoordinator()) {
           RecordFile.writeHostCopy(directory, committed);
         }
@@ -121,7 +132,10 @@ final class ConfigFiles {
    * Takes the addresses and the start-up settings from the file, so that a stopped cluster can be
    * moved. Tokens, limits, markets and placement change only through the log.
    */
-  private ClusterConfig mergeFileSettings(ClusterConfig stored) {
+  ClusterConfig mergeFileSettings(ClusterConfig stored) {
+    if (fileConfig.revision() < stored.revision()) {
+      return stored;
+    }
     String problem = "it changes a setting that is fixed for the life of the cluster";
     if (FixedSettings.formatImmutableSettings(fileConfig)
         .equals(FixedSettings.formatImmutableSettings(stored))) {

@@ -91,7 +91,10 @@ final class ConfigLog {
             .equals(Set.copyOf(store.getTopology().shards().get(HOST_SHARD).nodes()));
   }
 
-  /** Refills a log that is behind the store, and drops the placements that know of their move. */
+  /**
+   * Refills a log that is behind the store, commits the edited settings of this node's file, and
+   * drops the placements that know of their move.
+   */
   private void updateLog(ConfigStateMachine leader) {
     ConfigRecord logged = leader.findLastRecord();
     ConfigRecord next = store.getRecord();
@@ -99,6 +102,13 @@ final class ConfigLog {
       next =
           next.createSuccessor(
               next.config(), ConfigChange.FILE_AUTHOR, "initial config", clock.instant());
+    } else if (store.findUneditedConfig().isPresent()
+        && store.findMissingEvidence().isEmpty()
+        && (logged == null || !logged.config().equals(next.config()))) {
+      ClusterConfig edited = next.config().withRevision(next.config().revision() + 1);
+      String description =
+          ConfigDiff.describeChanges(store.findUneditedConfig().orElseThrow(), edited, List.of());
+      next = next.createSuccessor(edited, ConfigChange.FILE_AUTHOR, description, clock.instant());
     }
     List<List<Integer>> nodeSets =
         leader.listFormerNodeSets().stream()
@@ -114,7 +124,7 @@ final class ConfigLog {
   }
 
   /**
-   * Logs {@code next}, which must be the next revision or a repetition of the current one.
+   * Logs {@code next}, which must be the next revision or a repetition of a committed one.
    *
    * @throws IllegalArgumentException if the change is invalid
    * @throws RequestFailedException if this node does not lead, or the token or revision is wrong
@@ -128,8 +138,13 @@ final class ConfigLog {
       return CompletableFuture.completedFuture(history.get(history.size() - 1));
     }
     if (next.revision() != current.revision() + 1) {
+      Optional<ConfigChange> earlierChange = store.getRecord().findChange(next);
+      if (earlierChange.isPresent()) {
+        return CompletableFuture.completedFuture(earlierChange.get());
+      }
+      // A conflict says that next is never committed, which a deposed leader may not know.
       throw new RequestFailedException(
-          ErrorCode.CONFLICT,
+          next.revision() > current.revision() ? ErrorCode.NO_QUORUM : ErrorCode.CONFLICT,
           "revision is %d: expected %d".formatted(next.revision(), current.revision() + 1));
     }
     FixedSettings.validateChange(current, next);
@@ -184,17 +199,22 @@ final class ConfigLog {
     return markets;
   }
 
-  List<ConfigChange> listChanges(String token) {
-    requireLeader();
+  CompletableFuture<List<ConfigChange>> listChanges(String token) {
+    ConfigStateMachine leader = requireLeader();
     authorizeToken(token);
-    return store.getRecord().history();
+    return leader.confirmLeadership().thenApply(unused -> store.getRecord().history());
   }
 
   /** Returns the node names of each former placement that can still grant a lease. */
-  List<List<String>> listFormerPlacements() {
-    return requireLeader().listFormerNodeSets().stream()
-        .map(nodes -> nodes.stream().map(NameFormat.COORDINATOR::format).toList())
-        .toList();
+  CompletableFuture<List<List<String>>> listFormerPlacements() {
+    ConfigStateMachine leader = requireLeader();
+    return leader
+        .confirmLeadership()
+        .thenApply(
+            unused ->
+                leader.listFormerNodeSets().stream()
+                    .map(nodes -> nodes.stream().map(NameFormat.COORDINATOR::format).toList())
+                    .toList());
   }
 
   private ConfigStateMachine requireLeader() {

@@ -12,7 +12,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A config with its history, as processes log, send and store it.
@@ -54,7 +57,12 @@ public record ConfigRecord(
       generation = Math.max(generation, parent.logGeneration + 1);
       for (ConfigChange change : parent.history) {
         changesByHash.merge(
-            change.hash(), change, (first, second) -> first.author().isEmpty() ? second : first);
+            change.hash(),
+            change,
+            (first, second) ->
+                first.equals(first.withoutDetails()) && !second.author().isEmpty()
+                    ? second
+                    : first);
       }
     }
     List<ConfigChange> changes = new ArrayList<>(changesByHash.values());
@@ -111,9 +119,9 @@ public record ConfigRecord(
     return !initialLogNodes.isEmpty();
   }
 
-  /** Returns whether this config was committed from a file, and has not changed since. */
+  /** Returns whether this config was committed from a file, and no command has changed it since. */
   public boolean hasOneRevision() {
-    return history.size() == 1;
+    return !history.isEmpty() && findPolicyVersion().hash().equals(history.get(0).hash());
   }
 
   public ConfigVersion toVersion() {
@@ -140,6 +148,41 @@ public record ConfigRecord(
       }
     }
     return false;
+  }
+
+  /** Returns the change that committed exactly {@code candidate}, unless a recovery did. */
+  Optional<ConfigChange> findChange(ClusterConfig candidate) {
+    String content = YamlFiles.formatValue(candidate);
+    Set<String> hashes =
+        Stream.concat(
+                Stream.of(""),
+                history.stream()
+                    .filter(change -> change.revision() == candidate.revision() - 1)
+                    .map(ConfigChange::hash))
+            .map(previousHash -> ConfigChange.computeHash(previousHash, content))
+            .collect(Collectors.toSet());
+    return history.stream().filter(change -> hashes.contains(change.hash())).findFirst();
+  }
+
+  /** Returns whether {@code file} is a committed revision, or an edit that became the next one. */
+  public boolean containsFile(ClusterConfig file) {
+    return findChange(file)
+        .or(() -> findChange(file.withRevision(file.revision() + 1)))
+        .isPresent();
+  }
+
+  /**
+   * Returns the last version that may have changed a token, limit, market or placement. Later ones
+   * only committed the start-up settings of a file.
+   */
+  public ConfigVersion findPolicyVersion() {
+    for (int index = history.size() - 1; index >= 0; index--) {
+      ConfigChange change = history.get(index);
+      if (index == 0 || !change.author().equals(ConfigChange.FILE_AUTHOR)) {
+        return new ConfigVersion(true, change.revision(), change.hash());
+      }
+    }
+    return toVersion();
   }
 
   public boolean isDescendantOf(ConfigRecord other) {

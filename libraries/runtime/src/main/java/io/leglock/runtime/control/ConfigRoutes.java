@@ -67,8 +67,7 @@ public final class ConfigRoutes {
         MARKET_TABLE_PULL_PATH,
         (token, body) -> pullMarketTable(new String(body, StandardCharsets.UTF_8)),
         FORMER_PLACEMENTS_PATH,
-        (token, body) ->
-            callLog(() -> CompletableFuture.completedFuture(log.listFormerPlacements())),
+        (token, body) -> callLog(log::listFormerPlacements),
         REPORT_PATH,
         (token, body) -> reportConfig(),
         REINSTATE_PATH,
@@ -76,7 +75,7 @@ public final class ConfigRoutes {
         PULL_PATH,
         (token, body) -> pullConfig(),
         HISTORY_PATH,
-        (token, body) -> callLog(() -> CompletableFuture.completedFuture(log.listChanges(token))));
+        (token, body) -> callLog(() -> log.listChanges(token)));
   }
 
   private byte[] changeConfig(String token, byte[] body) {

@@ -6,6 +6,7 @@ import io.leglock.consensus.ReplicaHost;
 import io.leglock.consensus.ReplicatedStateMachine;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.message.client.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ final class ConfigStateMachine implements ReplicatedStateMachine {
   final int generation;
   final Replica replica;
   private final ConfigStore store;
+  private final List<CompletableFuture<Boolean>> pendingReads = new ArrayList<>();
   private @Nullable ConfigRecord lastRecord;
   private List<List<Integer>> formerNodeSets = List.of();
   private boolean isLeader;
@@ -37,6 +39,18 @@ final class ConfigStateMachine implements ReplicatedStateMachine {
 
   List<List<Integer>> listFormerNodeSets() {
     return formerNodeSets;
+  }
+
+  /** Completes once a quorum has confirmed that no later leader had committed an entry. */
+  CompletableFuture<Boolean> confirmLeadership() {
+    CompletableFuture<Boolean> read = new CompletableFuture<>();
+    pendingReads.add(read);
+    replica.readLinearizably(
+        () -> {
+          read.complete(true);
+          pendingReads.removeIf(CompletableFuture::isDone);
+        });
+    return read;
   }
 
   CompletableFuture<ConfigChange> appendRecord(ConfigRecord next, List<List<Integer>> nodeSets) {
@@ -101,6 +115,11 @@ final class ConfigStateMachine implements ReplicatedStateMachine {
   @Override
   public void onLeadershipLost() {
     isLeader = false;
+    for (CompletableFuture<Boolean> read : pendingReads) {
+      read.completeExceptionally(
+          new RequestFailedException(ErrorCode.NO_QUORUM, "the config log's leader changed"));
+    }
+    pendingReads.clear();
     if (pendingChange != null) {
       pendingChange.completeExceptionally(
           new RequestFailedException(ErrorCode.UNKNOWN, "the config log's leader changed"));

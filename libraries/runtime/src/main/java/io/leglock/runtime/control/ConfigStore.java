@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +49,7 @@ public final class ConfigStore implements PolicySource {
   private volatile long leaseExpiryNs;
   private volatile long quorumExpiryNs;
   private volatile long contactExpiryNs;
+  private @Nullable ClusterConfig uneditedConfig;
   private Listener listener = config -> {};
 
   ConfigStore(ConfigRecord initial, Consumer<ConfigRecord> recordWriter, MarketStore marketStore) {
@@ -64,8 +66,13 @@ public final class ConfigStore implements PolicySource {
   public static ConfigStore open(ClusterDirectory directory, String name) {
     ConfigFiles files = new ConfigFiles(directory, name);
     Map<String, ConfigRecord> copies = files.readCopies();
+    ConfigRecord stored = files.selectRecord(copies);
+    ClusterConfig merged = files.mergeFileSettings(stored.config());
     ConfigStore store =
-        new ConfigStore(files.selectRecord(copies), files::writeRecord, files.openMarketStore());
+        new ConfigStore(stored.withConfig(merged), files::writeRecord, files.openMarketStore());
+    if (!merged.equals(stored.config()) && files.isEditOf(stored.config())) {
+      store.uneditedConfig = stored.config();
+    }
     copies.forEach(store::addEvidence);
     return store;
   }
@@ -134,6 +141,12 @@ public final class ConfigStore implements PolicySource {
 
   ConfigRecord getRecord() {
     return current;
+  }
+
+  /** Returns the current revision as committed, if the process runs with an edit of it. */
+  Optional<ClusterConfig> findUneditedConfig() {
+    return Optional.ofNullable(uneditedConfig)
+        .filter(config -> config.revision() == getConfig().revision());
   }
 
   ConfigVersion getVersion() {

@@ -7,21 +7,25 @@ import static io.leglock.runtime.control.SimulatedConfigCluster.SEED_CONFIG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.message.ConfigMessage;
+import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.LimitConfig;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.control.SimulatedConfigCluster.Disk;
 import io.leglock.runtime.control.SimulatedConfigCluster.Node;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -121,6 +125,41 @@ class ConfigReplicationTest {
     assertThat(change)
         .isEqualTo(new ConfigChange(6, change.hash(), "operator", "1970-01-01T01:00:02Z", ""));
     assertThat(cluster.commitChange(UnaryOperator.identity())).isEqualTo(change);
+  }
+
+  @Test
+  void repeatedProposalReturnsItsChangeAfterALaterOne() {
+    cluster.advanceTime(2_000);
+    ClusterConfig proposed = incrementRevision(SEED_CONFIG);
+    ConfigChange change = cluster.commitChange(config -> proposed);
+    cluster.commitChange(this::incrementRevision);
+
+    assertThat(cluster.commitChange(config -> proposed)).isEqualTo(change);
+    assertThat(cluster.nodes).allMatch(node -> node.getRevision() == 7);
+    assertRejected(
+        ADMIN_TOKEN, config -> SEED_CONFIG.withTokens(List.of()), "revision is 6: expected 8");
+  }
+
+  @Test
+  void leaderWithoutAQuorumAnswersNoQuery() {
+    cluster.advanceTime(2_000);
+    Arrays.setAll(cluster.sides, node -> node);
+    List<Object> answers = new ArrayList<>();
+    for (Node node : cluster.nodes) {
+      try {
+        answers.add(node.actor.getLog().listChanges(ADMIN_TOKEN));
+        answers.add(node.actor.getLog().listFormerPlacements());
+      } catch (RequestFailedException e) {
+        assertThat(e.getCode()).isEqualTo(ErrorCode.NO_QUORUM);
+      }
+    }
+    cluster.advanceTime(10_000);
+
+    assertThat(answers)
+        .hasSize(2)
+        .allMatch(
+            answer ->
+                answer instanceof CompletableFuture<?> future && future.isCompletedExceptionally());
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -186,18 +187,22 @@ class ConfigRollbackTest {
   }
 
   private List<List<String>> listFormerPlacements() {
-    return Arrays.stream(cluster.nodes)
-        .map(
-            node -> {
-              try {
-                return node.actor.getLog().listFormerPlacements();
-              } catch (RequestFailedException e) {
-                return null;
-              }
-            })
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElseThrow();
+    CompletableFuture<List<List<String>>> placements =
+        Arrays.stream(cluster.nodes)
+            .map(
+                node -> {
+                  try {
+                    return node.actor.getLog().listFormerPlacements();
+                  } catch (RequestFailedException e) {
+                    return null;
+                  }
+                })
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElseThrow();
+    cluster.advanceTime(500);
+    assertThat(placements).isCompleted();
+    return placements.join();
   }
 
   private void assertStopped(String expectedEvidence) {

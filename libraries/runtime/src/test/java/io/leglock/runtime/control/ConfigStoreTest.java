@@ -5,6 +5,9 @@ import static io.leglock.runtime.TestConfigs.parseConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.protocol.market.Manifest;
+import io.leglock.protocol.market.TradingStatus;
+import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,10 +60,51 @@ class ConfigStoreTest {
   }
 
   @Test
+  void keepsAnEditOfTheFileAcrossLaterRevisions() throws IOException {
+    ConfigStore store = openStore(NEXT_TEXT);
+    String edited = NEXT_TEXT.replace("A0008", "A0009");
+    Files.writeString(directory.configFile(), edited);
+
+    for (long revision : List.of(7L, 8L)) {
+      store.adoptIfNewer(
+          store
+              .getRecord()
+              .createSuccessor(
+                  store.getConfig().withRevision(revision), "admin", "", Instant.EPOCH));
+
+      assertThat(directory.configFile()).hasContent(edited);
+      assertThat(directory.readConfig()).isEqualTo(store.getConfig());
+    }
+  }
+
+  @Test
+  void replacesAnUneditedFileOfAnEarlierRevision() throws IOException {
+    ConfigRecord next = adoptNextRevision();
+
+    openStore("# A comment is no edit.\n" + NEXT_TEXT).saveRecord();
+
+    assertThat(parseConfig(Files.readString(directory.configFile()))).isEqualTo(next.config());
+  }
+
+  @Test
+  void takesNoVenueFromTheFileOfALaterRevision() {
+    String venue = "  - {name: V01, host: 127.0.0.1, port: 7408, httpPort: 7409}\n";
+    List<Manifest.Venue> listings =
+        List.of(
+            new Manifest.Venue("V00", TradingStatus.ACTIVE, null),
+            new Manifest.Venue("NYSE", TradingStatus.ACTIVE, null));
+    ClusterConfig extended = parseConfig(NEXT_TEXT.replace("shards:", venue + "shards:"));
+    directory.writeConfig(extended.withMarkets(extended.venues(), new Manifest(1, null, listings)));
+
+    assertThat(ConfigStore.open(directory, "C0").getConfig()).isEqualTo(parseConfig(NEXT_TEXT));
+  }
+
+  @Test
   void treatsADamagedRecordAsMissingAndGivesTheFileNoLease() throws IOException {
     Path recordFile = directory.root().resolve("data/C0/config");
     Files.writeString(recordFile, Files.readString(recordFile).replace("A0008", "A0009"));
     Files.delete(RecordFile.ofHost(directory).path());
+    Files.delete(directory.getFallbackConfigFile());
     ConfigStore store = openStore(TEXT);
     store.extendLease(Long.MAX_VALUE);
     assertThat(store.getVersion()).isEqualTo(new ConfigVersion(false, 5, ""));

@@ -26,8 +26,9 @@ final class ConfigMerge {
       return stored.hasPolicy();
     }
 
+    /** Nodes that were rolled back and moved commit their addresses, which outdates no input. */
     long getRevision() {
-      return stored.config().revision();
+      return stored.findPolicyVersion().revision();
     }
 
     String formatText() {
@@ -113,7 +114,7 @@ final class ConfigMerge {
   /** Says which changes of tokens and limits the result may lack. */
   List<String> listUnknowns() {
     return heads.stream()
-        .filter(head -> !base.stored().containsVersion(head.stored().toVersion()))
+        .filter(head -> !base.stored().containsVersion(head.stored().findPolicyVersion()))
         // Nodes that started empty have committed a file, which adds nothing to a newer record.
         .filter(
             head ->
@@ -140,7 +141,11 @@ final class ConfigMerge {
         && fileConfig.venues().size() == merged.venues().size()) {
       merged = fileConfig.withReplicatedState(merged);
     }
-    long revision = Math.max(heads.get(0).getRevision(), fileConfig.revision()) + 1;
+    long revision =
+        heads.stream()
+                .mapToLong(head -> head.stored().config().revision())
+                .reduce(fileConfig.revision(), Math::max)
+            + 1;
     return ConfigRecord.mergeRecords(
         inputs.stream().map(Input::stored).toList(),
         merged.withRevision(revision),

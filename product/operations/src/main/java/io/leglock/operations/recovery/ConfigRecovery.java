@@ -204,7 +204,9 @@ public final class ConfigRecovery {
           return null;
         });
     RecordFile.writeHostCopy(directory, expected);
-    directory.writeConfigIfNewer(expected.config());
+    directory
+        .writeConfigIfNewer(expected.config(), expected::containsFile)
+        .ifPresent(warning -> progress.accept("Warning: " + warning));
     // Only the leader of a working log answers this query.
     new ConfigClient(directory, waitTimeout, progress).fetchHistory();
     return expected.config();

@@ -72,6 +72,19 @@ class ConfigMergeTest {
   }
 
   @Test
+  void prefersABackupToTheSettingsThatRolledBackNodesCommitted() {
+    ConfigRecord backup = addAccounts(first, "zoe");
+    ConfigRecord moved =
+        first.withChange(
+            new ConfigChange(2, "moved", "(cluster.yaml)", "time", ""), FILE.withRevision(2));
+
+    ConfigMerge merge = mergeRecords(moved, backup);
+
+    assertThat(merge.listUnknowns()).isEmpty();
+    assertThat(merge.getBase()).isEqualTo(backup);
+  }
+
+  @Test
   void needsNoMarketTableOfTheFileThatEmptyNodesCommitted() {
     ConfigRecord imported = addAccounts(ConfigRecord.ofFile(FILE), "old");
     tablesByHash.clear();
