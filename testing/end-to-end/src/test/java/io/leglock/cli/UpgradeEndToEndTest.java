@@ -21,6 +21,8 @@ import org.agrona.IoUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A cluster directory that an earlier build wrote opens whole, and its backup loads. The script
@@ -48,9 +50,10 @@ class UpgradeEndToEndTest {
     assertControlsHold();
   }
 
-  @Test
-  void opensDirectoryWithNamedMarketsAndTradeDates() throws IOException {
-    extractFixture("8d38d42");
+  @ParameterizedTest
+  @ValueSource(strings = {"8d38d42", "784e637b"})
+  void opensDirectoryWithNamedMarketsAndTradeDates(String commit) throws IOException {
+    extractFixture(commit);
     assertOpensWhole();
     assertThat(cluster.runCommand("trade-date list"))
         .isEqualTo(readExpected("trade-dates.txt").strip());
@@ -61,9 +64,10 @@ class UpgradeEndToEndTest {
     assertControlsHold();
   }
 
-  @Test
-  void recoversFromBackupAndLedgersOfEarlierBuild() throws IOException {
-    extractFixture("8d38d42");
+  @ParameterizedTest
+  @ValueSource(strings = {"8d38d42", "784e637b"})
+  void recoversFromBackupAndLedgersOfEarlierBuild(String commit) throws IOException {
+    extractFixture(commit);
     String oldLedger = cluster.runCommand("ledger export");
     for (String node : List.of("C0", "C1", "C2")) {
       IoUtil.delete(root.resolve("data").resolve(node).toFile(), false);
