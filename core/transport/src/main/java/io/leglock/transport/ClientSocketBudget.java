@@ -32,6 +32,15 @@ public final class ClientSocketBudget {
     return socketCount.get() > maxSocketCount;
   }
 
+  /**
+   * Returns how many sockets a listener may accept at once. They evict others only later, so the
+   * count may pass the budget by one batch. Beyond that, this returns 0.
+   */
+  public int getAcceptBatchSize() {
+    int batchSize = (int) Math.min(maxSocketCount / 32 + 1, Integer.MAX_VALUE);
+    return socketCount.get() - maxSocketCount < batchSize ? batchSize : 0;
+  }
+
   private static long getDescriptorLimit() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
             && unix.getMaxFileDescriptorCount() > 0

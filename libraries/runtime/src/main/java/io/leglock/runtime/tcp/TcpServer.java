@@ -7,10 +7,8 @@ import io.leglock.transport.ClientSocketBudget;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -57,15 +55,11 @@ public final class TcpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(eventLoops)
             .channel(NioServerSocketChannel.class)
-            // Each iteration empties the accept queue, where InputDelay cannot see a request wait.
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(maxConnections))
+            .handler(new AcceptThrottle())
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
-                    ClientSocketBudget.PROCESS.countChannel(channel);
                     channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
                     if (connectionCount.incrementAndGet() > maxConnections) {
                       ClientQuotas.PROCESS.evictConnection(
