@@ -10,7 +10,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -274,9 +273,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void completeHandshake(Handshake handshake) {
-    Address address =
-        router.directory.identifyPeer(
-            handshake, dialedAddress, channel.pipeline().get(SslHandler.class));
+    Address address = router.directory.identifyPeer(handshake, dialedAddress, channel);
     if (!channel.isOpen()) {
       return; // TLS can deliver buffered input after the socket has closed.
     }

@@ -4,6 +4,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Address.Role;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
 import java.util.Objects;
@@ -71,11 +72,9 @@ final class PeerDirectory {
    * Returns the address by which the actor knows the sender of {@code handshake}.
    *
    * @param dialedAddress null for an accepted connection
-   * @param tlsHandler null for a plain connection
    * @throws LinkException if the sender is not a legitimate peer
    */
-  Address identifyPeer(
-      Handshake handshake, @Nullable Address dialedAddress, @Nullable SslHandler tlsHandler) {
+  Address identifyPeer(Handshake handshake, @Nullable Address dialedAddress, Channel channel) {
     Address claimed = handshake.sender();
     if (claimed.role() == Role.CLIENT) {
       if (dialedAddress != null || self.role() != Role.COORDINATOR) {
@@ -85,8 +84,11 @@ final class PeerDirectory {
       nextClientIndex = Math.incrementExact(nextClientIndex);
       return Address.ofClient(nextClientIndex);
     }
+    SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
     if (tlsHandler != null) {
       TlsSettings.verifyPeerName(tlsHandler, claimed);
+    } else if (isLoopbackServer()) {
+      LocalUsers.verifyPeerUser(channel, claimed);
     }
     if (!clusterId.isEmpty() && !clusterId.equals(handshake.clusterId())) {
       throw new LinkException(
@@ -106,6 +108,12 @@ final class PeerDirectory {
     // A client keeps its first cluster ID, so that it never retries a group on another cluster.
     clusterId = handshake.clusterId();
     return dialedAddress == null ? claimed : dialedAddress;
+  }
+
+  private boolean isLoopbackServer() {
+    Endpoint endpoint = self.role() == Role.CLIENT ? null : findEndpoint(self);
+    return endpoint != null
+        && (Sockets.hasLoopbackAddress(endpoint) || endpoint.host().equals("localhost"));
   }
 
   private static void requireSameRecovery(RecoveryFence fence, RecoveryFence.Times peerTimes) {

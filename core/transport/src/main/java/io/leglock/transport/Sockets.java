@@ -73,10 +73,14 @@ final class Sockets {
    * its process.
    */
   static @Nullable SocketAddress findUnixAddress(Endpoint endpoint) {
-    InetAddress address = NetUtil.createInetAddressFromIpAddressString(endpoint.host());
-    return Epoll.isAvailable() && address != null && address.isLoopbackAddress()
+    return Epoll.isAvailable() && hasLoopbackAddress(endpoint)
         ? new DomainSocketAddress("\0leglock-" + endpoint)
         : null;
+  }
+
+  static boolean hasLoopbackAddress(Endpoint endpoint) {
+    InetAddress address = NetUtil.createInetAddressFromIpAddressString(endpoint.host());
+    return address != null && address.isLoopbackAddress();
   }
 
   static Channel createChannel(boolean isUnix) {

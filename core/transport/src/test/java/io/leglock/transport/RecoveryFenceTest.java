@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.transport.RecoveryFence.Times;
+import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.Test;
 
 class RecoveryFenceTest {
@@ -43,7 +44,8 @@ class RecoveryFenceTest {
   }
 
   private Address identifyPeer(Address peer, Times peerTimes) {
-    return directory.identifyPeer(new Handshake(TestHosts.CLUSTER_ID, peer, peerTimes), null, null);
+    return directory.identifyPeer(
+        new Handshake(TestHosts.CLUSTER_ID, peer, peerTimes), null, new EmbeddedChannel());
   }
 
   private static final class MemoryFence implements RecoveryFence {
