@@ -13,6 +13,8 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
@@ -66,6 +68,12 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
   /** The IDs that were submitted before their start deadline. The others commit too. */
   public final Set<String> timelyIds = ConcurrentHashMap.newKeySet();
 
+  /** If not null, a final ID gets its stored outcome or CONFLICT, by comparison under these. */
+  public volatile Markets resubmissionMarkets;
+
+  /** Rejects every request, as for the gateway of a drained node. */
+  public volatile boolean isTokenRevoked;
+
   /** A benchmark clears this, so that memory use is constant. */
   volatile boolean storesGroups = true;
 
@@ -103,7 +111,11 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
 
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
-    if (message instanceof Submit submit) {
+    if (isTokenRevoked) {
+      long requestId = ((ClientRequest) message).requestId();
+      host.send(
+          sender, new Rejection(requestId, ErrorCode.UNAUTHENTICATED, "the token is unknown"));
+    } else if (message instanceof Submit submit) {
       onSubmit(sender, submit);
       submissions.release();
     } else {
@@ -163,6 +175,15 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
       host.send(sender, new Rejection(submit.requestId(), code, "scripted", code.isRefusal()));
       return;
     }
+    FinalGroup stored = finalGroups.get(id);
+    if (resubmissionMarkets != null && stored != null) {
+      host.send(
+          sender,
+          resubmissionMarkets.haveSameTerms(stored.group(), submit.group())
+              ? new SubmitReply(submit.requestId(), stored.outcome())
+              : new Rejection(submit.requestId(), ErrorCode.CONFLICT, "other terms"));
+      return;
+    }
     if (storesGroups) {
       groups.put(id, submit.group());
       if (submit.startDeadlineNs() > ActorHost.getNowNs()) {
@@ -186,6 +207,9 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
         group.id().text().equals("abort")
             ? Outcome.ofAbort(new AbortReason(AbortCode.NO_LIQUIDITY, 1, 3))
             : Outcome.ofCommit(fills);
+    if (resubmissionMarkets != null) {
+      outcome = outcome.withProvenance(new Provenance(1, submit.submitter()));
+    }
     if (storesGroups) {
       finalGroups.putIfAbsent(group.id(), new FinalGroup(finalGroups.size(), group, outcome));
     }

@@ -12,9 +12,15 @@ public interface LocalOutcomes {
 
   CompletableFuture<Boolean> mayHaveOutcome(GroupId id);
 
+  /** Returns whether the cluster, which never sees the caller's token, rejected the gateway's. */
+  static boolean isGatewayRejected(GroupResult result) {
+    return result.errorCode() == ErrorCode.UNAUTHENTICATED
+        || result.errorCode() == ErrorCode.FORBIDDEN;
+  }
+
   /** Returns UNKNOWN in place of a refusal of an ID whose outcome this node has. */
   default CompletableFuture<GroupResult> verifyRefusal(GroupResult result) {
-    if (!result.isRefusedWithoutLookup()) {
+    if (!result.isRefusedWithoutLookup() && !isGatewayRejected(result)) {
       return CompletableFuture.completedFuture(result);
     }
     String detail = "an earlier submission of the ID may have traded; " + result.detail();

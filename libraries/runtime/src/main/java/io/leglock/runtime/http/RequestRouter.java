@@ -34,7 +34,8 @@ final class RequestRouter {
       } catch (RuntimeException e) {
         response = CompletableFuture.failedFuture(e);
       }
-      return response.exceptionally(failure -> ProblemException.ofFailure(failure).toResponse());
+      return response.exceptionally(
+          failure -> markNotLookedUp(ProblemException.ofFailure(failure), route).toResponse());
     }
   }
 
@@ -85,7 +86,23 @@ final class RequestRouter {
     }
   }
 
+  /** An exception ends a submission before any leader has looked its ID up. */
+  private static ProblemException markNotLookedUp(ProblemException problem, Route route) {
+    if (route.access() == Route.Access.TOKEN_WITHOUT_LEASE) {
+      problem.setLookedUp(false);
+    }
+    return problem;
+  }
+
   private Grant authorizeToken(String token, Route route) {
+    try {
+      return requireGrant(token, route);
+    } catch (ProblemException problem) {
+      throw markNotLookedUp(problem, route);
+    }
+  }
+
+  private Grant requireGrant(String token, Route route) {
     if (route.access() == Route.Access.PUBLIC) {
       return ANONYMOUS;
     }

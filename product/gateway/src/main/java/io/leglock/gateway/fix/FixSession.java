@@ -250,8 +250,14 @@ final class FixSession extends ApplicationAdapter {
     }
   }
 
+  /** A task builds and sends its replies under the lock, since two event loops can overlap. */
   private void runOnEventLoop(Runnable task) {
-    eventLoop.execute(task);
+    eventLoop.execute(
+        () -> {
+          synchronized (this) {
+            task.run();
+          }
+        });
   }
 
   private void requireAuthorized() throws RejectLogon {

@@ -25,6 +25,7 @@ interface GroupReports {
    * No reply may reject an order of that group.
    *
    * @param storedOrderIds the ClOrdIDs of {@code stored}, or empty if they are unknown
+   * @param areIdsOriginal whether they are certainly those of the copy that started {@code stored}
    */
   List<OutgoingMessage> createConflict(
       ErrorCode code,
@@ -32,5 +33,6 @@ interface GroupReports {
       Group stored,
       @Nullable Outcome outcome,
       List<String> storedOrderIds,
+      boolean areIdsOriginal,
       Markets markets);
 }

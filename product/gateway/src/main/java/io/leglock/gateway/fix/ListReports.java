@@ -95,10 +95,13 @@ record ListReports(String listId, List<OrderEcho> orders) implements GroupReport
       Group stored,
       @Nullable Outcome outcome,
       List<String> storedOrderIds,
+      boolean areIdsOriginal,
       Markets markets) {
     List<OutgoingMessage> reports = new ArrayList<>();
     for (OrderEcho order : orders) {
-      if (!storedOrderIds.isEmpty() && !storedOrderIds.contains(order.clientOrderId())) {
+      if (areIdsOriginal
+          && !storedOrderIds.isEmpty()
+          && !storedOrderIds.contains(order.clientOrderId())) {
         reports.add(createOrderRejection(order, code, detail));
       }
     }

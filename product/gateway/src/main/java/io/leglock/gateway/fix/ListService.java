@@ -7,6 +7,7 @@ import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
 import io.leglock.client.LeglockClient;
 import io.leglock.gateway.LeaseWaiter;
+import io.leglock.gateway.LocalOutcomes;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
@@ -56,11 +57,14 @@ final class ListService {
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(1);
   private static final String OPEN_REQUEST_DETAIL =
       "the token has " + MAX_OPEN_REQUESTS + " open requests on this gateway";
+  private static final String NOT_LOOKED_UP_DETAIL =
+      "; the ID was not looked up, so an earlier copy may have traded";
   private static final String CONFLICT_DETAIL = "the ID was used with different legs";
 
   private final Semaphore permits = new Semaphore(MAX_OPEN_REQUESTS);
 
   private final RecentLists recentLists = new RecentLists();
+  private final OpenRequests openRequests = new OpenRequests();
 
   private final Grant grant;
   private final BooleanSupplier isGrantCurrent;
@@ -99,9 +103,23 @@ final class ListService {
       id = parsed.readId().withTradeDate(parsed.readTradeDate());
       getMarkets().getCatalog().validateId(id);
     } catch (InvalidGroupException e) {
+      // An expired policy may lack a new account.
       return completedFuture(
-          rejectAccount(list, ErrorCode.INVALID, String.valueOf(e.getMessage())));
+          settings.accessPolicy().hasLease()
+              ? rejectAccount(list, ErrorCode.INVALID, String.valueOf(e.getMessage()))
+              : rejectMessage(list, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON));
     }
+    return openRequests.trackRequest(
+        id, () -> submitOrders(id, parsed, list, tags, arrivalNs, eventLoop));
+  }
+
+  private CompletableFuture<List<OutgoingMessage>> submitOrders(
+      GroupId id,
+      OrderMessage parsed,
+      OrderSummary list,
+      OrderTags tags,
+      long arrivalNs,
+      Executor eventLoop) {
     Instant expiryTime;
     Group group;
     try {
@@ -141,22 +159,22 @@ final class ListService {
                     ? settings.localOutcomes().verifyRefusal(result)
                     : completedFuture(result))
         .thenComposeAsync(
-            result -> {
-              if (result.outcome() != null && getMarkets().haveSameTerms(group, result.group())) {
-                return completedFuture(
-                    createOutcome(
-                        list,
-                        group,
-                        result.outcome(),
-                        isRepeated || result.replayed() || !isFresh));
-              }
-              if (result.status() == GroupStatus.UNKNOWN) {
-                return completedFuture(list.reports().createUnknown(result.detail()));
-              }
-              if (result.errorCode() == ErrorCode.NO_QUORUM) {
+            ownResult -> {
+              if (ownResult.errorCode() == ErrorCode.NO_QUORUM) {
                 noLeaderCount.incrementAndGet();
               }
-              recentLists.removeCopy(id);
+              GroupResult result = resolveResult(ownResult);
+              if (result.outcome() != null && getMarkets().haveSameTerms(group, result.group())) {
+                boolean isOriginal =
+                    isFresh && ownResult.outcome() != null && !ownResult.replayed();
+                recentLists.confirmCopy(group, list.clientOrderIds(), isOriginal);
+                return completedFuture(
+                    createOutcome(list, group, result.outcome(), isRepeated || !isOriginal));
+              }
+              if (result.status() == GroupStatus.UNKNOWN) {
+                return completedFuture(createUnknown(list, result));
+              }
+              recentLists.removeCopy(group, list.clientOrderIds());
               return answerFailure(list, group, result, eventLoop);
             },
             eventLoop);
@@ -182,24 +200,35 @@ final class ListService {
               ListReports.createBusinessReject(
                   requestType, listId, ErrorCode.INVALID, String.valueOf(e.getMessage()))));
     }
-    return runRequest(id, 1, () -> client.getStatus(id))
-        .thenApplyAsync(
-            result -> {
-              if (result.errorCode() != null) {
-                return List.of(
-                    ListReports.createBusinessReject(
-                        requestType, listId, result.errorCode(), result.detail()));
-              }
-              Group group = Objects.requireNonNull(result.group());
-              return List.of(
-                  ListReports.createGroupStatus(
-                      ListStatusType.RESPONSE,
-                      group,
-                      recentLists.findClientOrderIds(group),
-                      result.outcome(),
-                      getMarkets()));
-            },
-            eventLoop);
+    return openRequests.trackRequest(
+        id,
+        () ->
+            runRequest(id, 1, () -> client.getStatus(id))
+                .thenApplyAsync(
+                    result -> List.of(createStatus(requestType, resolveResult(result))),
+                    eventLoop));
+  }
+
+  private OutgoingMessage createStatus(String requestType, GroupResult result) {
+    if (result.errorCode() != null) {
+      return ListReports.createBusinessReject(
+          requestType, result.id().text(), result.errorCode(), result.detail());
+    }
+    Group group = Objects.requireNonNull(result.group());
+    return ListReports.createGroupStatus(
+        ListStatusType.RESPONSE,
+        group,
+        recentLists.findClientOrderIds(group, getMarkets()),
+        result.outcome(),
+        getMarkets());
+  }
+
+  /** Every result passes through here just before it is reported. */
+  private GroupResult resolveResult(GroupResult result) {
+    if (result.outcome() != null) {
+      recentLists.markReported(result.id());
+    }
+    return openRequests.resolveResult(result);
   }
 
   private static @Nullable LocalDate readTradeDate(FixFields request) {
@@ -226,7 +255,18 @@ final class ListService {
     if (!permits.tryAcquire(permitCount)) {
       return createError(id, ErrorCode.RATE_LIMITED, OPEN_REQUEST_DETAIL);
     }
-    return request.get().whenComplete((result, failure) -> permits.release(permitCount));
+    return request
+        .get()
+        .whenComplete((result, failure) -> permits.release(permitCount))
+        .thenApply(
+            result ->
+                LocalOutcomes.isGatewayRejected(result)
+                    ? GroupResult.ofError(
+                        id,
+                        null,
+                        ErrorCode.NO_QUORUM,
+                        "the cluster rejects the gateway's token: " + result.detail())
+                    : result);
   }
 
   /**
@@ -257,9 +297,9 @@ final class ListService {
     }
     if (!mayHaveEarlierCopy && code != ErrorCode.INVALID) {
       return completedFuture(
-          failure.isRefusedWithoutLookup()
-              ? list.reports().createMessageRejection(code, detail)
-              : list.reports().createRejection(code, detail));
+          failure.lookedUp() || code == ErrorCode.NOT_FOUND
+              ? list.reports().createRejection(code, detail)
+              : rejectMessage(list, code, detail));
     }
     return runRequest(
             id,
@@ -269,16 +309,19 @@ final class ListService {
                     ? findEarlierCopy(id, group, list.sendingTime())
                     : findOutcome(id, group))
         .thenApplyAsync(
-            stored -> {
+            lookup -> {
+              GroupResult stored = resolveResult(lookup);
               if (stored.errorCode() == ErrorCode.NOT_FOUND) {
                 return list.reports().createRejection(code, detail);
               } else if (stored.errorCode() != null) {
                 return mayHaveEarlierCopy
-                    ? list.reports().createUnknown(stored.detail())
-                    : list.reports().createMessageRejection(code, detail);
+                    ? createUnknown(list, stored)
+                    : rejectMessage(list, code, detail);
               }
               Group storedGroup = Objects.requireNonNull(stored.group());
               if (getMarkets().haveSameTerms(storedGroup, group)) {
+                recentLists.confirmCopy(
+                    storedGroup, list.clientOrderIds(), /* isOriginal= */ false);
                 return createOutcome(
                     list, storedGroup, Objects.requireNonNull(stored.outcome()), true);
               }
@@ -291,9 +334,28 @@ final class ListService {
 
   /** An earlier copy of {@code list} may have traded under another account. */
   private List<OutgoingMessage> rejectAccount(OrderSummary list, ErrorCode code, String detail) {
-    return list.isResent() || recentLists.hasOrders(list.clientOrderIds())
-        ? list.reports().createMessageRejection(code, detail)
-        : list.reports().createRejection(code, detail);
+    return list.isResent()
+            || recentLists.hasOrders(list.clientOrderIds())
+            || !isGrantCurrent.getAsBoolean()
+        ? rejectMessage(list, code, detail)
+        : list.reports().createRejection(code, addLookupWarning(detail));
+  }
+
+  private static List<OutgoingMessage> rejectMessage(
+      OrderSummary list, ErrorCode code, String detail) {
+    return list.reports().createMessageRejection(code, addLookupWarning(detail));
+  }
+
+  /** Shortens {@code detail}, so that the warning fits in {@link ReplyTexts#MAX_TEXT_LENGTH}. */
+  private static String addLookupWarning(String detail) {
+    return "%.300s%s".formatted(detail, NOT_LOOKED_UP_DETAIL);
+  }
+
+  /** After the outcome, no reply may show the orders as pending again. */
+  private List<OutgoingMessage> createUnknown(OrderSummary list, GroupResult result) {
+    return recentLists.isReported(result.id())
+        ? list.reports().createMessageRejection(ErrorCode.UNKNOWN, result.detail())
+        : list.reports().createUnknown(result.detail());
   }
 
   private List<OutgoingMessage> createConflict(
@@ -303,9 +365,16 @@ final class ListService {
     }
     Group group = Objects.requireNonNull(stored.group());
     String fullDetail = "the first group with this ID is " + stored.status() + ": " + detail;
-    List<String> orderIds = recentLists.findClientOrderIds(group);
+    List<String> orderIds = recentLists.findClientOrderIds(group, getMarkets());
     return list.reports()
-        .createConflict(code, fullDetail, group, stored.outcome(), orderIds, getMarkets());
+        .createConflict(
+            code,
+            fullDetail,
+            group,
+            stored.outcome(),
+            orderIds,
+            recentLists.hasOriginal(group.id()),
+            getMarkets());
   }
 
   /** Reads the group with {@code id}, and awaits its outcome if it equals {@code expected}. */

@@ -79,6 +79,7 @@ record MultilegReports(OrderEcho order, List<String> legRefIds) implements Group
       Group stored,
       @Nullable Outcome outcome,
       List<String> storedOrderIds,
+      boolean areIdsOriginal,
       Markets markets) {
     return createMessageRejection(code, detail);
   }

@@ -30,6 +30,9 @@ final class ReplyTexts {
   }
 
   static String describeRejection(ErrorCode code, String detail) {
+    if (code == ErrorCode.UNKNOWN) {
+      return describeUnknown(detail);
+    }
     return code == ErrorCode.NOT_FOUND
         ? "REFUSED: STALE: the list is too old to start, by tag 52, 122 or 60"
         : sanitizeText((code.isRefusal() ? "REFUSED: " : "REJECTED: ") + code + ": " + detail);

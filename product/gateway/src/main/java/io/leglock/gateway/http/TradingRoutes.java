@@ -113,7 +113,7 @@ final class TradingRoutes {
         .thenCompose(unused -> startGroup(request.token, submission.group(), startDeadlineNs))
         .thenCompose(localOutcomes::verifyRefusal)
         .thenApply(this::countRefusal)
-        .thenApply(this::toResponse);
+        .thenApply(this::toSubmissionResponse);
   }
 
   private GroupRequest readSubmission(ApiRequest request) {
@@ -313,14 +313,19 @@ final class TradingRoutes {
     }
   }
 
+  private ApiResponse toSubmissionResponse(GroupResult result) {
+    ErrorCode code = result.errorCode();
+    if (code == null || code == ErrorCode.CONFLICT || result.status() == GroupStatus.UNKNOWN) {
+      return toResponse(result);
+    }
+    ProblemException problem = ProblemException.ofClusterError(code, result.detail());
+    problem.setLookedUp(result.lookedUp());
+    return problem.toResponse();
+  }
+
   private ApiResponse toResponse(GroupResult result) {
     if (result.errorCode() != null) {
-      ProblemException problem =
-          ProblemException.ofClusterError(result.errorCode(), result.detail());
-      if (result.status() == GroupStatus.REFUSED) {
-        problem.setLookedUp(result.lookedUp());
-      }
-      return problem.toResponse();
+      return ProblemException.ofClusterError(result.errorCode(), result.detail()).toResponse();
     }
     Group group = Objects.requireNonNull(result.group());
     return ApiResponse.ofDeferredJson(

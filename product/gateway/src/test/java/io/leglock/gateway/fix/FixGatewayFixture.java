@@ -32,7 +32,8 @@ abstract class FixGatewayFixture {
           List.of());
 
   FakeCoordinator coordinator;
-  private LeglockClient client;
+  LeglockClient client;
+  FixSettings settings;
   FixGateway gateway;
   volatile boolean hasLease = true;
 
@@ -44,7 +45,7 @@ abstract class FixGatewayFixture {
     coordinator = new FakeCoordinator();
     client = LeglockClient.connect(coordinator.topology.coordinators(), FakeCoordinator.TOKEN);
     client.getTopology().join();
-    FixSettings settings =
+    settings =
         new FixSettings(
             new Endpoint("127.0.0.1", 0),
             null,

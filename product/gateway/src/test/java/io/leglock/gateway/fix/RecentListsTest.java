@@ -6,6 +6,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.market.Markets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,6 @@ class RecentListsTest {
     lists.addCopy(first, List.of("a", "b"));
     lists.addCopy(second, List.of("c", "d"));
 
-    assertThat(lists.findClientOrderIds(second)).containsExactly("c", "d");
+    assertThat(lists.findClientOrderIds(second, Markets.NUMBERED)).containsExactly("c", "d");
   }
 }

@@ -47,6 +47,23 @@ class HttpResubmissionTest extends GatewayFixture {
     assertThat(submitWithTimeout("new", 1).body()).contains("NO_QUORUM", "\"lookedUp\":false");
   }
 
+  @Test
+  void refusalOfANewTokenOrNameWithoutALeaseIsNotLookedUp() {
+    hasLease = false;
+    assertThat(submitGroup("new-token", "A0007", "id").body())
+        .contains("NO_QUORUM", "\"lookedUp\":false");
+    assertThat(submitGroup(TRADER, "new-account", "id").body())
+        .contains("NO_QUORUM", "\"lookedUp\":false");
+  }
+
+  @Test
+  void gatewayWithARevokedTokenDeniesNoOutcome() {
+    assertThat(submitWithTimeout("id", 30_000).statusCode()).isEqualTo(200);
+    coordinator.isTokenRevoked = true;
+    assertThat(submitWithTimeout("id", 30_000).statusCode()).isEqualTo(504);
+    assertThat(submitWithTimeout("new", 30_000).body()).contains("NOT_READY", "\"lookedUp\":false");
+  }
+
   private void restoreLeaseLater(AccessPolicy newPolicy) {
     CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS)
         .execute(
