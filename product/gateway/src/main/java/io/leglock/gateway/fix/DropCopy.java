@@ -7,9 +7,11 @@ import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.message.client.ErrorCode;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -29,21 +31,36 @@ final class DropCopy {
   /** FeedCursor, a user-defined field of the Logon. */
   static final int CURSOR_FIELD = 20_002;
 
-  private static final int GROUPS_PER_STEP = 64;
+  /** A step ends with the group that reaches this count. */
+  private static final int REPORTS_PER_STEP = 256;
+
+  private static final Duration FEED_TIMEOUT = Duration.ofSeconds(30);
 
   private final ArrayDeque<FinalGroup> unsentGroups = new ArrayDeque<>();
   private final LeglockClient client;
   private final Grant grant;
   private final PolicySource accessPolicy;
-  private String cursor;
+  private String cursor = LeglockClient.FIRST_CURSOR;
+  private CursorHistory history = new CursorHistory(cursor);
+
+  /** The cursor of a Logon, which replaces {@code cursor} once a read has accepted it. */
+  private @Nullable String requestedCursor;
+
   private @Nullable CompletableFuture<FeedBatch> pendingRead;
   private boolean isIdle;
 
-  DropCopy(LeglockClient client, Grant grant, PolicySource accessPolicy, String cursor) {
+  /** Whether the reports may repeat earlier ones, as they do from a rewind to the feed's end. */
+  private boolean isRepeating;
+
+  private boolean isAtEnd;
+
+  /** When the first of the current run of reads failed. */
+  private @Nullable Long firstFailureNs;
+
+  DropCopy(LeglockClient client, Grant grant, PolicySource accessPolicy) {
     this.accessPolicy = accessPolicy;
     this.client = client;
     this.grant = grant;
-    this.cursor = cursor;
   }
 
   static boolean isRequestedBy(Message logon) {
@@ -59,14 +76,40 @@ final class DropCopy {
     return !isIdle || !unsentGroups.isEmpty();
   }
 
-  /** Returns the next reports without waiting. Throws if the cursor is invalid. */
-  List<OutgoingMessage> pollReports() {
-    if (unsentGroups.isEmpty()) {
-      pollFeed();
+  /** Applies a Logon, whose FeedCursor is {@code logonCursor}. */
+  void applyLogon(@Nullable String logonCursor) {
+    firstFailureNs = null;
+    pendingRead = null;
+    if (logonCursor != null) {
+      requestedCursor = logonCursor;
+    }
+  }
+
+  /** Reports again every fill of the messages from {@code lostSequence} on. */
+  void rewindFeed(int lostSequence, int nextSequence) {
+    cursor = history.findCursor(lostSequence);
+    history.addCursor(nextSequence, cursor);
+    unsentGroups.clear();
+    pendingRead = null;
+    isRepeating = true;
+    isAtEnd = false;
+  }
+
+  /**
+   * Returns the next reports without waiting, to be numbered from {@code nextSequence}. Throws if
+   * the cursor is invalid, or if the feed stays unavailable.
+   */
+  List<OutgoingMessage> pollReports(int nextSequence) {
+    if (unsentGroups.isEmpty() || requestedCursor != null) {
+      pollFeed(nextSequence);
     }
     List<OutgoingMessage> reports = new ArrayList<>();
-    for (int count = 0; count < GROUPS_PER_STEP && !unsentGroups.isEmpty(); count++) {
-      FinalGroup entry = unsentGroups.remove();
+    int groupCount = 0;
+    for (FinalGroup entry : unsentGroups) {
+      if (reports.size() >= REPORTS_PER_STEP || requestedCursor != null) {
+        break;
+      }
+      groupCount++;
       reports.addAll(
           ExecutionReports.createLegReports(
               entry.group(),
@@ -74,34 +117,64 @@ final class DropCopy {
               accessPolicy.getMarkets(),
               (report, legIndex) -> report.addString(ListID.FIELD, entry.group().id().text())));
     }
+    // The groups are removed last, so that an exception above skips none.
+    for (; groupCount > 0; groupCount--) {
+      unsentGroups.remove();
+    }
+    if (isRepeating) {
+      reports.forEach(OutgoingMessage::markPossibleResend);
+    }
     if (unsentGroups.isEmpty() && !reports.isEmpty()) {
       reports.get(reports.size() - 1).addString(Text.FIELD, "CURSOR: " + cursor);
     }
     return reports;
   }
 
-  private void pollFeed() {
+  private void pollFeed(int nextSequence) {
     CompletableFuture<FeedBatch> read = pendingRead;
     if (!accessPolicy.hasLease()) {
-      isIdle = true; // The token may have been revoked.
+      // The token may have been revoked.
+      recordFailure(PolicySource.NO_LEASE_REASON);
     } else if (read == null) {
       isIdle = false;
-      pendingRead = client.readFeed(cursor);
+      pendingRead = client.readFeed(Objects.requireNonNullElse(requestedCursor, cursor));
     } else if (read.isDone()) {
       pendingRead = null;
       try {
-        addPage(read.join());
+        addPage(read.join(), nextSequence);
       } catch (CompletionException e) {
         if (e.getCause() instanceof RequestFailedException failure
             && failure.getCode() == ErrorCode.INVALID) {
+          requestedCursor = null;
           throw failure;
         }
-        isIdle = true;
+        recordFailure(Objects.requireNonNullElse(e.getCause(), e).getMessage());
       }
     }
   }
 
-  private void addPage(FeedBatch page) {
+  private void recordFailure(@Nullable String reason) {
+    isIdle = true;
+    if (firstFailureNs == null) {
+      firstFailureNs = System.nanoTime();
+    } else if (System.nanoTime() - firstFailureNs > FEED_TIMEOUT.toNanos()) {
+      throw new RequestFailedException(
+          ErrorCode.NO_QUORUM,
+          "the feed has been unavailable for " + FEED_TIMEOUT.toSeconds() + " s: " + reason);
+    }
+  }
+
+  private void addPage(FeedBatch page, int nextSequence) {
+    if (requestedCursor != null) {
+      cursor = requestedCursor;
+      requestedCursor = null;
+      history = new CursorHistory(cursor);
+      unsentGroups.clear();
+    }
+    history.addCursor(nextSequence, cursor);
+    firstFailureNs = null;
+    isRepeating &= !isAtEnd;
+    isAtEnd = page.atEnd();
     cursor = page.cursor();
     isIdle = page.atEnd();
     for (FinalGroup entry : page.groups()) {

@@ -1,6 +1,5 @@
 package io.leglock.gateway.fix;
 
-import io.leglock.client.LeglockClient;
 import io.leglock.protocol.metrics.Metrics;
 import java.io.IOException;
 import java.util.HashMap;
@@ -9,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quickfix.ApplicationAdapter;
 import quickfix.FieldNotFound;
@@ -28,11 +27,14 @@ import quickfix.field.HeartBtInt;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.NextExpectedMsgSeqNum;
+import quickfix.field.RefSeqNum;
 import quickfix.field.ResetSeqNumFlag;
+import quickfix.field.SessionRejectReason;
 import quickfix.field.Text;
 import quickfix.fix44.BusinessMessageReject;
 import quickfix.fix44.Logon;
 import quickfix.fix44.Logout;
+import quickfix.fix44.Reject;
 import quickfix.fix44.ResendRequest;
 
 /**
@@ -46,7 +48,7 @@ final class FixSession extends ApplicationAdapter {
   private final ResendStore store = new ResendStore();
   private final Session engine;
   private final SessionOutput output;
-  private final Function<String, DropCopy> createDropCopy;
+  private final Supplier<DropCopy> createDropCopy;
   private final BooleanSupplier isAuthorized;
   private final ListService lists;
   private final Metrics metrics;
@@ -67,7 +69,7 @@ final class FixSession extends ApplicationAdapter {
       String compId,
       BooleanSupplier isAuthorized,
       ListService lists,
-      Function<String, DropCopy> createDropCopy,
+      Supplier<DropCopy> createDropCopy,
       Metrics metrics) {
     this.createDropCopy = createDropCopy;
     this.isAuthorized = isAuthorized;
@@ -120,9 +122,12 @@ final class FixSession extends ApplicationAdapter {
       if (!engine.isLoggedOn()) {
         throw e;
       }
-      // FIX ignores a garbled message: the gap that it leaves causes a ResendRequest.
-      metrics.countEvent("fix_garbled_message");
-      return;
+      message = UnparsableMessage.createSubstitute(text, e);
+      if (message == null) {
+        // FIX ignores a garbled message: the gap that it leaves causes a ResendRequest.
+        metrics.countEvent("fix_garbled_message");
+        return;
+      }
     }
     if (message instanceof Logon && engine.isLoggedOn()) {
       LogonValidator.validateLogon(message, engine.getSessionID().getTargetCompID());
@@ -146,14 +151,14 @@ final class FixSession extends ApplicationAdapter {
   /** Sends a part of a resend or of a drop copy, and returns whether more may follow at once. */
   synchronized boolean sendBacklogStep() {
     if (output.isResending()) {
-      output.sendResendStep(sessionRoute);
+      output.sendResendStep(sessionRoute, dropCopy);
       return true;
     }
     DropCopy source = dropCopy;
     if (source == null || !engine.isLoggedOn()) {
       return false;
     }
-    sendReplies(source.pollReports(), sessionRoute);
+    sendReplies(source.pollReports(store.getNextSenderMsgSeqNum()), sessionRoute);
     return source.hasWork();
   }
 
@@ -170,7 +175,9 @@ final class FixSession extends ApplicationAdapter {
 
   @Override
   public void fromAdmin(Message message, SessionID id) throws FieldNotFound, IncorrectTagValue {
-    if (message instanceof ResendRequest) {
+    if (message instanceof UnparsableMessage unparsable) {
+      sendReject(message, unparsable.reason);
+    } else if (message instanceof ResendRequest) {
       output.startResend(message.getInt(BeginSeqNo.FIELD), message.getInt(EndSeqNo.FIELD));
     } else if (message instanceof Logon) {
       // In a stock acceptor the socket handler sets this. Without it, no timer runs.
@@ -178,13 +185,11 @@ final class FixSession extends ApplicationAdapter {
       sessionRoute = ReplyRoute.ofRequest(new FixFields(message.getHeader()));
       orderTags = new OrderTags(message);
       FixFields body = new FixFields(message);
-      if (DropCopy.isRequestedBy(message)
-          && (dropCopy == null
-              || body.hasFlag(ResetSeqNumFlag.FIELD)
-              || body.hasTag(DropCopy.CURSOR_FIELD))) {
-        dropCopy =
-            createDropCopy.apply(
-                body.findValue(DropCopy.CURSOR_FIELD).orElse(LeglockClient.FIRST_CURSOR));
+      if (dropCopy != null || DropCopy.isRequestedBy(message)) {
+        if (dropCopy == null || body.hasFlag(ResetSeqNumFlag.FIELD)) {
+          dropCopy = createDropCopy.get();
+        }
+        dropCopy.applyLogon(body.findValue(DropCopy.CURSOR_FIELD).orElse(null));
       }
     }
   }
@@ -205,6 +210,11 @@ final class FixSession extends ApplicationAdapter {
       return; // Rejecting a rejection could loop forever.
     } else if (dropCopy != null) {
       throw new UnsupportedMessageType();
+    }
+    String dataFieldError = OrderText.findDataFieldError(request);
+    if (dataFieldError != null) {
+      sendReject(request, dataFieldError);
+      return;
     }
     FixFields header = new FixFields(request.getHeader());
     ReplyRoute route = ReplyRoute.ofRequest(header);
@@ -229,6 +239,13 @@ final class FixSession extends ApplicationAdapter {
                 sendLogout("the result of a request is unknown: " + failure);
               }
             });
+  }
+
+  private void sendReject(Message request, String reason) throws FieldNotFound {
+    Message reject = new Reject(new RefSeqNum(request.getHeader().getInt(MsgSeqNum.FIELD)));
+    reject.setInt(SessionRejectReason.FIELD, SessionRejectReason.INCORRECT_DATA_FORMAT_FOR_VALUE);
+    reject.setString(Text.FIELD, ReplyTexts.sanitizeText(reason));
+    engine.send(reject);
   }
 
   private synchronized void sendReplies(List<OutgoingMessage> replies, ReplyRoute route) {

@@ -5,6 +5,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import quickfix.Field;
 import quickfix.FieldMap;
 import quickfix.Message;
@@ -13,6 +16,8 @@ import quickfix.Message;
 final class OrderText {
   private static final String SOH = "\001";
   private static final String LEG_SYMBOL = SOH + "600=";
+
+  private static final Pattern TRAILING_FIELD = Pattern.compile(SOH + "(\\d+)=[^\001]*\\z");
 
   private OrderText() {}
 
@@ -53,10 +58,7 @@ final class OrderText {
 
   /** The parser keeps only the last value of a tag that the header or an entry repeats. */
   static void rejectRepeatedTags(Message message, OrderTags tags) {
-    List<Field<?>> parsed = new ArrayList<>();
-    collectFields(message.getHeader(), parsed);
-    collectFields(message, parsed);
-    collectFields(message.getTrailer(), parsed);
+    List<Field<?>> parsed = listFields(message);
     String text = message.toRawString();
     if (text.chars().filter(character -> character == SOH.charAt(0)).count() == parsed.size()) {
       return;
@@ -81,6 +83,27 @@ final class OrderText {
         }
       }
     }
+  }
+
+  /** A data field whose stated length is too large absorbs the next fields, such as a limit. */
+  static @Nullable String findDataFieldError(Message message) {
+    for (Field<?> field : listFields(message)) {
+      String value = field.getObject().toString();
+      Matcher nextField = value.contains(SOH) ? TRAILING_FIELD.matcher(value) : null;
+      if (nextField != null && nextField.find()) {
+        return "%s extends over tag %.20s: expected its exact byte count in its length field"
+            .formatted(FixFields.describeTag(field.getTag()), nextField.group(1));
+      }
+    }
+    return null;
+  }
+
+  private static List<Field<?>> listFields(Message message) {
+    List<Field<?>> fields = new ArrayList<>();
+    collectFields(message.getHeader(), fields);
+    collectFields(message, fields);
+    collectFields(message.getTrailer(), fields);
+    return fields;
   }
 
   private static void collectFields(FieldMap fields, List<Field<?>> result) {

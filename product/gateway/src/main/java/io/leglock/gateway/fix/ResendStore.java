@@ -153,10 +153,14 @@ final class ResendStore implements MessageStore {
     return Date.from(creationTime);
   }
 
-  @Override
-  public synchronized void reset() {
+  synchronized void clearMessages() {
     chunks.clear();
     capacityBytes = 0;
+  }
+
+  @Override
+  public synchronized void reset() {
+    clearMessages();
     nextSenderSequence = 1;
     nextTargetSequence = 1;
   }

@@ -105,7 +105,8 @@ final class SessionOutput implements Responder {
     }
   }
 
-  void sendResendStep(ReplyRoute sessionRoute) {
+  /** If the store has lost a requested message, {@code dropCopy} reports its fills again. */
+  void sendResendStep(ReplyRoute sessionRoute, @Nullable DropCopy dropCopy) {
     Resend current = resend;
     if (current == null) {
       return;
@@ -115,6 +116,16 @@ final class SessionOutput implements Responder {
     List<ResendStore.Entry> entries =
         store.readMessages(current.nextSequence(), current.lastSequence(), RESEND_STEP_BYTES);
     int gapStart = current.nextSequence();
+    if (dropCopy != null && (entries.isEmpty() || entries.get(0).sequence() > gapStart)) {
+      // The stored reports are skipped too, because their cursors lie beyond the lost fills.
+      int newSequence = store.getNextSenderMsgSeqNum();
+      store.clearMessages();
+      dropCopy.rewindFeed(gapStart, newSequence);
+      resend = null;
+      addGapFill(messages, gapStart, newSequence, sessionRoute, now);
+      writeMessages(messages);
+      return;
+    }
     for (ResendStore.Entry entry : entries) {
       String text = entry.text();
       if (!GAP_FILLED_TYPES.contains(MessageUtils.getStringField(text, MsgType.FIELD))) {

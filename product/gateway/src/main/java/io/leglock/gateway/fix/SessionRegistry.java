@@ -74,7 +74,7 @@ final class SessionRegistry {
             compId,
             () -> isGrantCurrent(tokenHash, owner.grant()),
             owner.lists(),
-            cursor -> new DropCopy(client, owner.grant(), settings.accessPolicy(), cursor),
+            () -> new DropCopy(client, owner.grant(), settings.accessPolicy()),
             metrics);
     owner.byCompId().put(key, session);
     return session;

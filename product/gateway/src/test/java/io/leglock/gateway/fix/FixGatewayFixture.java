@@ -1,5 +1,7 @@
 package io.leglock.gateway.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leglock.client.FakeCoordinator;
 import io.leglock.client.LeglockClient;
 import io.leglock.gateway.LocalOutcomes;
@@ -81,5 +83,24 @@ abstract class FixGatewayFixture {
     FixPeer peer = new FixPeer(gateway.getPort(), compId);
     peer.runScript("> " + LOGON + "; < 35=A|34=1");
     return peer;
+  }
+
+  /** The gateway releases a session just after it closes the connection. */
+  FixPeer reopenSession(String compId, String logon) throws Exception {
+    while (true) {
+      FixPeer peer = new FixPeer(gateway.getPort(), compId);
+      peer.sendMessage(logon);
+      String reply = peer.readMessage();
+      if (reply.contains("|35=A|")) {
+        return peer;
+      }
+      peer.close();
+      assertThat(reply).contains("already logged on");
+    }
+  }
+
+  static String getField(String message, int tag) {
+    int index = message.indexOf('=', message.indexOf("|" + tag + "=")) + 1;
+    return message.substring(index, message.indexOf('|', index));
   }
 }

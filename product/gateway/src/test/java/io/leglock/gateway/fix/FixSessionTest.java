@@ -71,6 +71,26 @@ class FixSessionTest extends FixGatewayFixture {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "355=text, 354",
+    "453=1.0|448=a, 453",
+    "354=7|355=Zurich|20010=-500, EncodedText(355) extends over tag 20010",
+    "354=17|355=Zurich|20010=-500, EncodedText(355) extends over tag 20010",
+    "354=7|355=Zurich, ''",
+    "354=900|355=Zurich, ''"
+  })
+  void rejectsIntactMessageWithUnparsableField(String fields, String expectedText)
+      throws Exception {
+    try (FixPeer peer = openSession("A")) {
+      peer.runScript(
+          "> 35=1|34=3|112=next; < 35=2|7=2; > 35=E|34=2|43=Y|122=NOW|" + LIST + "|" + fields);
+      assertThat(getField(peer.expectMessage("35=3|45=2"), 58)).contains(expectedText);
+      peer.expectMessage("35=0|112=next");
+      assertThat(coordinator.groups).isEmpty();
+    }
+  }
+
   @Test
   void startsNoListFromTheFutureButReturnsItsOutcome() throws Exception {
     String sendingTime = OutgoingMessage.formatTime(Instant.now().plusSeconds(115));
@@ -175,24 +195,5 @@ class FixSessionTest extends FixGatewayFixture {
       assertThat(latePeer.expectMessage("35=5")).contains(PolicySource.NO_LEASE_REASON);
       assertThat(coordinator.groups).isEmpty();
     }
-  }
-
-  /** The gateway releases a session just after it closes the connection. */
-  private FixPeer reopenSession(String compId, String logon) throws Exception {
-    while (true) {
-      FixPeer peer = new FixPeer(gateway.getPort(), compId);
-      peer.sendMessage(logon);
-      String reply = peer.readMessage();
-      if (reply.contains("|35=A|")) {
-        return peer;
-      }
-      peer.close();
-      assertThat(reply).contains("already logged on");
-    }
-  }
-
-  private static String getField(String message, int tag) {
-    int index = message.indexOf('=', message.indexOf("|" + tag + "=")) + 1;
-    return message.substring(index, message.indexOf('|', index));
   }
 }

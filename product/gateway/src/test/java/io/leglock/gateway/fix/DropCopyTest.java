@@ -1,0 +1,69 @@
+package io.leglock.gateway.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Side;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DropCopyTest extends FixGatewayFixture {
+  private static final String DROP_COPY_LOGON = "35=A|34=%d|57=DROPCOPY|98=0|108=300|554=secret";
+  private static final List<Leg> LEGS =
+      IntStream.range(0, 6).mapToObj(index -> new Leg(index % 4, index, Side.BUY, 1, 100)).toList();
+
+  @Test
+  void reportsAgainTheFillsThatTheStoreHasEvicted() throws Exception {
+    int groupCount = 4_000;
+    commitGroups(0, groupCount);
+    List<String> execIds = new ArrayList<>();
+    try (FixPeer peer = reopenSession("A", DROP_COPY_LOGON.formatted(1))) {
+      while (execIds.size() < groupCount * LEGS.size()) {
+        execIds.add(getField(peer.expectMessage("35=8"), 17));
+      }
+    }
+
+    try (FixPeer peer = reopenSession("A", DROP_COPY_LOGON.formatted(2))) {
+      peer.runScript("> 35=2|34=3|7=502|16=0; < 35=4|34=502");
+      int firstIndex = execIds.indexOf(getField(peer.expectMessage("35=8"), 17));
+      assertThat(firstIndex).isBetween(400, 500);
+      for (String execId : execIds.subList(firstIndex + 1, firstIndex + 1_000)) {
+        peer.expectMessage("97=Y|17=" + execId);
+      }
+    }
+  }
+
+  @Test
+  void invalidCursorKeepsThePosition() throws Exception {
+    commitGroups(0, 1);
+    try (FixPeer peer = reopenSession("A", DROP_COPY_LOGON.formatted(1))) {
+      peer.expectMessage("66=" + formatId(0));
+    }
+    try (FixPeer peer = reopenSession("A", DROP_COPY_LOGON.formatted(2) + "|20002=wrong")) {
+      peer.expectMessage("35=5");
+    }
+    commitGroups(1, 2);
+    try (FixPeer peer = reopenSession("A", DROP_COPY_LOGON.formatted(3))) {
+      peer.expectMessage("35=8|66=" + formatId(1));
+    }
+  }
+
+  private void commitGroups(int firstIndex, int endIndex) {
+    IntStream.range(firstIndex, endIndex)
+        .mapToObj(
+            index ->
+                client.submit(
+                    new Group(new GroupId(7, formatId(index)), LEGS), Duration.ofSeconds(30)))
+        .toList()
+        .forEach(result -> assertThat(result.join().outcome()).isNotNull());
+  }
+
+  private static String formatId(int index) {
+    return "%064d".formatted(index);
+  }
+}
