@@ -5,7 +5,9 @@ import io.leglock.runtime.tcp.ReadGate;
 import io.leglock.transport.ClientQuotas;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -52,6 +54,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean inputEnded;
   private ChannelFuture lastWrite;
   private long lastProgressNs = System.nanoTime();
+  private long lastUnsentBytes;
 
   HttpConnection(
       SocketChannel channel,
@@ -200,11 +203,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Part of a request is not progress, so one timer covers idle, slow and non-reading clients. */
   private void closeIfIdle() {
-    if (!exchanges.isEmpty() && exchanges.element().isHandlerRunning()) {
+    long previousUnsentBytes = lastUnsentBytes;
+    lastUnsentBytes = flushOutput();
+    if (lastUnsentBytes < previousUnsentBytes
+        || (!exchanges.isEmpty() && exchanges.element().isHandlerRunning())) {
       lastProgressNs = System.nanoTime();
     } else if (System.nanoTime() - lastProgressNs > idleTimeoutNs) {
       metrics.countEvent("http_idle_timeout");
       channel.close();
     }
+  }
+
+  /**
+   * Writes what the socket accepts, and returns the count of bytes that remain. The kernel itself
+   * signals free space only once the client has read a large part of the socket's buffer.
+   */
+  private long flushOutput() {
+    AbstractNioChannel.NioUnsafe socket = ((AbstractNioChannel) channel).unsafe();
+    socket.forceFlush();
+    ChannelOutboundBuffer output = socket.outboundBuffer();
+    return output == null ? 0 : output.totalPendingWriteBytes() - output.currentProgress();
   }
 }
