@@ -12,8 +12,10 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Provenance;
+import io.leglock.protocol.group.Units;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
@@ -82,12 +84,16 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
   private final ActorHost host;
 
   public FakeCoordinator() {
+    this(new Catalog(4, 10, 10));
+  }
+
+  public FakeCoordinator(Catalog catalog) {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     try (ServerSocket socket = new ServerSocket(0, 1, loopback)) {
       topology =
           new Topology(
               1,
-              new Catalog(4, 10, 10),
+              catalog,
               1,
               List.of(new Endpoint(loopback.getHostAddress(), socket.getLocalPort())),
               List.of(),
@@ -200,9 +206,11 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
   private void finishGroup(Address sender, Submit submit) {
     Group group = submit.group();
     List<Fill> fills = new ArrayList<>();
-    group
-        .legs()
-        .forEach(leg -> fills.add(new Fill(fills.size(), leg.quantity(), leg.limitTicks())));
+    for (Leg leg : group.legs()) {
+      Units units =
+          resubmissionMarkets == null ? Units.NUMBERED : resubmissionMarkets.getUnits(leg);
+      fills.add(new Fill(fills.size(), leg.quantity(), leg.limitTicks(), units));
+    }
     Outcome outcome =
         group.id().text().equals("abort")
             ? Outcome.ofAbort(new AbortReason(AbortCode.NO_LIQUIDITY, 1, 3))

@@ -61,10 +61,16 @@ public record MarketsFile(@Nullable List<NamedAccount> accounts, @Nullable List<
     }
     List<Markets.Listing> listings = new ArrayList<>();
     for (int index = 0; index < catalog.venueCount(); index++) {
-      Venue listed = newVenues.remove(MarketTable.toKey(current.formatVenue(index)));
+      // A venue keeps its spelling, which is part of the reports of stored outcomes.
+      String name = current.formatVenue(index);
+      Venue listed = newVenues.remove(MarketTable.toKey(name));
       listings.add(
           createListing(
-              index, listed != null ? listed : getUnlistedVenue(index, current), current));
+              index,
+              listed != null
+                  ? new Venue(name, listed.status, listed.instruments)
+                  : getUnlistedVenue(index, current),
+              current));
     }
     newVenues
         .values()

@@ -10,6 +10,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.market.InstrumentField;
 import io.leglock.protocol.market.MarketEntry;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
@@ -171,6 +172,36 @@ class MarketsFileTest {
                 both.createGroup("a", "id", List.of(commonLeg, commonLeg)),
                 both.createGroup("a", "id", List.of(commonLeg, preferredLeg))))
         .isFalse();
+  }
+
+  @Test
+  void accountsAndVenuesKeepTheirSpelling() {
+    Markets next =
+        readFile(FILE.replace("desk/a", "Desk/A").replace("CME", "Cme")).applyTo(markets);
+
+    assertThat(next.formatAccount(next.parseAccount("Desk/A"))).isEqualTo("desk/a");
+    assertThat(next.formatVenue(0)).isEqualTo("CME");
+  }
+
+  @Test
+  void securityIdKeepsItsLetterCase() {
+    Markets defined = readFile(FILE.replace("ESH7,", "ESH7, securityId: BRKa,")).createMarkets();
+    Leg leg = createLeg(defined, "ESH7", "1", "6000");
+
+    assertThat(defined.findMismatch(leg, InstrumentField.SECURITY_ID, "BRKa")).isNull();
+    assertThat(defined.findMismatch(leg, InstrumentField.SECURITY_ID, "BRKA"))
+        .isEqualTo("expected BRKa");
+  }
+
+  @Test
+  void legsThatOnceSharedACurrencyReachTheirShard() {
+    Markets next = readFile(FILE).applyTo(readFile(FILE.replace("hkd", "USD")).createMarkets());
+    List<Leg> legs =
+        List.of(createLeg(next, "ESH7", "1", "6000"), createLeg(next, "0700", "1", "1"));
+    Group group = next.createGroup("desk/a", "id", legs).withMaxNetCost(BigDecimal.ONE);
+
+    next.validateGroup(group);
+    assertThat(next.findCurrencyError(group)).contains("needs one currency");
   }
 
   @Test

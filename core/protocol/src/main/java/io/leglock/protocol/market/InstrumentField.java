@@ -51,6 +51,7 @@ public enum InstrumentField {
     return switch (this) {
       // GBp is pence, so mixed case is kept.
       case CURRENCY -> value.equals(value.toLowerCase(Locale.ROOT)) ? text : value;
+      case SECURITY_ID -> value;
       case MULTIPLIER, STRIKE_PRICE -> normalizeNumber(text);
       case MATURITY_MONTH_YEAR, MATURITY_DATE -> text.replace("-", "");
       case SECURITY_TYPE -> text.equals("STK") ? "CS" : text;

@@ -127,15 +127,15 @@ public final class MarketTable {
     return skipOtherNames(nextIndexes[index], entries.get(index).name());
   }
 
-  /** Returns the names that equal {@code name} in any letter case, retired ones included. */
+  /** Returns the names that equal {@code name} in any letter case, oldest first, retired or not. */
   List<String> listCaseVariants(String name) {
     return IntStream.iterate(
             firstIndexByKey.getOrDefault(toKey(name), -1),
             index -> index >= 0,
             index -> nextIndexes[index])
+        .sorted()
         .mapToObj(index -> entries.get(index).name())
         .distinct()
-        .sorted()
         .toList();
   }
 
@@ -159,7 +159,10 @@ public final class MarketTable {
       if (index < 0) {
         merged.add(entry);
       } else {
-        merged.set(index, entry);
+        // An account keeps its spelling, which is part of every ExecID.
+        merged.set(
+            index,
+            entry instanceof NamedAccount ? entries.get(index).withStatus(entry.status()) : entry);
       }
     }
     return of(merged);

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,13 +35,21 @@ public final class Markets {
   /** A venue with its instruments. */
   public record Listing(String name, TradingStatus status, MarketTable instruments) {}
 
+  private static final String EARLIER_MARKETS_WARNING =
+      "; it may have been valid under earlier markets, so an earlier submission of the ID may have traded";
+
   private final Catalog catalog;
   private final Map<String, MarketTable> tablesByHash;
   private final MarketTable accounts;
   private final List<MarketTable> instrumentsByVenue = new ArrayList<>();
   private final Map<String, Integer> venueIndexByKey = new HashMap<>();
 
-  private Markets(Catalog catalog, Map<String, MarketTable> tablesByHash) {
+  /** Null, except in a view from {@link #forResubmission}. */
+  private final @Nullable List<Leg> storedLegs;
+
+  private Markets(
+      Catalog catalog, Map<String, MarketTable> tablesByHash, @Nullable List<Leg> storedLegs) {
+    this.storedLegs = storedLegs;
     this.catalog = catalog;
     this.tablesByHash = new HashMap<>(tablesByHash);
     this.tablesByHash.keySet().retainAll(Set.copyOf(catalog.manifest().listHashes()));
@@ -54,7 +63,16 @@ public final class Markets {
 
   /** A table that is absent from {@code tablesByHash} counts as empty. */
   public static Markets of(Catalog catalog, Map<String, MarketTable> tablesByHash) {
-    return new Markets(catalog, tablesByHash);
+    return new Markets(catalog, tablesByHash, null);
+  }
+
+  /**
+   * Returns a view that reads an order as it was read when its group began, only to compare the
+   * two. A symbol has its definition in {@code storedLegs}, and an ambiguous one its oldest
+   * spelling.
+   */
+  public Markets forResubmission(List<Leg> storedLegs) {
+    return new Markets(catalog, tablesByHash, storedLegs);
   }
 
   /** Returns markets with the same numbered names, and with {@code listings} by venue index. */
@@ -131,6 +149,16 @@ public final class Markets {
       @Nullable BigDecimal limitPrice) {
     int venueIndex = parseVenue(venue);
     MarketTable instruments = getInstruments(venueIndex);
+    if (storedLegs != null) {
+      MarketEntry listed = instruments.findEntry(findSymbolIndex(venueIndex, symbol));
+      for (Leg stored : storedLegs) {
+        if (stored.venue() == venueIndex
+            && listed != null
+            && listed.hasName(formatSymbol(stored))) {
+          return convertLeg(venueIndex, stored.symbol(), side, quantity, limitPrice);
+        }
+      }
+    }
     InvalidGroupException firstError = null;
     for (int index = findSymbolIndex(venueIndex, symbol);
         index >= 0;
@@ -283,20 +311,63 @@ public final class Markets {
     if (!hasAccount(account)) {
       throw new InvalidGroupException("account " + account + " is unknown");
     }
-    String currency = getInstrument(group.legs().get(0)).contract().currency();
-    for (int index = 1; index < group.legs().size(); index++) {
+    group.legs().forEach(this::getInstrument);
+    // If the legs once shared a currency, the ID may have an outcome, so its shard decides.
+    String currencyError = findCurrencyError(group);
+    if (currencyError != null && !haveEverSharedCurrency(group.legs())) {
+      throw new InvalidGroupException(currencyError);
+    }
+  }
+
+  /** Returns why the net limit of {@code group} has no single currency, or null. */
+  public @Nullable String findCurrencyError(Group group) {
+    for (int index = 1; group.maxNetCost() != null && index < group.legs().size(); index++) {
+      String currency = getInstrument(group.legs().get(0)).contract().currency();
       String legCurrency = getInstrument(group.legs().get(index)).contract().currency();
-      if (group.maxNetCost() != null && !legCurrency.equals(currency)) {
-        throw new InvalidGroupException(
-            "maxNetCost needs one currency, but legs[0] is in %s and legs[%d] is in %s"
-                .formatted(currency, index, legCurrency));
+      if (!legCurrency.equals(currency)) {
+        return "maxNetCost needs one currency, but legs[0] is in %s and legs[%d] is in %s"
+            .formatted(currency, index, legCurrency);
       }
     }
+    return null;
+  }
+
+  private boolean haveEverSharedCurrency(List<Leg> legs) {
+    List<List<String>> currenciesByLeg =
+        legs.stream()
+            .map(leg -> listContracts(leg).stream().map(Contract::currency).toList())
+            .toList();
+    List<String> sharedCurrencies = new ArrayList<>(currenciesByLeg.get(0));
+    currenciesByLeg.forEach(sharedCurrencies::retainAll);
+    return !sharedCurrencies.isEmpty();
+  }
+
+  /** Returns every definition that the symbol of {@code leg} has had. */
+  private List<Contract> listContracts(Leg leg) {
+    if (!Catalog.isNamed(leg.symbol())) {
+      return List.of(Instrument.NUMBERED.contract());
+    }
+    MarketTable instruments = getInstruments(leg.venue());
+    return IntStream.iterate(
+            instruments.findIndex(formatSymbol(leg)),
+            index -> index >= 0,
+            instruments::findNextIndex)
+        .mapToObj(index -> getInstrument(leg.venue(), Catalog.FIRST_NAMED_INDEX + index).contract())
+        .toList();
   }
 
   /** Returns why the order of {@code leg} may not state {@code value}, or null if it may. */
   public @Nullable String findMismatch(Leg leg, InstrumentField field, String value) {
-    Contract contract = getInstrument(leg).contract();
+    String cause = findMismatch(leg, getInstrument(leg).contract(), field, value);
+    return cause != null
+            && listContracts(leg).stream()
+                .anyMatch(contract -> findMismatch(leg, contract, field, value) == null)
+        ? cause + EARLIER_MARKETS_WARNING
+        : cause;
+  }
+
+  private @Nullable String findMismatch(
+      Leg leg, Contract contract, InstrumentField field, String value) {
     String expected =
         switch (field) {
           case CURRENCY -> contract.currency();
@@ -309,6 +380,13 @@ public final class Markets {
         };
     if (expected == null) {
       return "the instrument has no " + field.getFieldName();
+    }
+    // Like a symbol, it may be all in lower case. Earlier releases stored it in upper case.
+    if (field == InstrumentField.SECURITY_ID
+        && (storedLegs == null
+            ? value.equals(expected.toLowerCase(Locale.ROOT))
+            : value.equalsIgnoreCase(expected))) {
+      return null;
     }
     return value.length() <= InstrumentField.MAX_VALUE_LENGTH
             && expected.equals(field.normalizeValue(value))
@@ -364,13 +442,17 @@ public final class Markets {
       return -1;
     }
     boolean isLowerCase = symbol.equals(symbol.toLowerCase(Locale.ROOT));
-    if (isLowerCase && variants.size() == 1) {
+    if (isLowerCase && (variants.size() == 1 || storedLegs != null)) {
       return instruments.findIndex(variants.get(0));
     }
     throw new InvalidGroupException(
-        "symbol \"%.80s\" is %s at %s, which lists %.300s: letter case distinguishes symbols"
+        "symbol \"%.80s\" is %s at %s, which lists %.300s: letter case distinguishes symbols%s"
             .formatted(
-                symbol, isLowerCase ? "ambiguous" : "unknown", formatVenue(venue), variants));
+                symbol,
+                isLowerCase ? "ambiguous" : "unknown",
+                formatVenue(venue),
+                variants,
+                isLowerCase ? EARLIER_MARKETS_WARNING : ""));
   }
 
   private Instrument getInstrument(int venue, int symbol) {

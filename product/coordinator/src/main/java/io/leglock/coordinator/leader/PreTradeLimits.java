@@ -32,6 +32,10 @@ final class PreTradeLimits {
     if (accountStatus != TradingStatus.ACTIVE) {
       return createStatusRefusal("account", markets.formatAccount(account), accountStatus);
     }
+    String currencyError = markets.findCurrencyError(group);
+    if (currencyError != null) {
+      return new Refusal(ErrorCode.INVALID, currencyError);
+    }
     AccountLimits limits = policy.getLimits(account);
     for (int index = 0; index < group.legs().size(); index++) {
       Refusal refusal = checkLeg(group, group.legs().get(index), markets, limits);

@@ -165,6 +165,11 @@ final class DropCopy {
   }
 
   private void addPage(FeedBatch page, int nextSequence) {
+    if (!page.groups().stream()
+        .allMatch(entry -> accessPolicy.getMarkets().hasDefinitions(entry.group()))) {
+      recordFailure(PolicySource.NO_LEASE_REASON);
+      return;
+    }
     if (requestedCursor != null) {
       cursor = requestedCursor;
       requestedCursor = null;

@@ -24,6 +24,7 @@ import io.leglock.protocol.metrics.Metrics;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,6 @@ import quickfix.field.ListStatusType;
 import quickfix.field.MsgType;
 import quickfix.field.OnBehalfOfSubID;
 import quickfix.field.TradeDate;
-import quickfix.fix44.NewOrderMultileg;
 
 /**
  * Serves the list requests of one token. It keeps no state that prevents a duplicate: ListID is the
@@ -93,10 +93,7 @@ final class ListService {
   CompletableFuture<List<OutgoingMessage>> submitList(
       Message request, FixFields header, OrderTags tags, long arrivalNs, Executor eventLoop) {
     Supplier<String> defaultAccount = () -> getDefaultAccount(request);
-    OrderMessage parsed =
-        request instanceof NewOrderMultileg
-            ? new MultilegOrder(request, header, defaultAccount, getMarkets())
-            : new OrderList(request, header, defaultAccount, getMarkets());
+    OrderMessage parsed = OrderMessage.ofRequest(request, header, defaultAccount, getMarkets());
     OrderSummary list = parsed.createSummary();
     GroupId id;
     try {
@@ -120,20 +117,23 @@ final class ListService {
       OrderTags tags,
       long arrivalNs,
       Executor eventLoop) {
-    Instant expiryTime;
+    List<Instant> originTimes;
     Group group;
     try {
       group = parsed.readGroup(id, tags);
       getMarkets().validateGroup(group);
-      expiryTime = parsed.readOriginTime().plus(settings.maxListAge());
+      originTimes = parsed.listOriginTimes();
     } catch (InvalidGroupException e) {
       GroupResult failure =
           GroupResult.ofError(id, null, ErrorCode.INVALID, String.valueOf(e.getMessage()));
-      return answerFailure(list, null, failure, eventLoop);
+      OrderTerms terms = parsed.createUnreadTerms(tags, this::getMarkets);
+      return answerFailure(list, terms, /* isValid= */ false, failure, eventLoop);
     }
-    GroupResult clockError = findClockError(id, list.sendingTime());
+    OrderTerms terms = parsed.createTerms(group, this::getMarkets);
+    Instant expiryTime = Collections.min(originTimes).plus(settings.maxListAge());
+    GroupResult clockError = findClockError(id, Collections.max(originTimes));
     if (clockError != null) {
-      return answerFailure(list, group, clockError, eventLoop);
+      return answerFailure(list, terms, /* isValid= */ true, clockError, eventLoop);
     }
     // The monotonic clock is read first, so that a pause can only make the deadline earlier.
     long nowNs = System.nanoTime();
@@ -152,7 +152,7 @@ final class ListService {
                     () ->
                         isFresh
                             ? client.trySubmitBefore(grant.name(), group, startDeadlineNs)
-                            : findOutcome(id, group)))
+                            : findOutcome(id, terms)))
         .thenCompose(
             result ->
                 grant.allowsAccount(id.account())
@@ -175,7 +175,7 @@ final class ListService {
                 return completedFuture(createUnknown(list, result));
               }
               recentLists.removeCopy(group, list.clientOrderIds());
-              return answerFailure(list, group, result, eventLoop);
+              return answerFailure(list, terms, /* isValid= */ true, result, eventLoop);
             },
             eventLoop);
   }
@@ -203,7 +203,7 @@ final class ListService {
     return openRequests.trackRequest(
         id,
         () ->
-            runRequest(id, 1, () -> client.getStatus(id))
+            runRequest(id, 1, () -> readStoredGroup(id))
                 .thenApplyAsync(
                     result -> List.of(createStatus(requestType, resolveResult(result))),
                     eventLoop));
@@ -273,11 +273,15 @@ final class ListService {
    * That this copy of a list started nothing says nothing of an earlier copy, whose orders have the
    * same ClOrdIDs. So where one may exist, they are rejected only once the cluster has been asked.
    *
-   * @param group null if this copy is invalid
+   * @param isValid whether this copy is valid under the current markets
    * @param failure an error, or the stored group if that has other legs
    */
   private CompletableFuture<List<OutgoingMessage>> answerFailure(
-      OrderSummary list, @Nullable Group group, GroupResult failure, Executor eventLoop) {
+      OrderSummary list,
+      OrderTerms terms,
+      boolean isValid,
+      GroupResult failure,
+      Executor eventLoop) {
     GroupId id = failure.id();
     ErrorCode code = Objects.requireNonNullElse(failure.errorCode(), ErrorCode.CONFLICT);
     String detail = code == ErrorCode.CONFLICT ? CONFLICT_DETAIL : failure.detail();
@@ -303,11 +307,11 @@ final class ListService {
     }
     return runRequest(
             id,
-            group == null ? INVALID_MESSAGE_PERMITS : 1,
+            isValid ? 1 : INVALID_MESSAGE_PERMITS,
             () ->
                 mayHaveEarlierCopy
-                    ? findEarlierCopy(id, group, list.sendingTime())
-                    : findOutcome(id, group))
+                    ? findEarlierCopy(id, terms, list.sendingTime())
+                    : findOutcome(id, terms))
         .thenApplyAsync(
             lookup -> {
               GroupResult stored = resolveResult(lookup);
@@ -319,13 +323,13 @@ final class ListService {
                     : rejectMessage(list, code, detail);
               }
               Group storedGroup = Objects.requireNonNull(stored.group());
-              if (getMarkets().haveSameTerms(storedGroup, group)) {
+              if (getMarkets().haveSameTerms(storedGroup, terms.readGroup(storedGroup))) {
                 recentLists.confirmCopy(
                     storedGroup, list.clientOrderIds(), /* isOriginal= */ false);
                 return createOutcome(
                     list, storedGroup, Objects.requireNonNull(stored.outcome()), true);
               }
-              return group == null
+              return !isValid
                   ? createConflict(list, code, detail, stored)
                   : createConflict(list, ErrorCode.CONFLICT, CONFLICT_DETAIL, stored);
             },
@@ -377,16 +381,29 @@ final class ListService {
             getMarkets());
   }
 
-  /** Reads the group with {@code id}, and awaits its outcome if it equals {@code expected}. */
-  private CompletableFuture<GroupResult> findOutcome(GroupId id, @Nullable Group expected) {
+  /** Reads the group with {@code id}, and awaits its outcome if it has {@code terms}. */
+  private CompletableFuture<GroupResult> findOutcome(GroupId id, OrderTerms terms) {
     // Submitting an ID that has begun starts nothing.
+    return readStoredGroup(id)
+        .thenCompose(
+            status -> {
+              Group expected = status.group() == null ? null : terms.readGroup(status.group());
+              return expected != null && needsResubmission(status, expected)
+                  ? client.trySubmit(expected, START_TIMEOUT)
+                  : completedFuture(status);
+            });
+  }
+
+  /** A read that spans a partition can return a group with names that this node has yet to get. */
+  private CompletableFuture<GroupResult> readStoredGroup(GroupId id) {
     return client
         .getStatus(id)
-        .thenCompose(
+        .thenApply(
             status ->
-                expected != null && needsResubmission(status, expected)
-                    ? client.trySubmit(expected, START_TIMEOUT)
-                    : completedFuture(status));
+                status.group() == null || getMarkets().hasDefinitions(status.group())
+                    ? status
+                    : GroupResult.ofError(
+                        id, null, ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON));
   }
 
   /** Only a submission waits for an open group, or gives a rebuilt one the terms that it lost. */
@@ -403,10 +420,10 @@ final class ListService {
 
   /** Returns NOT_FOUND only once every copy that may be in transit is too old to start. */
   private CompletableFuture<GroupResult> findEarlierCopy(
-      GroupId id, @Nullable Group expected, Instant sendingTime) {
+      GroupId id, OrderTerms terms, Instant sendingTime) {
     Instant latestStart =
         sendingTime.plus(settings.maxListAge()).plus(START_TIMEOUT).plus(CLOCK_TOLERANCE);
-    return findOutcome(id, expected)
+    return findOutcome(id, terms)
         .thenCompose(
             result -> {
               if (result.status() != GroupStatus.NOT_FOUND) {
@@ -420,20 +437,21 @@ final class ListService {
               long delayMs = Duration.between(Instant.now(), latestStart).toMillis();
               return completedFuture(result)
                   .thenComposeAsync(
-                      unused -> findOutcome(id, expected),
+                      unused -> findOutcome(id, terms),
                       CompletableFuture.delayedExecutor(
                           delayMs, TimeUnit.MILLISECONDS, Runnable::run));
             });
   }
 
-  /** With {@code sendingTime} ahead of the gateway's clock, a stale list would appear fresh. */
-  private @Nullable GroupResult findClockError(GroupId id, Instant sendingTime) {
+  /** With {@code originTime} ahead of the gateway's clock, a stale list would appear fresh. */
+  private @Nullable GroupResult findClockError(GroupId id, Instant originTime) {
     Instant now = Instant.now();
-    if (!sendingTime.isAfter(now.plus(settings.maxListAge()))) {
+    if (!originTime.isAfter(now.plus(settings.maxListAge()))) {
       return null;
     }
     String detail =
-        "SendingTime(52) %s is ahead of the gateway's clock %s".formatted(sendingTime, now);
+        "SendingTime(52), OrigSendingTime(122) or TransactTime(60) %s is ahead of the gateway's clock %s"
+            .formatted(originTime, now);
     return GroupResult.ofError(id, null, ErrorCode.INVALID, detail);
   }
 

@@ -11,6 +11,7 @@ import io.leglock.protocol.market.Markets;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
@@ -105,6 +106,26 @@ final class MultilegOrder extends OrderMessage {
       }
     }
     return group;
+  }
+
+  /** The net limit from Price(44) depends on the multiplier. */
+  @Override
+  OrderTerms createTerms(Group group, Supplier<Markets> currentMarkets) {
+    if (!body.hasTag(Price.FIELD)) {
+      return super.createTerms(group, currentMarkets);
+    }
+    BigDecimal amount =
+        Objects.requireNonNull(group.maxNetCost())
+            .divide(findCommonMultiplier(group.legs(), markets));
+    return stored -> {
+      BigDecimal multiplier = findCommonMultiplier(stored.legs(), currentMarkets.get());
+      BigDecimal storedLimit = stored.maxNetCost();
+      return multiplier != null
+              && storedLimit != null
+              && storedLimit.compareTo(amount.multiply(multiplier)) == 0
+          ? group.withMaxNetCost(storedLimit)
+          : group;
+    };
   }
 
   /** Price(44) is the net price of one unit of the legs as listed: a seller's is a minimum. */

@@ -1,5 +1,6 @@
 package io.leglock.gateway.fix;
 
+import io.leglock.protocol.group.Decimals;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FillTotal;
 import io.leglock.protocol.group.Group;
@@ -115,10 +116,15 @@ record MultilegReports(OrderEcho order, List<String> legRefIds) implements Group
                     : fillAmount.negate());
       }
     }
+    // FillTotal derives the scale of the price from the difference of these two scales.
+    BigDecimal quantity = Decimals.stripZeros(order.parseQuantity());
+    int priceScale =
+        outcome.fills().stream().mapToInt(fill -> fill.getPrice().scale()).max().orElse(0);
+    if (amount.signum() != 0) {
+      amount = amount.setScale(Math.max(amount.scale(), priceScale + quantity.scale()));
+    }
     return new FillTotal(
-        1,
-        order.parseQuantity(),
-        order.side() == quickfix.field.Side.SELL ? amount.negate() : amount);
+        1, quantity, order.side() == quickfix.field.Side.SELL ? amount.negate() : amount);
   }
 
   private static OutgoingMessage markWholeOrder(OutgoingMessage report) {

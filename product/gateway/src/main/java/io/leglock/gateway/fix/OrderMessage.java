@@ -13,12 +13,13 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import quickfix.InvalidMessage;
 import quickfix.Message;
+import quickfix.MessageUtils;
 import quickfix.field.Account;
 import quickfix.field.OrigSendingTime;
 import quickfix.field.PossDupFlag;
@@ -26,6 +27,8 @@ import quickfix.field.PossResend;
 import quickfix.field.SendingTime;
 import quickfix.field.TradeDate;
 import quickfix.field.TransactTime;
+import quickfix.fix44.MessageFactory;
+import quickfix.fix44.NewOrderMultileg;
 
 /**
  * A received message with one group, which has passed dictionary validation. Each method that reads
@@ -55,6 +58,13 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
     this.defaultAccount = defaultAccount;
     body = new FixFields(message);
     legs = body.removeEntries(legCountTag);
+  }
+
+  static OrderMessage ofRequest(
+      Message request, FixFields header, Supplier<String> defaultAccount, Markets markets) {
+    return request instanceof NewOrderMultileg
+        ? new MultilegOrder(request, header, defaultAccount, markets)
+        : new OrderList(request, header, defaultAccount, markets);
   }
 
   abstract OrderSummary createSummary();
@@ -116,6 +126,33 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
     return group;
   }
 
+  /** Returns the terms of this message, which was read as {@code group}. */
+  OrderTerms createTerms(Group group, Supplier<Markets> currentMarkets) {
+    return stored -> group;
+  }
+
+  /** Returns the terms of this message if it is invalid. They retain only its text. */
+  final OrderTerms createUnreadTerms(OrderTags tags, Supplier<Markets> currentMarkets) {
+    String text = message.toRawString();
+    return stored -> {
+      Markets storedMarkets = currentMarkets.get().forResubmission(stored.legs());
+      try {
+        Message copy = MessageUtils.parse(new MessageFactory(), FixEngines.getDictionary(), text);
+        OrderMessage order =
+            ofRequest(
+                copy,
+                new FixFields(copy.getHeader()),
+                () -> storedMarkets.formatAccount(stored.id().account()),
+                storedMarkets);
+        Group group = order.readGroup(order.readId().withTradeDate(order.readTradeDate()), tags);
+        storedMarkets.validateGroup(group);
+        return group;
+      } catch (InvalidMessage | InvalidGroupException e) {
+        return null;
+      }
+    };
+  }
+
   /** Returns {@code group} with the terms of the body that depend on its legs. */
   Group applyOrderTerms(Group group) {
     return group;
@@ -156,8 +193,8 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
     }
   }
 
-  /** Returns the time from which the order's age counts, or the epoch if that is unknown. */
-  final Instant readOriginTime() {
+  /** Returns the times from which the order's age counts, with the epoch for a missing one. */
+  final List<Instant> listOriginTimes() {
     List<Instant> times = new ArrayList<>();
     times.add(header.readTimestamp(SendingTime.FIELD));
     if (header.hasTag(OrigSendingTime.FIELD)) {
@@ -172,7 +209,7 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
                 : Instant.EPOCH);
       }
     }
-    return Collections.min(times);
+    return times;
   }
 
   final int readAccount(FixFields order) {

@@ -18,6 +18,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltChange;
@@ -95,14 +96,9 @@ final class TradingRoutes {
   private CompletableFuture<ApiResponse> submitGroup(ApiRequest request) {
     GroupRequest submission;
     try {
-      submission = readSubmission(request);
+      submission = readSubmission(request, policy.getMarkets());
     } catch (InvalidGroupException | ProblemException e) {
-      // An expired policy may lack a new name or a new grant.
-      if (policy.hasLease()) {
-        throw e;
-      }
-      noLeaderCount.incrementAndGet();
-      throw new ProblemException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
+      return answerInvalidSubmission(request, e);
     }
     Duration timeout =
         Objects.requireNonNullElse(submission.timeout(), ClientSettings.DEFAULT_START_TIMEOUT);
@@ -116,15 +112,41 @@ final class TradingRoutes {
         .thenApply(this::toSubmissionResponse);
   }
 
-  private GroupRequest readSubmission(ApiRequest request) {
+  /** A symbol may have become ambiguous since the group began, so its ID is looked up. */
+  private CompletableFuture<ApiResponse> answerInvalidSubmission(
+      ApiRequest request, RuntimeException error) {
+    // An expired policy may lack a new name or a new grant.
+    if (!policy.hasLease()) {
+      noLeaderCount.incrementAndGet();
+      throw new ProblemException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
+    }
+    Group group = readSubmission(request, policy.getMarkets().forResubmission(List.of())).group();
+    return groupQuota
+        .runRequest(
+            request.grant,
+            () ->
+                client
+                    .getStatus(group.id())
+                    .thenCompose(
+                        stored -> {
+                          if (stored.group() == null) {
+                            throw error;
+                          }
+                          // Submitting an ID that has begun starts nothing.
+                          return client.trySubmit(group, ClientSettings.DEFAULT_START_TIMEOUT);
+                        }))
+        .thenApply(this::toSubmissionResponse);
+  }
+
+  private GroupRequest readSubmission(ApiRequest request, Markets markets) {
     request.validateParameters();
-    GroupRequest submission = GroupJson.readRequest(request.body, policy.getMarkets());
+    GroupRequest submission = GroupJson.readRequest(request.body, markets);
     if (submission.atMicros() != null) {
       throw ProblemException.ofInvalid(
           "atMicros " + submission.atMicros() + " is valid only in a trace file");
     }
     Group group = submission.group();
-    policy.getMarkets().validateGroup(group);
+    markets.validateGroup(group);
     authorizeAccount(request.grant, group.id().account());
     return submission;
   }
@@ -328,12 +350,21 @@ final class TradingRoutes {
       return ProblemException.ofClusterError(result.errorCode(), result.detail()).toResponse();
     }
     Group group = Objects.requireNonNull(result.group());
+    requireDefinitions(group);
     return ApiResponse.ofDeferredJson(
         out -> GroupJson.writeStatus(out, group, result.outcome(), policy.getMarkets()),
         result.replayed() ? Map.of("idempotent-replayed", "true") : Map.of());
   }
 
+  /** A read that spans a partition can return a group with names that this node has yet to get. */
+  private void requireDefinitions(Group group) {
+    if (!policy.getMarkets().hasDefinitions(group)) {
+      throw new ProblemException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
+    }
+  }
+
   private ApiResponse encodeFeed(FeedBatch batch, IntPredicate isVisible) {
+    batch.groups().forEach(entry -> requireDefinitions(entry.group()));
     return ApiResponse.ofJson(
         out -> {
           out.writeStartObject();

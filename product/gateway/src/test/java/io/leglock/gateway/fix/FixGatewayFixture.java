@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.client.FakeCoordinator;
 import io.leglock.client.LeglockClient;
 import io.leglock.gateway.LocalOutcomes;
+import io.leglock.gateway.TestMarkets;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.metrics.Metrics;
 import java.time.Duration;
 import java.util.List;
@@ -38,13 +40,14 @@ abstract class FixGatewayFixture {
   FixSettings settings;
   FixGateway gateway;
   volatile boolean hasLease = true;
+  volatile Markets markets = POLICY.markets();
 
   /** Blocks the thread of the next lease check for this long, like a pause of the process. */
   final AtomicLong pauseMs = new AtomicLong();
 
   @BeforeEach
   void startServers() {
-    coordinator = new FakeCoordinator();
+    coordinator = new FakeCoordinator(TestMarkets.SECOND.getCatalog());
     client = LeglockClient.connect(coordinator.topology.coordinators(), FakeCoordinator.TOKEN);
     client.getTopology().join();
     settings =
@@ -54,7 +57,7 @@ abstract class FixGatewayFixture {
             new PolicySource() {
               @Override
               public AccessPolicy getPolicy() {
-                return POLICY;
+                return new AccessPolicy(POLICY.grantsByTokenHash(), POLICY.limits(), markets);
               }
 
               @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.client.FakeCoordinator;
 import io.leglock.client.LeglockClient;
+import io.leglock.gateway.TestMarkets;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
@@ -55,6 +56,7 @@ abstract class GatewayFixture {
   final Map<String, URI> httpUrls = new ConcurrentSkipListMap<>();
   volatile AccessPolicy policy = POLICY;
   volatile boolean hasLease = true;
+  volatile Markets markets = TestMarkets.NUMBERED;
   volatile String waitReason;
   FakeCoordinator coordinator;
   HttpServer gateway;
@@ -62,7 +64,7 @@ abstract class GatewayFixture {
 
   @BeforeEach
   void startServers() throws IOException {
-    coordinator = new FakeCoordinator();
+    coordinator = new FakeCoordinator(TestMarkets.SECOND.getCatalog());
     client = LeglockClient.connect(coordinator.topology.coordinators(), FakeCoordinator.TOKEN);
     client.getTopology().join();
     startGateway(Duration.ofMinutes(1));
@@ -107,10 +109,7 @@ abstract class GatewayFixture {
         new PolicySource() {
           @Override
           public AccessPolicy getPolicy() {
-            return new AccessPolicy(
-                policy.grantsByTokenHash(),
-                policy.limits(),
-                Markets.of(coordinator.topology.catalog(), Map.of()));
+            return new AccessPolicy(policy.grantsByTokenHash(), policy.limits(), markets);
           }
 
           @Override

@@ -2,6 +2,7 @@ package io.leglock.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.gateway.TestMarkets;
 import io.leglock.protocol.access.AccessPolicy;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -62,6 +63,31 @@ class HttpResubmissionTest extends GatewayFixture {
     coordinator.isTokenRevoked = true;
     assertThat(submitWithTimeout("id", 30_000).statusCode()).isEqualTo(504);
     assertThat(submitWithTimeout("new", 30_000).body()).contains("NOT_READY", "\"lookedUp\":false");
+  }
+
+  @Test
+  void symbolThatBecameAmbiguousGetsOnlyItsStoredOutcome() {
+    markets = TestMarkets.FIRST;
+    coordinator.resubmissionMarkets = TestMarkets.SECOND;
+    assertThat(submitSymbol("id", "tpc").body()).contains("COMMITTED");
+    markets = TestMarkets.SECOND;
+    assertThat(submitSymbol("id", "tpc").body()).contains("COMMITTED");
+    assertThat(submitSymbol("new", "tpc").body()).contains("INVALID", "ambiguous");
+    assertThat(coordinator.groups).hasSize(1);
+  }
+
+  @Test
+  void groupUnderNewerMarketsIsNotReportedWithOlderOnes() {
+    markets = TestMarkets.SECOND;
+    assertThat(submitSymbol("id", "TPc").body()).contains("COMMITTED");
+    markets = TestMarkets.FIRST;
+    assertThat(sendGet("/v1/outcomes", TRADER).statusCode()).isEqualTo(503);
+    assertThat(sendGet("/v1/groups/id?account=A0007", TRADER).statusCode()).isEqualTo(503);
+  }
+
+  private HttpResponse<String> submitSymbol(String id, String symbol) {
+    return sendRequest(
+        "POST", "/v1/groups", TRADER, formatGroup("A0007", id).replace("S0001", symbol));
   }
 
   private void restoreLeaseLater(AccessPolicy newPolicy) {
