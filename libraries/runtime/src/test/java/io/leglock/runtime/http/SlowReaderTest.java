@@ -7,6 +7,7 @@ import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.metrics.Metrics;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
@@ -32,7 +33,7 @@ class SlowReaderTest {
         Socket socket = new Socket()) {
       server.bindPort(settings, new PolicySource.Fixed(policy), new Metrics(), List.of(route));
       socket.setReceiveBufferSize(1 << 17);
-      socket.connect(new InetSocketAddress("127.0.0.1", server.getPort()));
+      socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort()));
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
       for (int index = 0; index < CHUNK_COUNT; index++) {
         assertThat(socket.getInputStream().readNBytes(CHUNK_BYTES).length).isEqualTo(CHUNK_BYTES);

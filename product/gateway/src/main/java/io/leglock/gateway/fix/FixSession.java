@@ -39,8 +39,8 @@ import quickfix.fix44.ResendRequest;
 
 /**
  * A QuickFIX/J session, which outlives its connections. It runs on the event loop of its latest
- * connection, and stores the reports that it cannot deliver. A reply can still run on an earlier
- * connection's event loop, so whatever assigns a sequence number is synchronized.
+ * connection, and stores the reports that it cannot deliver. A task can still be queued on an
+ * earlier connection's event loop, so whatever assigns a sequence number is synchronized.
  */
 final class FixSession extends ApplicationAdapter {
   private static final int MAX_OUT_OF_SEQUENCE_BYTES = 1 << 20;
@@ -267,12 +267,18 @@ final class FixSession extends ApplicationAdapter {
     }
   }
 
-  /** A task builds and sends its replies under the lock, since two event loops can overlap. */
+  /** A write from an earlier connection's event loop could be overtaken, so a task moves on. */
+  @SuppressWarnings("ReferenceEquality")
   private void runOnEventLoop(Runnable task) {
-    eventLoop.execute(
+    Executor scheduledLoop = eventLoop;
+    scheduledLoop.execute(
         () -> {
           synchronized (this) {
-            task.run();
+            if (scheduledLoop == eventLoop) {
+              task.run();
+            } else {
+              runOnEventLoop(task);
+            }
           }
         });
   }
