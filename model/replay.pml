@@ -36,6 +36,7 @@
 #define TOMBSTONE_BELOW_BOUNDARY 12 /* a venue that may have lost its vote writes a tombstone */
 #define VOTE_BELOW_BOUNDARY 13      /* a venue that may have lost its vote locks again */
 #define PASS_UNACKNOWLEDGED 14      /* a watermark passes a group that its venue has not executed */
+#define FORGOTTEN_IF_UNKNOWN 15     /* a venue answers FORGOTTEN above its watermark */
 
 #define BIT(i) (1 << (i))
 #define ALL_VENUES (BIT(N) - 1)
@@ -71,6 +72,7 @@ mtype forgottenState = UNKNOWN;
 
 /* Messages. commitEpochs[v] is the set of epochs in which venue v acknowledged. */
 byte yesVoteCount[N], yesVotes, commitEpochs[N], pages[RESTARTS + 1];
+byte forgottenSenders;
 bool listedAsUnsettled;
 bool confirmSent, venueAbortSent, noIntentReported;
 
@@ -162,6 +164,8 @@ inline runVenueStep() {
   /* Outcomes, sent and adopted. */
   :: state[venue] == EXECUTED -> commitEpochs[venue] = commitEpochs[venue] | BIT(seenEpoch[venue])
   :: state[venue] == RELEASED -> venueAbortSent = true
+  :: IS_FORGOTTEN || (IS_UNKNOWN && MUTANT == FORGOTTEN_IF_UNKNOWN) ->
+    forgottenSenders = forgottenSenders | BIT(venue)
   :: N > 1 && venueAbortSent && (IS_LOCKED || IS_UNKNOWN) -> releaseGroup()
   :: HAS_COMMIT_OUTCOME -> adoptExecution()
   /* FORGOTTEN, and a logon's watermark and epoch. */
@@ -227,7 +231,8 @@ inline runShardStep() {
     proposedPhase = COMMITTED; uncommitted ! RECORD_COMMIT, 0
   :: proposedPhase == COMMIT_DECIDED && venueAbortSent ->
     proposedPhase = ABORTED; uncommitted ! RECORD_ABORT, 0
-  :: proposedPhase == COMMITTED && HAS_VALID_ACKNOWLEDGEMENT ->
+  :: proposedPhase == COMMITTED &&
+      (HAS_VALID_ACKNOWLEDGEMENT || (phase == COMMITTED && (forgottenSenders & BIT(venue)))) ->
     acknowledged = acknowledged | BIT(venue);
     if :: acknowledged == ALL_VENUES -> proposedPhase = SETTLED; uncommitted ! SETTLE, 0 :: else fi
   :: phase == COMMITTED && ((acknowledged & BIT(0)) || MUTANT == PASS_UNACKNOWLEDGED) ->

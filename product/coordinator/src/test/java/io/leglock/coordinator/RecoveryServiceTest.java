@@ -31,6 +31,7 @@ import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.Forgotten;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
@@ -159,6 +160,28 @@ class RecoveryServiceTest {
         GROUP.withMaxNetCost(GROUP.computeNetCost(COMMIT.fills()).subtract(BigDecimal.ONE)));
 
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void closesACommittedGroupThatItsVenuesHaveForgotten() {
+    applyRecovery(WHOLE_GROUP, List.of(WHOLE_GROUP));
+    script.electLeader().commitLog();
+
+    for (int venue = 0; venue < 2; venue++) {
+      assertThat(readWatermark()).isEqualTo(WHOLE_GROUP.sequence());
+      script.receiveFrom(venue, new Forgotten(0, WHOLE_GROUP.sequence()));
+      script.commitLog();
+    }
+
+    assertThat(readWatermark()).isGreaterThan(WHOLE_GROUP.sequence());
+    assertThat(script.lastLogonByVenue.get(1).unsettledSequences()).isEmpty();
+  }
+
+  private long readWatermark() {
+    for (int heartbeat = 0; heartbeat < 11; heartbeat++) {
+      script.advanceTime(50);
+    }
+    return script.lastLogonByVenue.get(1).watermark();
   }
 
   @Test

@@ -70,11 +70,26 @@ final class Settlement {
     proposeOutcome(attempt, participant, isExecuted);
     boolean isCurrentEpoch = resolved.epoch() == attempt.getLink(participant).getEpoch();
     if (attempt.getProposal() == Proposal.OUTCOME && isExecuted && isCurrentEpoch) {
-      attempt.setMark(Mark.ACKNOWLEDGED, participant, true);
-      if (attempt.hasMarkForAll(Mark.ACKNOWLEDGED)) {
-        attempt.setProposal(Proposal.CLOSE);
-        log.append(new Command.Settle(attempt.getSequence()));
-      }
+      acknowledgeCommit(attempt, participant);
+    }
+  }
+
+  /**
+   * A recovery can leave a committed group open that a lost log had closed. FORGOTTEN needs no
+   * epoch: the group was archived before any watermark passed it, so every later replay has it.
+   */
+  void onForgotten(Attempt attempt, int participant) {
+    if (attempt.getProposal() == Proposal.OUTCOME
+        && attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED) {
+      acknowledgeCommit(attempt, participant);
+    }
+  }
+
+  private void acknowledgeCommit(Attempt attempt, int participant) {
+    attempt.setMark(Mark.ACKNOWLEDGED, participant, true);
+    if (attempt.hasMarkForAll(Mark.ACKNOWLEDGED)) {
+      attempt.setProposal(Proposal.CLOSE);
+      log.append(new Command.Settle(attempt.getSequence()));
     }
   }
 

@@ -28,6 +28,7 @@ import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.commit.Accept;
+import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.commit.IntentReport;
@@ -246,6 +247,8 @@ public final class ShardLeader implements GroupListener {
             attempt, attempt.createAbortReason(AbortCode.LOCK_EXPIRED, participant));
       }
       settlement.onResolved(attempt, participant, resolved);
+    } else if (answer instanceof Forgotten) {
+      settlement.onForgotten(attempt, participant);
     } else if (answer instanceof Throttled) {
       voting.abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.THROTTLED, participant));
     }
