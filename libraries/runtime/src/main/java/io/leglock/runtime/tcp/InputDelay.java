@@ -23,11 +23,14 @@ final class InputDelay {
   /** Covers a new connection's iterations after the stalled one: accept, register and read. */
   private static final int SAMPLE_COUNT = 4;
 
+  /** One value, so that no reader counts a stall both as overdue and as recent. */
+  private record TimerState(long dueNs, long recentLatenessNs) {}
+
   private final List<LoopTimer> timers = new ArrayList<>();
 
   InputDelay(Iterable<EventExecutor> eventLoops) {
     eventLoops.forEach(eventLoop -> timers.add(new LoopTimer(eventLoop)));
-    timers.forEach(timer -> timer.scheduleAfter(INTERVAL_AFTER_STALL_NS));
+    timers.forEach(timer -> timer.scheduleAfter(INTERVAL_AFTER_STALL_NS, 0));
   }
 
   /**
@@ -38,14 +41,14 @@ final class InputDelay {
     long nowNs = System.nanoTime();
     long delayNs = 0;
     for (LoopTimer timer : timers) {
-      delayNs = Math.max(delayNs, Math.max(0, nowNs - timer.dueNs) + timer.recentLatenessNs);
+      TimerState state = timer.state;
+      delayNs = Math.max(delayNs, Math.max(0, nowNs - state.dueNs()) + state.recentLatenessNs());
     }
     return delayNs < MIN_STALL_NS ? nowNs : nowNs - delayNs - INTERVAL_NS;
   }
 
   private final class LoopTimer implements Runnable {
-    volatile long dueNs;
-    volatile long recentLatenessNs;
+    volatile TimerState state = new TimerState(System.nanoTime(), 0);
     private final EventExecutor eventLoop;
     private final long[] latenessSamplesNs = new long[SAMPLE_COUNT];
     private int sampleIndex;
@@ -57,20 +60,19 @@ final class InputDelay {
     @Override
     public void run() {
       sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
-      long latenessNs = Math.max(0, System.nanoTime() - dueNs);
-      long sumNs = recentLatenessNs - latenessSamplesNs[sampleIndex] + latenessNs;
+      long latenessNs = Math.max(0, System.nanoTime() - state.dueNs());
+      long sumNs = state.recentLatenessNs() - latenessSamplesNs[sampleIndex] + latenessNs;
       latenessSamplesNs[sampleIndex] = latenessNs;
-      recentLatenessNs = sumNs;
       if (sumNs < MIN_STALL_NS) {
-        scheduleAfter(INTERVAL_NS);
+        scheduleAfter(INTERVAL_NS, sumNs);
       } else {
-        scheduleAfterAllLoops();
+        scheduleAfterAllLoops(sumNs);
       }
     }
 
     /** Keeps a stall until the other loops have read the connections that this one accepted. */
-    private void scheduleAfterAllLoops() {
-      dueNs = System.nanoTime() + INTERVAL_AFTER_STALL_NS;
+    private void scheduleAfterAllLoops(long recentLatenessNs) {
+      state = new TimerState(System.nanoTime() + INTERVAL_AFTER_STALL_NS, recentLatenessNs);
       AtomicInteger remainingCount = new AtomicInteger(timers.size());
       Runnable countDown =
           () -> {
@@ -81,8 +83,8 @@ final class InputDelay {
       timers.forEach(timer -> timer.scheduleTask(countDown, INTERVAL_AFTER_STALL_NS));
     }
 
-    void scheduleAfter(long delayNs) {
-      dueNs = System.nanoTime() + delayNs;
+    void scheduleAfter(long delayNs, long recentLatenessNs) {
+      state = new TimerState(System.nanoTime() + delayNs, recentLatenessNs);
       scheduleTask(this, delayNs);
     }
 
