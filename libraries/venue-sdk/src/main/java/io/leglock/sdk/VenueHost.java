@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link Venue} as a process of a cluster: links, ledger, config, health and metrics. */
 public final class VenueHost implements Server {
   private final ServerContext context;
+  private final StoredInstruments storedInstruments;
   private final Venue.Factory factory;
   private final @Nullable Function<EngineDecorator.Target, EngineDecorator> decoratorFactory;
   private final ActorHost socketHost;
@@ -60,7 +61,8 @@ public final class VenueHost implements Server {
     this.factory = factory;
     this.decoratorFactory = decoratorFactory;
     configuredSettings = context.self.getVenueConfig();
-    configuredInstruments = getInstruments();
+    storedInstruments = StoredInstruments.ofDataDirectory(context.dataPath);
+    configuredInstruments = storedInstruments.resolveTable(getInstruments());
     socketHost = context.createHost(Address.ofVenue(context.self.getIndex()));
     socketHost.setStandbyPeers(context.listStandbyVenues());
     boolean hasEngineThread =
@@ -105,7 +107,7 @@ public final class VenueHost implements Server {
 
   private Actor decorateEngine(Actor target, boolean hasEngineThread, long nowNs) {
     if (decoratorFactory == null) {
-      return target;
+      return hasEngineThread ? target : new InputDelayMeter(target, ActorHost::getNowNs);
     }
     ClusterConfig config = context.configStore.getConfig();
     decorator =
@@ -218,8 +220,9 @@ public final class VenueHost implements Server {
     socketHost.updateTopology(topology);
     engine.runOnActor(actor -> actor.updateTopology(topology));
     MarketTable instruments = getInstruments();
-    if (!instruments.getHash().equals(configuredInstruments.getHash())) {
-      configuredInstruments = instruments;
+    if (!instruments.listEntries().isEmpty()
+        && !instruments.getHash().equals(configuredInstruments.getHash())) {
+      configuredInstruments = storedInstruments.resolveTable(instruments);
       engine.runOnActor(actor -> actor.updateInstruments(instruments));
     }
     VenueConfig settings = config.getProcess(context.self.name()).getVenueConfig();
