@@ -96,7 +96,8 @@ final class FixConnection extends SimpleChannelInboundHandler<String> {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    readGate.setReading(channel.isWritable());
+    // A drop copy fills its own output, and its heartbeats must still be read.
+    readGate.setReading(channel.isWritable() || (session != null && session.isDropCopy()));
     scheduleBacklog();
   }
 

@@ -88,6 +88,10 @@ final class FixSession extends ApplicationAdapter {
     return lists.getTokenName();
   }
 
+  synchronized boolean isDropCopy() {
+    return dropCopy != null;
+  }
+
   boolean isAttached() {
     return connection != null;
   }

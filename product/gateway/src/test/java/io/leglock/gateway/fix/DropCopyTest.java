@@ -39,6 +39,27 @@ class DropCopyTest extends FixGatewayFixture {
   }
 
   @Test
+  void heartbeatsKeepASessionWhoseOutputIsBlocked() throws Exception {
+    int groupCount = 4_000;
+    commitGroups(0, groupCount);
+    try (FixPeer peer =
+        reopenSession("A", DROP_COPY_LOGON.formatted(1).replace("108=300", "108=3"))) {
+      int sequence = 2;
+      for (int elapsedMs = 0; elapsedMs < 10_000; elapsedMs += 100) {
+        peer.sendMessage("35=0|34=" + sequence++);
+        Thread.sleep(100);
+      }
+      for (int fillCount = 0; fillCount < groupCount * LEGS.size(); ) {
+        String message = peer.readMessage();
+        assertThat(message).isNotEmpty();
+        if (message.contains("|35=8|") && ++fillCount % 100 == 0) {
+          peer.sendMessage("35=0|34=" + sequence++);
+        }
+      }
+    }
+  }
+
+  @Test
   void invalidCursorKeepsThePosition() throws Exception {
     commitGroups(0, 1);
     try (FixPeer peer = reopenSession("A", DROP_COPY_LOGON.formatted(1))) {
