@@ -17,7 +17,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps the market tables that the client's topology names. It is thread-safe. */
 final class MarketCache {
@@ -27,7 +26,7 @@ final class MarketCache {
   private final Supplier<CompletableFuture<Topology>> topologySource;
   private final Function<ClusterRequest, CompletableFuture<ClientReply>> requestSender;
   private final Map<String, MarketTable> tablesByHash = new ConcurrentHashMap<>();
-  private @Nullable Catalog requestedCatalog;
+  private long requestedVersion = -1;
   private CompletableFuture<Markets> requestedMarkets = new CompletableFuture<>();
 
   MarketCache(
@@ -59,7 +58,7 @@ final class MarketCache {
    */
   private synchronized CompletableFuture<Markets> fetchMarkets(Topology topology, long deadlineNs) {
     Catalog catalog = topology.catalog();
-    if (!catalog.equals(requestedCatalog) || requestedMarkets.isCompletedExceptionally()) {
+    if (topology.version() != requestedVersion || requestedMarkets.isCompletedExceptionally()) {
       List<String> hashes = catalog.manifest().listHashes();
       tablesByHash.keySet().retainAll(hashes);
       Map<String, MarketTable> tables = new ConcurrentHashMap<>(tablesByHash);
@@ -68,26 +67,32 @@ final class MarketCache {
         if (!tables.containsKey(hash)) {
           fetches =
               fetches
-                  .thenCompose(unused -> fetchTable(hash, deadlineNs))
+                  .thenCompose(unused -> fetchTable(hash, topology.version(), deadlineNs))
                   .thenAccept(
                       table -> {
                         tables.put(hash, table);
-                        tablesByHash.put(hash, table);
+                        // A table with hidden accounts has another hash, and changes with the
+                        // token's grant.
+                        if (table.getHash().equals(hash)) {
+                          tablesByHash.put(hash, table);
+                        }
                       });
         }
       }
-      requestedCatalog = catalog;
+      requestedVersion = topology.version();
       requestedMarkets = fetches.thenApply(unused -> Markets.of(catalog, tables));
     }
     return requestedMarkets;
   }
 
   /** Any replica of shard 0 answers. A large table is decoded off the client's thread. */
-  private CompletableFuture<MarketTable> fetchTable(String hash, long deadlineNs) {
+  private CompletableFuture<MarketTable> fetchTable(String hash, long minVersion, long deadlineNs) {
     return requestSender
         .apply(
             new ClusterRequest(
-                0, (attemptId, link) -> new MarketTableQuery(attemptId, hash), deadlineNs))
+                0,
+                (attemptId, link) -> new MarketTableQuery(attemptId, hash, minVersion),
+                deadlineNs))
         .thenApplyAsync(reply -> MarketTable.decodeBytes(((MarketTableReply) reply).table()));
   }
 }

@@ -86,7 +86,14 @@ final class ClientConnections {
   /** Applies a changed policy to the open connections, so that a revoked token stops at once. */
   void refreshGrants() {
     new HashMap<>(credentials)
-        .forEach((client, credential) -> applyToken(client, credential.token()));
+        .forEach(
+            (client, credential) -> {
+              if (applyToken(client, credential.token())
+                  && !credential.equals(credentials.get(client))) {
+                // The new version makes the client fetch the names of its accounts again.
+                lane.getNetwork().send(client, new Welcome(0, lane.nowNs, lane.topology));
+              }
+            });
   }
 
   /** Sends the topology without waiting for each client's next Hello. */
@@ -161,7 +168,7 @@ final class ClientConnections {
         shard.changeTradeDate(requester, dates);
       }
     } else if (request instanceof MarketTableQuery query) {
-      sendMarketTable(requester, grant, query.hash());
+      sendMarketTable(requester, grant, query);
     } else if (!grant.admin()) {
       requester.sendError(
           ErrorCode.FORBIDDEN, "token \"" + grant.name() + "\" is not an admin token");
@@ -219,12 +226,12 @@ final class ClientConnections {
     }
   }
 
-  private void sendMarketTable(Requester requester, Grant grant, String hash) {
+  private void sendMarketTable(Requester requester, Grant grant, MarketTableQuery query) {
     Markets markets = lane.policy.markets();
-    MarketTable table = markets.getTablesByHash().get(hash);
+    MarketTable table = markets.getTablesByHash().get(query.hash());
     if (isPolicyExpired()) {
       requester.sendError(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
-    } else if (table == null) {
+    } else if (table == null || lane.topology.version() < query.minVersion()) {
       requester.sendError(
           ErrorCode.NOT_FOUND, "the node has other markets than the client's topology");
     } else {

@@ -2,6 +2,7 @@ package io.leglock.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -101,6 +102,29 @@ class TradingFilesEndToEndTest {
     assertThat(Files.readAllLines(output))
         .startsWith("{\"id\":\"tra")
         .anyMatch(line -> line.contains("\"traded\""));
+  }
+
+  @Test
+  void runningFeedNamesAnAccountThatItsTokenGains() throws IOException {
+    Path token =
+        Files.writeString(
+            root.resolve("reader.token"),
+            cluster.runCommand("token create reader --accounts " + ACCOUNT));
+    Process feed =
+        createBuilder("feed --follow --token-file " + token).redirectErrorStream(true).start();
+    try (BufferedReader output = feed.inputReader()) {
+      assertThat(output.readLine()).contains(ACCOUNT);
+      Path config = cluster.directory.root().resolve("cluster.yaml");
+      Files.writeString(config, Files.readString(config).replace(ACCOUNT, "index-arb/hedge"));
+      cluster.runCommand("cluster apply");
+      cluster.runCommand(
+          SUBMIT + writeCsv(createRows("granted", "", "SPY").replace(ACCOUNT, "index-arb/hedge")));
+
+      assertThat(output.lines().filter(line -> line.contains("granted")).findFirst().orElseThrow())
+          .contains("index-arb/hedge");
+    } finally {
+      feed.destroyForcibly();
+    }
   }
 
   private ProcessBuilder createBuilder(String command) {

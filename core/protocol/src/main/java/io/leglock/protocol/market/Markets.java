@@ -222,8 +222,8 @@ public final class Markets {
   }
 
   public String formatAccount(int account) {
-    MarketEntry entry = accounts.findEntry(account - Catalog.FIRST_NAMED_INDEX);
-    return entry == null ? NameFormat.ACCOUNT.format(account) : entry.name();
+    String name = findAccountName(account);
+    return name == null ? NameFormat.ACCOUNT.format(account) : name;
   }
 
   public String formatSymbol(Leg leg) {
@@ -301,8 +301,13 @@ public final class Markets {
   }
 
   private boolean hasAccount(int account) {
-    return !Catalog.isNamed(account)
-        || accounts.findEntry(account - Catalog.FIRST_NAMED_INDEX) != null;
+    return !Catalog.isNamed(account) || findAccountName(account) != null;
+  }
+
+  /** Returns null also for an account that a node hid from the token, whose name is empty. */
+  private @Nullable String findAccountName(int account) {
+    MarketEntry entry = accounts.findEntry(account - Catalog.FIRST_NAMED_INDEX);
+    return entry == null || entry.name().isEmpty() ? null : entry.name();
   }
 
   /** Checks what {@link Catalog#validateGroup}, which {@code group} has passed, cannot. */

@@ -5,6 +5,7 @@ import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
 import io.leglock.client.LeglockClient;
 import io.leglock.gateway.json.GroupJson;
+import io.leglock.operations.Polling;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.market.Markets;
@@ -12,6 +13,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Prints results to stdout as JSON Lines, and derives the exit code from them. */
 final class ResultPrinter {
+  private static final Duration MARKETS_TIMEOUT = Duration.ofSeconds(10);
+
   private final Map<GroupStatus, Long> countsByStatus = new EnumMap<>(GroupStatus.class);
   private final JsonGenerator out;
 
@@ -67,8 +71,15 @@ final class ResultPrinter {
   private void printGroup(Group group, @Nullable Outcome outcome, boolean replayed)
       throws IOException {
     if (!markets.hasDefinitions(group)) {
-      markets = ClientOptions.awaitReply(client.getMarkets());
-      markets.validateGroup(group);
+      // The node that sent the group can be ahead of the one that sent the topology.
+      Polling.waitUntilClear(
+          MARKETS_TIMEOUT,
+          () -> {
+            markets = ClientOptions.awaitReply(client.getMarkets());
+            return markets.hasDefinitions(group)
+                ? null
+                : "the token's markets lack a name in group \"" + group.id().text() + '"';
+          });
     }
     out.writeStartObject();
     if (replayed) {
