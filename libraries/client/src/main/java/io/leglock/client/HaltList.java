@@ -2,17 +2,27 @@ package io.leglock.client;
 
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltReply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * The kill switches that are on at any shard that answered.
  *
  * @param unavailableShards the shards that did not answer, whose switches may differ
+ * @param unhaltedShardsByAccount for each switch that is on at only some shards, those that
+ *     answered without it and can trade
  */
-public record HaltList(List<Halt> halts, List<Integer> unavailableShards) {
+public record HaltList(
+    List<Halt> halts,
+    List<Integer> unavailableShards,
+    Map<Integer, List<Integer>> unhaltedShardsByAccount) {
   /** How long the other shards may take after the first reply. It covers an election. */
   private static final long REPLY_TIMEOUT_MS = 3_000;
 
@@ -29,12 +39,12 @@ public record HaltList(List<Halt> halts, List<Integer> unavailableShards) {
   }
 
   private static HaltList mergeReplies(List<CompletableFuture<ClientReply>> replies) {
-    List<ClientReply> answers = new ArrayList<>();
+    Map<Integer, ClientReply> answers = new TreeMap<>();
     List<Integer> unavailableShards = new ArrayList<>();
     for (int shard = 0; shard < replies.size(); shard++) {
       CompletableFuture<ClientReply> reply = replies.get(shard);
       if (reply.isDone() && !reply.isCompletedExceptionally()) {
-        answers.add(reply.join());
+        answers.put(shard, reply.join());
       } else {
         unavailableShards.add(shard);
       }
@@ -43,6 +53,20 @@ public record HaltList(List<Halt> halts, List<Integer> unavailableShards) {
       // Every reply has failed, so this throws the first shard's error.
       var unused = replies.get(0).join();
     }
-    return new HaltList(new ShardHalts(answers).listLatest(), List.copyOf(unavailableShards));
+    List<Halt> halts = new ShardHalts(List.copyOf(answers.values())).listLatest();
+    Map<Integer, List<Integer>> unhaltedShardsByAccount = new TreeMap<>();
+    answers.forEach(
+        (shard, answer) -> {
+          Set<Integer> accounts =
+              ((HaltReply) answer).halts().stream().map(Halt::account).collect(Collectors.toSet());
+          for (Halt halt : halts) {
+            if (!accounts.contains(halt.account())) {
+              unhaltedShardsByAccount
+                  .computeIfAbsent(halt.account(), account -> new ArrayList<>())
+                  .add(shard);
+            }
+          }
+        });
+    return new HaltList(halts, List.copyOf(unavailableShards), unhaltedShardsByAccount);
   }
 }

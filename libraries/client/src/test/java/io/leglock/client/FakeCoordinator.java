@@ -63,6 +63,7 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
 
   public final List<HaltRequest> haltRequests = new CopyOnWriteArrayList<>();
   public final Map<Integer, ErrorCode> haltErrorsByShard = new ConcurrentHashMap<>();
+  public final List<Integer> unhaltedShards = new CopyOnWriteArrayList<>();
   public final Map<GroupId, Group> groups = new ConcurrentHashMap<>();
   public final Semaphore submissions = new Semaphore(0);
   public final Topology topology;
@@ -164,7 +165,10 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
       }
       haltRequests.add(halt);
       int account = halt.halt().account();
-      return new HaltReply(requestId, List.of(new Halt(account, HALT_ID)), List.of());
+      return new HaltReply(
+          requestId,
+          unhaltedShards.contains(halt.shard()) ? List.of() : List.of(new Halt(account, HALT_ID)),
+          List.of());
     }
     if (request instanceof StatusQuery query && groups.containsKey(query.id())) {
       FinalGroup finalGroup = finalGroups.get(query.id());

@@ -1,6 +1,5 @@
 package io.leglock.runtime.monitor;
 
-import io.leglock.client.LeglockClient;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
@@ -10,10 +9,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -22,7 +19,8 @@ import java.util.stream.Collectors;
  * cluster status} both show it.
  *
  * @param alerts errors first
- * @param haltedAccounts the accounts whose own kill switch is on
+ * @param haltedAccounts the accounts whose own kill switch is on at every shard
+ * @param partialHalts the kill switches that are on at only some shards
  * @param failingVenues the process names of the venues that fail most of their groups
  * @param overdueLocks the open locks, and then the finished ones, each newest first
  */
@@ -30,6 +28,7 @@ public record Diagnosis(
     List<Alert> alerts,
     boolean allAccountsHalted,
     List<String> haltedAccounts,
+    List<HaltReport> partialHalts,
     List<String> failingVenues,
     List<LockReport> overdueLocks) {
   private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
@@ -87,12 +86,27 @@ public record Diagnosis(
                     node.listUnreachableVenues().stream()
                         .map(venue -> Alert.formatProcess(venue, markets) + " from " + node.name()))
             .toList());
-    SortedSet<Integer> accounts = findHaltedAccounts(replicas);
-    boolean allAccountsHalted = accounts.remove(LeglockClient.ALL_ACCOUNTS);
+    boolean allAccountsHalted = false;
+    List<String> haltedAccounts = new ArrayList<>();
+    List<HaltReport> partialHalts = new ArrayList<>();
+    for (HaltReport halt : HaltReport.listHalts(replicas, markets)) {
+      if (!halt.unhaltedShards().isEmpty()) {
+        partialHalts.add(halt);
+        addAlert(
+            alerts,
+            Alert.Level.ERROR,
+            "The kill switch for %s is on at only some shards, so turn it on or off again. Shards that can still trade"
+                .formatted(Objects.requireNonNullElse(halt.account(), "all accounts")),
+            halt.unhaltedShards().stream().map(String::valueOf).toList());
+      } else if (halt.account() == null) {
+        allAccountsHalted = true;
+      } else {
+        haltedAccounts.add(halt.account());
+      }
+    }
     if (allAccountsHalted) {
       alerts.add(new Alert(Alert.Level.WARNING, "The kill switch for all accounts is on."));
     }
-    List<String> haltedAccounts = accounts.stream().map(markets::formatAccount).toList();
     addAlert(alerts, Alert.Level.WARNING, "Halted accounts", haltedAccounts);
 
     addAlert(
@@ -118,6 +132,7 @@ public record Diagnosis(
         alerts,
         allAccountsHalted,
         haltedAccounts,
+        partialHalts,
         failingVenues,
         listLocks(statusesByName, replicas, markets));
   }
@@ -174,25 +189,12 @@ public record Diagnosis(
         .map(LockReport::withUnreachableVenue)
         .forEach(locks::add);
     locks.sort(LOCK_ORDER);
-    return new Diagnosis(alerts, allAccountsHalted, haltedAccounts, failingVenues, locks);
+    return new Diagnosis(
+        alerts, allAccountsHalted, haltedAccounts, partialHalts, failingVenues, locks);
   }
 
   public boolean hasError() {
     return alerts.stream().anyMatch(alert -> alert.level() == Alert.Level.ERROR);
-  }
-
-  /** Reads the newest replica of each shard, so it needs no quorum. */
-  private static SortedSet<Integer> findHaltedAccounts(List<ShardStatus> replicas) {
-    return replicas.stream()
-        .collect(
-            Collectors.toMap(
-                ShardStatus::shard,
-                replica -> replica,
-                BinaryOperator.maxBy(Comparator.comparingLong(ShardStatus::appliedIndex))))
-        .values()
-        .stream()
-        .flatMap(replica -> replica.haltedAccounts().stream())
-        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private static List<LockReport> listLocks(

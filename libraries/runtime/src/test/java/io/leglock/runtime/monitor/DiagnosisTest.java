@@ -3,6 +3,7 @@ package io.leglock.runtime.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.cluster.OverdueLock;
+import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.market.TradingStatus;
@@ -179,6 +180,35 @@ class DiagnosisTest {
         .map(LockReport::nextStep)
         .containsExactly("Start or reconnect NASDAQ. This is the last state that it reported.");
     assertThat(before.withLastKnownLocks(after.overdueLocks(), Set.of())).isEqualTo(before);
+  }
+
+  @Test
+  void namesTheShardsThatMissedAKillSwitch() {
+    List<ShardStatus> replicas =
+        List.of(
+            createReplica(0, 9, List.of(-1, 7, 8)),
+            createReplica(1, 9, List.of(7)),
+            createReplica(1, 8, List.of(-1)));
+    NodeStatus status =
+        new NodeStatus("C0", true, null, 0, replicas, List.of(), List.of(), List.of());
+
+    Diagnosis diagnosis =
+        Diagnosis.analyzeStatuses(Map.of("C0", status), Markets.NUMBERED, NOW, NOW);
+
+    assertThat(diagnosis.allAccountsHalted()).isFalse();
+    assertThat(diagnosis.haltedAccounts()).containsExactly("A0007");
+    assertThat(diagnosis.alerts())
+        .filteredOn(alert -> alert.level() == Alert.Level.ERROR)
+        .map(Alert::text)
+        .containsExactly(
+            "The kill switch for all accounts is on at only some shards, so turn it on or off again. Shards that can still trade: 1",
+            "The kill switch for A0008 is on at only some shards, so turn it on or off again. Shards that can still trade: 1");
+  }
+
+  private static ShardStatus createReplica(
+      int shard, long appliedIndex, List<Integer> haltedAccounts) {
+    return new ShardStatus(
+        shard, 0, 0, 1, appliedIndex, List.of(0), null, List.of(), null, haltedAccounts);
   }
 
   private Diagnosis analyzeWithVenue(List<LockHistory.Entry> locks) {

@@ -265,17 +265,28 @@ final class TradingRoutes {
     out.writeStartObject();
     out.writeArrayFieldStart("halts");
     for (Halt halt : list.halts()) {
-      writeHalt(out, halt, true);
+      List<Integer> unhaltedShards =
+          list.unhaltedShardsByAccount().getOrDefault(halt.account(), List.of());
+      out.writeStartObject();
+      writeSwitchState(out, halt.account(), unhaltedShards.isEmpty());
+      out.writeNumberField("haltId", halt.haltId());
+      writeShards(out, "unhaltedShards", unhaltedShards);
+      out.writeEndObject();
     }
     out.writeEndArray();
-    if (!list.unavailableShards().isEmpty()) {
-      out.writeArrayFieldStart("unavailableShards");
-      for (int shard : list.unavailableShards()) {
+    writeShards(out, "unavailableShards", list.unavailableShards());
+    out.writeEndObject();
+  }
+
+  private static void writeShards(JsonGenerator out, String field, List<Integer> shards)
+      throws IOException {
+    if (!shards.isEmpty()) {
+      out.writeArrayFieldStart(field);
+      for (int shard : shards) {
         out.writeNumber(shard);
       }
       out.writeEndArray();
     }
-    out.writeEndObject();
   }
 
   private void writeHalt(JsonGenerator out, Halt halt, boolean halted) throws IOException {

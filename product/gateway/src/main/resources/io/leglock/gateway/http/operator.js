@@ -135,9 +135,10 @@ function createLookupButton({account, groupId, tradeDate}) {
 }
 
 /** The switches are known without a quorum, but their history needs every shard, so it loads separately. */
-async function renderHalts({allAccountsHalted, haltedAccounts}) {
-  const accounts = allAccountsHalted ? [null, ...haltedAccounts] : haltedAccounts;
-  const request = {key: JSON.stringify(accounts), timeMs: performance.now()};
+async function renderHalts({allAccountsHalted, haltedAccounts, partialHalts}) {
+  const unhaltedShardsByAccount = new Map(partialHalts.map((halt) => [halt.account ?? null, halt.unhaltedShards]));
+  const accounts = [...(allAccountsHalted ? [null] : []), ...unhaltedShardsByAccount.keys(), ...haltedAccounts];
+  const request = {key: JSON.stringify([accounts, partialHalts]), timeMs: performance.now()};
   const isUnchanged = request.key === haltRequest?.key;
   if (isUnchanged && request.timeMs - haltRequest.timeMs < HALT_HISTORY_MAX_AGE_MS) return;
   haltRequest = request;
@@ -148,6 +149,8 @@ async function renderHalts({allAccountsHalted, haltedAccounts}) {
     const lastChanges = new Map(changes.map((change) => [change.account, change]));
     setContent("halted-accounts", createTable([
       ["Account", (row) => createBadge("warning", row.account ?? "all accounts")],
+      ["Shards", (row) => (unhaltedShardsByAccount.has(row.account)
+        ? createElement("span", "error", `not halted: ${unhaltedShardsByAccount.get(row.account).join(", ")}`) : "all")],
       ["Set by", (row) => (row.halted ? row.author : placeholder)],
       ["Set at", (row) => (row.halted ? formatTime(row.changedAt) : "–")],
     ], accounts.map((account) => lastChanges.get(account) ?? {account}), ""));

@@ -148,6 +148,16 @@ class TradingRoutesTest extends GatewayFixture {
   }
 
   @Test
+  void namesTheShardsThatMissedAHalt() throws IOException {
+    coordinator.unhaltedShards.add(2);
+
+    JsonNode halt = parseJson(sendGet("/v1/kill-switch", ADMIN).body()).at("/halts/0");
+
+    assertThat(halt.get("halted")).hasToString("false");
+    assertThat(halt.get("unhaltedShards")).hasToString("[2]");
+  }
+
+  @Test
   void listsNoHaltsIfEveryShardFails() throws IOException {
     for (int shard = 0; shard < coordinator.topology.shards().size(); shard++) {
       coordinator.haltErrorsByShard.put(shard, ErrorCode.FORBIDDEN);
