@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -82,6 +83,27 @@ class LedgerRetentionTest extends GroupScript {
     assertThat(segments).hasSizeGreaterThan(5);
     assertThat(new LogReader(directory, ledger.getLabel()).listSegments())
         .containsExactly(Collections.max(segments));
+  }
+
+  /** Without O_DIRECT, a frame whose sync has failed stays readable in the page cache. */
+  @Test
+  void keepsTheSegmentBeforeACheckpointThatNoFrameFollows() throws IOException {
+    tradeDays(1, /* undatedInterval= */ 0);
+    LogReader reader = new LogReader(directory, ledger.getLabel());
+    long lastSegment = Collections.max(reader.listSegments());
+    List<byte[]> records = new ArrayList<>();
+    reader.readSegment(lastSegment, record -> records.add(record.readRemainingBytes()));
+    SegmentRewriter rewriter = new SegmentRewriter(directory, ledger.getLabel(), lastSegment);
+    rewriter.addRecord(records.get(0));
+    rewriter.replaceSegment();
+    Path file = directory.resolve("%012d.log".formatted(lastSegment));
+    byte[] bytes = Files.readAllBytes(file);
+    int endFrameBytes = 16;
+    Files.write(file, Arrays.copyOf(bytes, bytes.length - endFrameBytes));
+
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE);
+
+    assertThat(reader.listSegments()).containsExactly(lastSegment - 1, lastSegment);
   }
 
   @Test

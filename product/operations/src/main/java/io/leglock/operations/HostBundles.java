@@ -4,11 +4,11 @@ import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -87,9 +87,7 @@ public final class HostBundles {
     try {
       for (Path file : files.stream().filter(Files::exists).toList()) {
         Path target = getBundlePath(directory, host).resolve(directory.root().relativize(file));
-        Files.createDirectories(target.resolveSibling(""));
-        Files.copy(
-            file, target, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
+        DurableFiles.copyFile(file, target);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -13,6 +13,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +39,25 @@ class ProvisionerTest {
         .hasMessageContaining("line 1: host \"../alpha\"");
     assertThatThrownBy(() -> readHosts("Hostname\nalpha")).hasMessageContaining("header");
     assertThatThrownBy(() -> readHosts("# none")).hasMessageContaining("lists no host");
+  }
+
+  @Test
+  void syncsTheFilesOfABundle() throws IOException {
+    List<Host> hosts = readHosts("a");
+    ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
+    ClusterConfig config = Provisioner.provisionHosts(directory, new ClusterSpec(), hosts, 7400);
+    Path recordingFile = root.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      HostBundles.writeBundle(directory, config, hosts.get(0));
+      recording.dump(recordingFile);
+    }
+
+    Path key = new ClusterDirectory(HostBundles.getBundlePath(directory, "a")).getKeyFile("C0");
+    assertThat(RecordingFile.readAllEvents(recordingFile))
+        .extracting(event -> event.getString("path"))
+        .contains(key + ".tmp", String.valueOf(key.getParent()));
   }
 
   @Test

@@ -60,6 +60,16 @@ public final class DurableFiles {
     replaceFile(temporary, file);
   }
 
+  /** Atomically and durably copies {@code source} with its permissions to {@code target}. */
+  public static void copyFile(Path source, Path target) throws IOException {
+    createDirectories(target.toAbsolutePath().resolveSibling(""));
+    Path temporary = getTemporaryPath(target);
+    Files.copy(
+        source, temporary, StandardCopyOption.REPLACE_EXISTING, StandardCopyOption.COPY_ATTRIBUTES);
+    syncPath(temporary);
+    replaceFile(temporary, target);
+  }
+
   /** Returns the path at which the next content of {@code file} is prepared. */
   public static Path getTemporaryPath(Path file) {
     return file.resolveSibling(file.getFileName() + ".tmp");
@@ -127,16 +137,33 @@ public final class DurableFiles {
     createDirectories(directory, toAttributes(directory, "rwx------"));
   }
 
-  /** Creates the absolute path {@code directory} and its missing parents. */
+  /**
+   * Durably creates the absolute path {@code directory} and its missing parents. It also syncs the
+   * entry of the deepest existing one, whose creator may have been killed before that sync.
+   */
   public static void createDirectories(Path directory, FileAttribute<?>... attributes)
       throws IOException {
     Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
+    if (parent == null) {
+      return;
+    }
+    if (!Files.isDirectory(directory)) {
       createDirectories(parent, attributes);
       Files.createDirectories(directory, attributes);
       adoptDataOwner(directory);
       syncPath(parent);
+    } else if (mayHaveCreated(directory, parent)) {
+      syncPath(parent);
     }
+  }
+
+  /** Excludes another user's {@code parent} and a mount point, where a sync can fail. */
+  private static boolean mayHaveCreated(Path directory, Path parent) throws IOException {
+    return !isPosix(parent)
+        || (Files.isReadable(parent)
+            && Files.isWritable(parent)
+            && Files.getAttribute(parent, "unix:dev")
+                .equals(Files.getAttribute(directory, "unix:dev")));
   }
 
   private static boolean isPosix(Path path) {

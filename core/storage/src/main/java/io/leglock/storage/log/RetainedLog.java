@@ -11,8 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
@@ -87,14 +87,30 @@ public final class RetainedLog {
     return new LogReader(segments);
   }
 
-  public SegmentRewriter createRewriter(long segment) throws IOException {
-    syncLastSegment();
+  /**
+   * Returns the segments before the last one whose first record, the owner's checkpoint, is
+   * durable. Only a later frame or segment proves that: a reader can see a frame whose sync is in
+   * progress or has failed, and a sync of its own would not report that failure.
+   */
+  public List<Long> listSupersededSegments() throws IOException {
+    List<Long> superseded = new ArrayList<>(createReader().listSegments());
+    for (boolean isLast = true; !superseded.isEmpty(); isLast = false) {
+      AtomicBoolean hasRecord = new AtomicBoolean();
+      long segment = superseded.remove(superseded.size() - 1);
+      SegmentReader reader = new SegmentReader(segments, segment, record -> hasRecord.set(true));
+      if (reader.readSegment(isLast).hasSyncedRecord() || (hasRecord.get() && !isLast)) {
+        break;
+      }
+    }
+    return superseded;
+  }
+
+  public SegmentRewriter createRewriter(long segment) {
     return new SegmentRewriter(segments.directory(), segments.label(), segment);
   }
 
   /** Deletes {@code segment}, which must be the first. */
   public void deleteSegment(long segment) throws IOException {
-    syncLastSegment();
     firstSegmentMarker.writeValue(segment + 1);
     Files.delete(segments.getPath(segment));
     DurableFiles.syncPath(segments.directory());
@@ -132,11 +148,6 @@ public final class RetainedLog {
         marker.writeValue(0);
       }
     }
-  }
-
-  /** A reader can see the checkpoint that supersedes a segment before its owner has synced it. */
-  private void syncLastSegment() throws IOException {
-    DurableFiles.syncPath(segments.getPath(Collections.max(segments.listSegments())));
   }
 
   private void markCreated() throws IOException {

@@ -23,8 +23,9 @@ final class SegmentReader {
    *
    * @param isEnded whether its last frame is an end frame
    * @param isSealed false if damage to its last record would read as a torn tail
+   * @param hasSyncedRecord whether a frame follows a record, which proves that record durable
    */
-  record Extent(long byteCount, boolean isEnded, boolean isSealed) {}
+  record Extent(long byteCount, boolean isEnded, boolean isSealed, boolean hasSyncedRecord) {}
 
   private static final int BUFFER_BYTES = 32 << 10;
 
@@ -36,6 +37,7 @@ final class SegmentReader {
   private boolean isEnded;
   private boolean endsInsideFrame;
   private boolean isSealed = true;
+  private boolean hasSyncedRecord;
 
   /** With a null {@code recordConsumer}, the reader only verifies the frames. */
   SegmentReader(SegmentDirectory source, long segment, @Nullable Consumer<Decoder> recordConsumer) {
@@ -62,7 +64,7 @@ final class SegmentReader {
     if (endsInsideFrame && !source.hasAlignedSize(segment)) {
       throw new CorruptLogException(file, offset, "the file is truncated inside a frame");
     }
-    return new Extent(offset, isEnded, isSealed);
+    return new Extent(offset, isEnded, isSealed, hasSyncedRecord);
   }
 
   /** Requires valid frames up to {@code syncedBytes}, or up to the end frame if that is earlier. */
@@ -86,6 +88,7 @@ final class SegmentReader {
           SegmentFormat.readRecords(frame, FRAME_HEADER_BYTES, frameBytes, recordConsumer);
         }
         offset += frameBytes;
+        hasSyncedRecord |= !isSealed;
         isEnded = SegmentFormat.isEndFrame(frame);
         isSealed = isEnded || frameBytes == FRAME_HEADER_BYTES;
       }

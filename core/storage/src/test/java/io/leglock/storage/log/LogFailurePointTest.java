@@ -73,7 +73,7 @@ class LogFailurePointTest {
   }
 
   @Test
-  void dropSyncsTheCheckpointThatReplacesTheDeletedSegment() {
+  void dropLeavesADurableCheckpoint() {
     syncRecord(openLog(initial), "first checkpoint");
 
     verifyEachFailure(
@@ -83,13 +83,13 @@ class LogFailurePointTest {
           MemoryLog log = openLog(disk);
           log.startSegment();
           syncRecord(log, "second checkpoint");
+          log.sealRecords();
+          assertThat(createRetainedLog(disk).listSupersededSegments()).containsExactly(0L);
         },
         disk -> {
           RetainedLog retained = createRetainedLog(disk);
-          List<String> records = new ArrayList<>();
-          retained.createReader().readRecords(in -> records.add(in.readString()));
-          if (records.contains("second checkpoint")) {
-            retained.deleteSegment(0);
+          for (long segment : retained.listSupersededSegments()) {
+            retained.deleteSegment(segment);
           }
           verifyPowerLosses(disk, copy -> assertThat(readRecords(copy)).isNotEmpty());
         });

@@ -7,10 +7,7 @@ import io.leglock.storage.log.RetainedLog;
 import io.leglock.storage.log.SegmentRewriter;
 import java.io.IOException;
 import java.time.LocalDate;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Removes the groups of dropped trade dates from a ledger, whether or not its venue runs. The
@@ -35,7 +32,7 @@ public final class LedgerRetention {
       throws IOException {
     LogReader reader = log.createReader();
     boolean hasEarlierGroup = false;
-    for (long segment : listEndedSegments(reader)) {
+    for (long segment : log.listSupersededSegments()) {
       SegmentFilter filter = new SegmentFilter(droppedEpochDays);
       reader.readSegment(segment, filter::readRecord);
       hasEarlierGroup |= filter.hasKeptGroup;
@@ -47,15 +44,5 @@ public final class LedgerRetention {
         rewriter.replaceSegment();
       }
     }
-  }
-
-  /** Returns the segments before the last that has a checkpoint, from which the venue restarts. */
-  private static List<Long> listEndedSegments(LogReader reader) {
-    List<Long> segments = new ArrayList<>(reader.listSegments());
-    AtomicBoolean hasRecord = new AtomicBoolean();
-    while (!segments.isEmpty() && !hasRecord.get()) {
-      reader.readSegment(segments.remove(segments.size() - 1), record -> hasRecord.set(true));
-    }
-    return segments;
   }
 }
