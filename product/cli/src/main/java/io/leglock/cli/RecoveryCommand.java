@@ -12,6 +12,7 @@ import io.leglock.operations.ShardHealth;
 import io.leglock.operations.recovery.Backup;
 import io.leglock.operations.recovery.ClusterRecovery;
 import io.leglock.operations.recovery.ConfigRecovery;
+import io.leglock.operations.recovery.ControlRecovery;
 import io.leglock.operations.recovery.LedgerSet;
 import io.leglock.operations.recovery.Reconciler;
 import io.leglock.operations.recovery.ShardClient;
@@ -23,9 +24,11 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
+import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,6 +85,18 @@ abstract class RecoveryCommand implements Callable<Integer> {
       line.put("tradeDate", TradeDates.formatEpochDay(id.epochDay()));
     }
     printLine(line.put("finding", finding).toString());
+  }
+
+  /** Syncs a file, because the caller then deletes what may be the only other copy. */
+  private static void printDroppedOutcomes(Markets markets, List<FinalGroup> groups) {
+    groups.forEach(group -> printDroppedOutcome(markets, group));
+    if (!groups.isEmpty() && Files.isRegularFile(Path.of("/dev/stdout"))) {
+      try {
+        FileDescriptor.out.sync();
+      } catch (IOException e) {
+        throw new ClusterException("cannot sync standard output", e);
+      }
+    }
   }
 
   private static void printDroppedOutcome(Markets markets, FinalGroup group) {
@@ -209,14 +224,15 @@ abstract class RecoveryCommand implements Callable<Integer> {
               backupDirectory == null ? null : new Backup(backupDirectory, config.clusterId()),
               ledgerSet,
               (id, finding) -> printFinding(markets, id, finding),
-              group -> printDroppedOutcome(markets, group),
+              groups -> printDroppedOutcomes(markets, groups),
               System.err::println);
-      recovery.loadShards(
-          () -> config.venues().forEach(venue -> ledgerSet.requireCurrentLedger(venue, admin)));
+      ControlRecovery controls =
+          recovery.loadShards(
+              () -> config.venues().forEach(venue -> ledgerSet.requireCurrentLedger(venue, admin)));
       requireProcessStates(config);
       // An interrupted command must not leave serving shards that accept an earlier data directory.
       admin.recordRecovery(System.currentTimeMillis());
-      recovery.resumeShards();
+      recovery.resumeShards(controls);
       System.err.println(
           "Recovered every shard, with the kill switch on. Start the venues, and run `leglock reconcile`.");
       return 0;
@@ -277,14 +293,16 @@ abstract class RecoveryCommand implements Callable<Integer> {
           .verifyVenueConfigs(ledgers.listDirectories(cluster.getDirectory(), config));
       LedgerSet ledgerSet = ledgers.createLedgerSet(cluster.getDirectory(), config, Set.of());
       ledgerSet.acceptEmptiedLedgers();
-      Reconciler reconciler = new Reconciler(shards, ledgerSet);
-      long outcomeCount = reconciler.scanRanges();
-      Thread.sleep(config.lockTtlMs() + TERMINATION_MS);
-      long differenceCount =
-          reconciler.reportDifferences(
-              markets, (id, finding) -> printFinding(markets, id, finding));
-      System.err.printf("Compared %d outcomes: %d groups differ.%n", outcomeCount, differenceCount);
-      return differenceCount == 0 ? 0 : 1;
+      try (Reconciler reconciler = new Reconciler(shards, ledgerSet)) {
+        long outcomeCount = reconciler.scanRanges();
+        Thread.sleep(config.lockTtlMs() + TERMINATION_MS);
+        long differenceCount =
+            reconciler.reportDifferences(
+                markets, (id, finding) -> printFinding(markets, id, finding));
+        System.err.printf(
+            "Compared %d outcomes: %d groups differ.%n", outcomeCount, differenceCount);
+        return differenceCount == 0 ? 0 : 1;
+      }
     }
   }
 }

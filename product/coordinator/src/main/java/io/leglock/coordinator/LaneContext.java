@@ -31,6 +31,8 @@ public final class LaneContext {
   /** Messages between the shards of this lane, which its next poll delivers. */
   final ArrayDeque<ShardMessage> localMessages = new ArrayDeque<>();
 
+  final FragmentBuffer recoveryFragments = new FragmentBuffer();
+
   LaneContext(
       Address self,
       Topology topology,

@@ -2,11 +2,11 @@ package io.leglock.coordinator;
 
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
-import io.leglock.coordinator.state.CompletedGroups;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.coordinator.state.SequenceGaps;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.FinalGroup;
@@ -14,6 +14,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.RecoveryChange;
+import io.leglock.protocol.message.client.RecoveryFragment;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
@@ -32,8 +33,13 @@ record RecoveryService(ShardContext context) {
   private static final int LOOKUP_BYTES = 256 << 10;
 
   void onRequest(Requester requester, RecoveryRequest request) {
-    RecoveryChange change = request.change();
     Runnable reply = () -> runOrRedirect(requester, () -> sendReply(requester, request));
+    RecoveryFragment fragment = request.fragment();
+    if (fragment != null && context.state().getStop() != null) {
+      onFragment(requester, fragment, reply);
+      return;
+    }
+    RecoveryChange change = request.change();
     if (change == null ? !request.stopsShard() : context.state().getStop() == null) {
       context.replica().readLinearizably(reply);
     } else if (change == null) {
@@ -41,6 +47,32 @@ record RecoveryService(ShardContext context) {
       proposeCommands(requester, List.of(new Command.BeginRecovery(feedOffset)), reply);
     } else {
       runOrRedirect(requester, () -> proposeChange(requester, change, reply));
+    }
+  }
+
+  private void onFragment(Requester requester, RecoveryFragment fragment, Runnable reply) {
+    FragmentBuffer buffer = context.lane().recoveryFragments;
+    if (!buffer.tryAddFragment(fragment)) {
+      requester.sendError(
+          ErrorCode.INVALID,
+          "the leader cannot add a change's fragment at offset %d: repeat the command"
+              .formatted(fragment.offset()));
+    } else if (!fragment.isLast()) {
+      reply.run();
+    } else {
+      RecoveryChange change;
+      try {
+        change = buffer.decodeChange();
+      } catch (MalformedDataException e) {
+        requester.sendError(ErrorCode.INVALID, "the fragments are no change: " + e.getMessage());
+        return;
+      }
+      Runnable finalReply =
+          () -> {
+            buffer.releaseBytes();
+            reply.run();
+          };
+      runOrRedirect(requester, () -> proposeChange(requester, change, finalReply));
     }
   }
 
@@ -70,12 +102,21 @@ record RecoveryService(ShardContext context) {
         new RecoveryReply(
             requester.requestId(),
             state.getStop(),
-            new ShardControls(state.listHalts(), state.listTradeDates()),
+            request.position() == Long.MAX_VALUE
+                    && request.ids().isEmpty()
+                    && request.fragment() == null
+                ? new ShardControls(state.listHalts(), state.listTradeDates())
+                : ShardControls.NONE,
             groups,
             openGroups,
             answeredIdCount,
             page.nextPosition(),
-            state.getNextSequence()));
+            state.getNextSequence(),
+            state.listOpenGroups().stream()
+                .filter(open -> open.getPhase() != OpenGroup.Phase.COMMITTED)
+                .mapToLong(OpenGroup::getSequence)
+                .min()
+                .orElse(state.getNextSequence())));
   }
 
   /** Adds the groups of a prefix of {@code ids} that fits one reply, and returns its length. */
@@ -120,11 +161,13 @@ record RecoveryService(ShardContext context) {
         newGroups.add(group);
       }
     }
-    if (state.getCompletedGroups().getGroupCount() + completedGroups.size()
-        > CompletedGroups.MAX_GROUP_COUNT) {
+    String excess = state.getCompletedGroups().findExceededLimit(completedGroups);
+    if (excess != null) {
       requester.sendError(
           ErrorCode.SHARD_STOPPED,
-          "more than " + CompletedGroups.MAX_GROUP_COUNT + " rebuilt groups are incomplete");
+          "more than "
+              + excess
+              + " rebuilt groups are incomplete: repeat the command on empty data directories");
       return;
     }
     completedGroups.addAll(listOpenGroupsToDrop(change));

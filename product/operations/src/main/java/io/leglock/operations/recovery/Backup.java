@@ -18,17 +18,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /** A directory with one gzip file for each shard. docs/storage.md has the format. */
 public record Backup(Path directory, String clusterId) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
-  /** A backup of this version has no config. */
-  private static final int OLD_FORMAT_VERSION = 1;
+  private static final int FIRST_VERSION_WITH_CONFIG = 2;
+  private static final int FIRST_VERSION_WITH_SEQUENCE = 3;
 
   private static final int BUFFER_BYTES = 64 << 10;
+
+  /**
+   * What a shard's file has besides its outcomes.
+   *
+   * @param endSequence follows those outcomes, and the sequence numbers that are known to have none
+   */
+  record Summary(ShardControls controls, long endSequence) {}
 
   /**
    * Copies {@code shard}, which must not be stopped. Its file has its name only once it is complete
@@ -40,54 +48,66 @@ public record Backup(Path directory, String clusterId) {
     if (DurableFiles.exists(file)) {
       throw new ClusterException(file + " exists: give each backup a new directory");
     }
-    ShardControls controls = readControls(shard);
+    RecoveryReply state = readServingState(shard);
     Path partialFile = DurableFiles.createPrivateFile(Path.of(file + ".partial"));
     try (DataOutputStream out =
         new DataOutputStream(
             new GZIPOutputStream(Files.newOutputStream(partialFile), BUFFER_BYTES))) {
       out.writeUTF(formatHeader(FORMAT_VERSION, shard.index()));
-      writeBlock(out, new Encoder().write(controls));
+      writeBlock(out, new Encoder().write(state.controls()).writeLong(state.pendingSequence()));
       shard.readOutcomes(groups -> writeBlock(out, new Encoder().writeList(groups)));
       writeBlock(out, new Encoder());
     }
-    readControls(shard);
+    readServingState(shard);
     DurableFiles.syncPath(partialFile);
     DurableFiles.replaceFile(partialFile, file);
   }
 
-  private static ShardControls readControls(ShardClient shard) {
+  private static RecoveryReply readServingState(ShardClient shard) {
     RecoveryReply state = shard.readState();
     ShardStop stop = state.stop();
     if (stop != null) {
       throw new ClusterException(
           "the backup would lack outcomes, because " + stop.describeShard(shard.index()));
     }
-    return state.controls();
+    return state;
   }
 
   /** Throws if the file is not of {@code shard}, or at its end if it is damaged. */
-  ShardControls readFile(int shard, Consumer<List<FinalGroup>> pageConsumer) {
+  Summary readFile(int shard, Consumer<List<FinalGroup>> pageConsumer) {
     try (DataInputStream in =
         new DataInputStream(
             new GZIPInputStream(Files.newInputStream(getFile(shard)), BUFFER_BYTES))) {
       String header = in.readUTF();
       String expected = formatHeader(FORMAT_VERSION, shard);
-      if (!header.equals(expected) && !header.equals(formatHeader(OLD_FORMAT_VERSION, shard))) {
+      int version =
+          IntStream.rangeClosed(1, FORMAT_VERSION)
+              .filter(candidate -> header.equals(formatHeader(candidate, shard)))
+              .findFirst()
+              .orElse(0);
+      if (version == 0) {
         throw new IOException(
             "the header is \"%.100s\": expected \"%s\"".formatted(header, expected));
       }
-      if (header.equals(expected) && Files.notExists(RecordFile.ofDirectory(directory).path())) {
+      if (version >= FIRST_VERSION_WITH_CONFIG
+          && Files.notExists(RecordFile.ofDirectory(directory).path())) {
         throw new IOException("the backup has no config file, so it is incomplete");
       }
-      ShardControls controls = ShardControls.decode(new Decoder(in.readNBytes(in.readInt())));
+      Decoder firstBlock = new Decoder(in.readNBytes(in.readInt()));
+      ShardControls controls = ShardControls.decode(firstBlock);
+      long endSequence = version >= FIRST_VERSION_WITH_SEQUENCE ? firstBlock.readLong() : 0;
       for (int length = in.readInt(); length != 0; length = in.readInt()) {
-        pageConsumer.accept(new Decoder(in.readNBytes(length)).readList(FinalGroup::decode));
+        List<FinalGroup> groups = new Decoder(in.readNBytes(length)).readList(FinalGroup::decode);
+        for (FinalGroup group : groups) {
+          endSequence = Math.max(endSequence, group.sequence() + 1);
+        }
+        pageConsumer.accept(groups);
       }
       // The stream verifies its checksum at its end.
       if (in.read() >= 0) {
         throw new IOException("data follows the last block");
       }
-      return controls;
+      return new Summary(controls, endSequence);
     } catch (IOException | IllegalArgumentException | MalformedDataException e) {
       throw new ClusterException("cannot read " + getFile(shard) + ": " + e, e);
     }

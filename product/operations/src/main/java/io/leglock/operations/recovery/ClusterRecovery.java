@@ -3,15 +3,12 @@ package io.leglock.operations.recovery;
 import io.leglock.operations.ClusterException;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LockEvent;
-import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.NameFormat;
-import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.RecoveryChange;
-import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.protocol.paxos.Witnesses;
 import java.util.ArrayList;
@@ -43,46 +40,60 @@ public record ClusterRecovery(
     @Nullable Backup backup,
     LedgerSet ledgers,
     BiConsumer<GroupId, String> reporter,
-    Consumer<FinalGroup> dropReporter,
+    Consumer<List<FinalGroup>> dropReporter,
     Consumer<String> progress) {
   /**
    * Stops every shard and loads the inputs. The shards stay stopped until {@link #resumeShards}.
    *
    * @param ledgerCheck reports to {@code ledgers} each ledger that is not current
+   * @return the argument of {@link #resumeShards}
    */
-  public void loadShards(Runnable ledgerCheck) {
+  public ControlRecovery loadShards(Runnable ledgerCheck) {
     shards.forEach(ShardClient::stopShard);
     progress.accept("Every shard is stopped until this command succeeds.");
     ledgerCheck.run();
 
-    List<SequenceOwners> owners = shards.stream().map(shard -> new SequenceOwners()).toList();
-    ledgers.readEvents(
-        event -> owners.get(event.shard()).addOwner(event.sequence(), event.order().id()));
-    List<Long> backupEnds = shards.stream().map(this::checkBackup).toList();
-    for (ShardClient shard : shards) {
-      requireLedgerEnds(shard, owners.get(shard.index()), backupEnds.get(shard.index()));
-    }
-
-    ledgers.requireWholeLedgers();
-    List<TradeDateStatus> droppedDates =
-        ledgers.getDroppedEpochDays().stream()
-            .map(epochDay -> new TradeDateStatus(epochDay, TradeDateStatus.State.DROPPED, 0, 0))
-            .toList();
-    for (ShardClient shard : shards) {
-      restoreControls(shard, new ShardControls(List.of(), droppedDates));
-      loadBackup(shard, owners.get(shard.index()), backupEnds.get(shard.index()));
-    }
-    Reconciler reconciler = new Reconciler(shards, ledgers);
-    reconciler.scanRanges();
-    reconciler.loadEvidence();
-    for (ShardClient shard : shards) {
-      addLoggedGroups(shard, reconciler.listEvidence(shard));
-      reconciler.listEvidence(shard).forEach(this::requireLedgerEvents);
-    }
-
-    ledgers.requireWholeLedgers();
+    ControlRecovery controls;
     SortedSet<Integer> lackingVenues = new TreeSet<>();
-    shards.forEach(shard -> loadLedgers(shard, reconciler.listEvidence(shard), lackingVenues));
+    try (ScratchFile file = new ScratchFile();
+        Reconciler reconciler = new Reconciler(shards, ledgers)) {
+      List<SequenceOwners> owners = shards.stream().map(shard -> new SequenceOwners(file)).toList();
+      ledgers.readEvents(
+          event -> owners.get(event.shard()).addOwner(event.sequence(), event.order().id()));
+      List<Backup.Summary> summaries = shards.stream().map(this::checkBackup).toList();
+      for (ShardClient shard : shards) {
+        requireLedgerEnds(
+            shard, owners.get(shard.index()), summaries.get(shard.index()).endSequence());
+      }
+      ledgers.requireWholeLedgers();
+
+      controls =
+          new ControlRecovery(
+              shards,
+              summaries.stream().map(Backup.Summary::controls).toList(),
+              ledgers.getDroppedEpochDays());
+      for (ShardClient shard : shards) {
+        Set<Integer> droppedEpochDays = controls.listDroppedEpochDays(shard);
+        reconciler.skipTradeDates(shard, droppedEpochDays);
+        loadBackup(
+            shard,
+            owners.get(shard.index()),
+            summaries.get(shard.index()).endSequence(),
+            droppedEpochDays,
+            reconciler);
+      }
+      reconciler.scanRanges();
+      reconciler.loadEvidence();
+      for (ShardClient shard : shards) {
+        reconciler.readEvidence(shard, page -> page.forEach(this::requireLedgerEvents));
+      }
+      ledgers.requireWholeLedgers();
+
+      for (ShardClient shard : shards) {
+        reconciler.readEvidence(shard, page -> loadLedgers(shard, page, lackingVenues));
+      }
+    }
+
     // A venue on another host may have run since the first check.
     ledgerCheck.run();
     ledgers.requireWholeLedgers();
@@ -91,10 +102,15 @@ public record ClusterRecovery(
           "Warning: the ledger of %s lacks trades. IDs that no other input has can trade again."
               .formatted(NameFormat.VENUE.format(venue)));
     }
+    return controls;
   }
 
-  /** Returns once every shard serves, with its kill switch on. */
-  public void resumeShards() {
+  /**
+   * Returns once every shard serves, with its kill switch on. Only this step deletes outcomes, so
+   * no refusal may follow it.
+   */
+  public void resumeShards(ControlRecovery controls) {
+    controls.restoreControls(dropReporter);
     for (ShardClient shard : shards) {
       shard.applyChange(
           new RecoveryChange(
@@ -102,19 +118,13 @@ public record ClusterRecovery(
     }
   }
 
-  /** Reads the shard's whole backup, and returns the sequence number after it. */
-  private long checkBackup(ShardClient shard) {
-    AtomicLong endSequence = new AtomicLong();
-    if (backup != null) {
-      backup.readFile(shard.index(), groups -> {});
-      backup.readFile(
-          shard.index(),
-          groups -> {
-            groups.forEach(this::requireNames);
-            groups.forEach(group -> endSequence.accumulateAndGet(group.sequence() + 1, Math::max));
-          });
+  /** Reads the shard's whole backup, first only for its checksum. */
+  private Backup.Summary checkBackup(ShardClient shard) {
+    if (backup == null) {
+      return new Backup.Summary(ShardControls.NONE, 0);
     }
-    return endSequence.get();
+    backup.readFile(shard.index(), groups -> {});
+    return backup.readFile(shard.index(), groups -> groups.forEach(this::requireNames));
   }
 
   /** A name that is added later would get the group's index, and with it the group. */
@@ -130,9 +140,16 @@ public record ClusterRecovery(
 
   /**
    * If the venues were rolled back too, later groups have reused sequence numbers of the backup. A
-   * venue would take one group's outcome for the other's, so the backup's gets an unused number.
+   * venue would take one group's outcome for the other's, so the backup's gets an unused number. A
+   * group that may lack legs goes to {@code reconciler}, so that the ledgers complete it before it
+   * is archived.
    */
-  private void loadBackup(ShardClient shard, SequenceOwners owners, long backupEnd) {
+  private void loadBackup(
+      ShardClient shard,
+      SequenceOwners owners,
+      long backupEnd,
+      Set<Integer> droppedEpochDays,
+      Reconciler reconciler) {
     if (backup == null) {
       return;
     }
@@ -142,45 +159,27 @@ public record ClusterRecovery(
         Math.max(
             shard.readState().nextSequence(), Collections.max(ledgers.listEnds(shard.index())));
     AtomicLong unusedSequence = new AtomicLong(Math.max(usedEnd, backupEnd));
-    Set<Integer> droppedEpochDays = shard.readDroppedEpochDays();
-    ShardControls controls =
-        backup.readFile(
-            shard.index(),
-            groups -> {
-              List<FinalGroup> page = new ArrayList<>();
-              for (FinalGroup group : groups) {
-                GroupId id = group.group().id();
-                if (!droppedEpochDays.contains(id.epochDay())) {
-                  page.add(
-                      owners.hasOtherOwner(group.sequence(), id)
-                          ? new FinalGroup(
-                              unusedSequence.getAndIncrement(), group.group(), group.outcome())
-                          : group);
-                }
-              }
-              shard.writeOutcomes(page).forEach(this::reportRepeatedId);
-            });
-    restoreControls(shard, controls);
-  }
 
-  /** A rolled-back shard may have traded on a dropped date, and no export has those outcomes. */
-  private void restoreControls(ShardClient shard, ShardControls controls) {
-    Set<Integer> epochDays = new TreeSet<>(controls.listDroppedEpochDays());
-    epochDays.removeAll(shard.readDroppedEpochDays());
-    if (!epochDays.isEmpty()) {
-      shard.readOutcomes(
-          groups ->
-              groups.stream()
-                  .filter(group -> epochDays.contains(group.group().id().epochDay()))
-                  .forEach(dropReporter));
-    }
-    RecoveryReply reply = shard.applyChange(RecoveryChange.ofControls(controls));
-    if (!reply.controls().listDroppedEpochDays().containsAll(epochDays)) {
-      throw new ClusterException(
-          "shard %d did not drop the trade dates %s: repeat the command"
-              .formatted(
-                  shard.index(), epochDays.stream().map(TradeDates::formatEpochDay).toList()));
-    }
+    backup.readFile(
+        shard.index(),
+        groups -> {
+          List<FinalGroup> page = new ArrayList<>();
+          for (FinalGroup group : groups) {
+            GroupId id = group.group().id();
+            if (!droppedEpochDays.contains(id.epochDay())) {
+              page.add(
+                  owners.hasOtherOwner(group.sequence(), id)
+                      ? new FinalGroup(
+                          unusedSequence.getAndIncrement(), group.group(), group.outcome())
+                      : group);
+            }
+          }
+          page.stream()
+              .filter(FinalGroup::mayLackLegs)
+              .forEach(group -> reconciler.addBackupGroup(shard, group));
+          page.removeIf(FinalGroup::mayLackLegs);
+          shard.writeOutcomes(page).forEach(this::reportRepeatedId);
+        });
   }
 
   /** A ledger that ends before a finished group that no input has may have held that group. */
@@ -218,7 +217,7 @@ public record ClusterRecovery(
 
   /** Each venue of a committed group has synced its lock. */
   private void requireLedgerEvents(GroupEvidence evidence) {
-    if (evidence.stored == null) {
+    if (evidence.stored == null && evidence.backupGroup == null) {
       FinalGroup group = evidence.rebuildGroup(markets);
       requireNames(group);
       LedgerEvent lock = evidence.findOneVenueLock();
@@ -250,6 +249,7 @@ public record ClusterRecovery(
    */
   private boolean mustStayOpen(GroupEvidence evidence) {
     if (evidence.logged == null
+        || evidence.backupGroup != null
         || !evidence.logged.outcome().isCommitted()
         || !evidence.isUndecided()) {
       return false;
@@ -262,11 +262,17 @@ public record ClusterRecovery(
 
   private void loadLedgers(
       ShardClient shard, List<GroupEvidence> evidenceList, Set<Integer> lackingVenues) {
+    addLoggedGroups(shard, evidenceList);
     List<FinalGroup> rebuiltGroups = new ArrayList<>();
     List<FinalGroup> unsettledGroups = new ArrayList<>();
     for (GroupEvidence evidence : evidenceList) {
       if (mustStayOpen(evidence)) {
         continue;
+      }
+      FinalGroup backupGroup = evidence.backupGroup;
+      if (backupGroup != null
+          && (evidence.stored == null || backupGroup.completes(evidence.stored))) {
+        evidence.stored = backupGroup;
       }
       FinalGroup rebuilt = evidence.eventsByVenue.isEmpty() ? null : evidence.rebuildGroup(markets);
       boolean isChanged = false;
@@ -274,6 +280,8 @@ public record ClusterRecovery(
         evidence.stored = rebuilt;
         rebuiltGroups.add(rebuilt);
         isChanged = true;
+      } else if (backupGroup != null) {
+        rebuiltGroups.add(backupGroup);
       }
       FinalGroup group = Objects.requireNonNull(evidence.stored);
       reportUnknownFields(shard, evidence, group, isChanged);

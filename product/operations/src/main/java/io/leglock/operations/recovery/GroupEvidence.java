@@ -25,23 +25,34 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard and the ledgers have of one attempt of a group. */
-public final class GroupEvidence {
+final class GroupEvidence {
   final SortedMap<Integer, List<LedgerEvent>> eventsByVenue = new TreeMap<>();
   @Nullable FinalGroup stored;
 
   /** The attempt as in {@link RecoveryReply#openGroups}, if the shard has it without an outcome. */
   @Nullable FinalGroup logged;
 
-  public GroupId getId() {
-    return stored != null ? stored.group().id() : listLastEvents().get(0).order().id();
+  /** The backup's outcome, if it may lack legs and is therefore not written yet. */
+  @Nullable FinalGroup backupGroup;
+
+  private final long sequence;
+  private final GroupId id;
+
+  GroupEvidence(long sequence, GroupId id) {
+    this.sequence = sequence;
+    this.id = id;
+  }
+
+  GroupId getId() {
+    return id;
   }
 
   long getSequence() {
-    return stored != null ? stored.sequence() : listLastEvents().get(0).sequence();
+    return sequence;
   }
 
   /** Returns how the ledgers differ from the stored outcome, or null if they agree. */
-  public @Nullable String findDifference(Markets markets) {
+  @Nullable String findDifference(Markets markets) {
     boolean isPartial =
         stored != null
             && stored.outcome().isCommitted()

@@ -10,28 +10,29 @@ import io.leglock.protocol.group.Units;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.commit.Execution;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
  * Compares shards with the venues' ledgers. The first pass keeps only a checksum and a bit set for
- * each range of sequence numbers. The second loads the ranges that differ.
+ * each range of sequence numbers. The second copies the ranges that differ to an {@link
+ * EvidenceSpool}.
  */
-public final class Reconciler {
+public final class Reconciler implements AutoCloseable {
   private static final int RANGE_SIZE = 1_024;
 
   private final List<ShardClient> shards;
   private final LedgerSet ledgers;
   private final Map<Integer, ShardScan> scanByShard = new HashMap<>();
+  private final EvidenceSpool spool = new EvidenceSpool();
 
   /** One venue's part of a committed group, with the fills in lots and ticks. */
   record VenueExecution(VenueOrder order, List<Fill> fills) {
@@ -51,9 +52,6 @@ public final class Reconciler {
     }
   }
 
-  /** Inputs from before and after a rollback can give one sequence number to two groups. */
-  private record AttemptKey(long sequence, GroupId id) {}
-
   private static final class Range {
     final BitSet storedSequences = new BitSet(RANGE_SIZE);
     long checksumDifference;
@@ -68,7 +66,7 @@ public final class Reconciler {
   private static final class ShardScan {
     final Map<Long, Range> ranges = new HashMap<>();
     final Set<Integer> droppedEpochDays = new HashSet<>();
-    final Map<AttemptKey, GroupEvidence> evidenceByAttempt = new HashMap<>();
+
     long maxSequence = -1;
 
     Range getRange(long sequence) {
@@ -76,18 +74,29 @@ public final class Reconciler {
       return ranges.computeIfAbsent(sequence / RANGE_SIZE, unused -> new Range());
     }
 
-    void addEvidence(long sequence, GroupId id, Consumer<GroupEvidence> update) {
-      if (sequence <= maxSequence && getRange(sequence).hasDifference()) {
-        update.accept(
-            evidenceByAttempt.computeIfAbsent(
-                new AttemptKey(sequence, id), unused -> new GroupEvidence()));
-      }
+    boolean isInDifferingRange(long sequence) {
+      return sequence <= maxSequence && getRange(sequence).hasDifference();
+    }
+
+    boolean isDropped(GroupId id) {
+      return droppedEpochDays.contains(id.epochDay());
     }
   }
 
   public Reconciler(List<ShardClient> shards, LedgerSet ledgers) {
     this.shards = shards;
     this.ledgers = ledgers;
+  }
+
+  /** Skips {@code epochDays} as if {@code shard} had dropped them. */
+  void skipTradeDates(ShardClient shard, Set<Integer> epochDays) {
+    getScan(shard).droppedEpochDays.addAll(epochDays);
+  }
+
+  /** Adds a {@link GroupEvidence#backupGroup}. Call it before the first pass. */
+  void addBackupGroup(ShardClient shard, FinalGroup group) {
+    getScan(shard).getRange(group.sequence()).hasIncompleteGroup = true;
+    spool.addBackupGroup(shard.index(), group);
   }
 
   /**
@@ -110,50 +119,56 @@ public final class Reconciler {
   /** Runs the second pass, and returns how many groups it passed to {@code reporter}. */
   public long reportDifferences(Markets markets, BiConsumer<GroupId, String> reporter) {
     loadEvidence();
-    long differenceCount = 0;
+    AtomicLong differenceCount = new AtomicLong();
     for (ShardClient shard : shards) {
-      for (GroupEvidence evidence : listEvidence(shard)) {
-        String difference = evidence.findDifference(markets);
-        if (difference != null) {
-          reporter.accept(evidence.getId(), difference);
-          differenceCount++;
-        }
-      }
+      readEvidence(
+          shard,
+          page -> {
+            for (GroupEvidence evidence : page) {
+              String difference = evidence.findDifference(markets);
+              if (difference != null) {
+                reporter.accept(evidence.getId(), difference);
+                differenceCount.incrementAndGet();
+              }
+            }
+          });
     }
-    return differenceCount;
+    return differenceCount.get();
   }
 
   /** Runs the second pass. */
   void loadEvidence() {
     readLedgers(
-        (scan, event) ->
-            scan.addEvidence(
-                event.sequence(),
-                event.order().id(),
-                evidence ->
-                    evidence
-                        .eventsByVenue
-                        .computeIfAbsent(event.venue(), unused -> new ArrayList<>())
-                        .add(event)));
+        (scan, event) -> {
+          if (scan.isInDifferingRange(event.sequence())) {
+            spool.addEvent(event);
+          }
+        });
     for (ShardClient shard : shards) {
       ShardScan scan = getScan(shard);
       shard.readOutcomes(
           groups ->
-              groups.forEach(
-                  group ->
-                      scan.addEvidence(
-                          group.sequence(),
-                          group.group().id(),
-                          evidence -> evidence.stored = group)));
+              groups.stream()
+                  .filter(group -> scan.isInDifferingRange(group.sequence()))
+                  .forEach(group -> spool.addStoredGroup(shard.index(), group)));
+      // A date may have been dropped during the passes.
+      scan.droppedEpochDays.addAll(shard.readDroppedEpochDays());
     }
   }
 
-  /** Returns every group of the ranges that differ, in sequence order. */
-  List<GroupEvidence> listEvidence(ShardClient shard) {
-    return getScan(shard).evidenceByAttempt.entrySet().stream()
-        .sorted(Comparator.comparingLong(entry -> entry.getKey().sequence()))
-        .map(Map.Entry::getValue)
-        .toList();
+  /** Passes on every group of the ranges that differ, in sequence order. */
+  void readEvidence(ShardClient shard, Consumer<List<GroupEvidence>> pageConsumer) {
+    ShardScan scan = getScan(shard);
+    spool.readPages(
+        shard.index(),
+        page ->
+            pageConsumer.accept(
+                page.stream().filter(evidence -> !scan.isDropped(evidence.getId())).toList()));
+  }
+
+  @Override
+  public void close() {
+    spool.close();
   }
 
   /** Returns what the ledgers must have for {@code stored}, in venue order. */

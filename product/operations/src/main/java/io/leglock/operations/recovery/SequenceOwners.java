@@ -1,19 +1,41 @@
 package io.leglock.operations.recovery;
 
 import io.leglock.protocol.group.GroupId;
+import java.nio.IntBuffer;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Which ID has each sequence number of one shard, in four bytes a group. */
+/**
+ * Which ID has each sequence number of one shard, in four bytes of a scratch file for each group.
+ */
 final class SequenceOwners {
   private static final int RANGE_SIZE = 1_024;
   private static final int NO_OWNER = 0;
 
-  private final Map<Long, int[]> hashesByRange = new HashMap<>();
+  private static final int MAX_RANGES_PER_MAPPING = 1_024;
+
+  private final Map<Long, IntBuffer> hashesByRange = new HashMap<>();
+  private final ScratchFile file;
+  private IntBuffer freeHashes = IntBuffer.allocate(0);
+
+  SequenceOwners(ScratchFile file) {
+    this.file = file;
+  }
 
   void addOwner(long sequence, GroupId id) {
-    int[] hashes = hashesByRange.computeIfAbsent(sequence / RANGE_SIZE, key -> new int[RANGE_SIZE]);
-    hashes[(int) (sequence % RANGE_SIZE)] = computeHash(id);
+    IntBuffer hashes = hashesByRange.computeIfAbsent(sequence / RANGE_SIZE, key -> allocateRange());
+    hashes.put((int) (sequence % RANGE_SIZE), computeHash(id));
+  }
+
+  private IntBuffer allocateRange() {
+    if (!freeHashes.hasRemaining()) {
+      freeHashes =
+          file.allocateInts(
+              RANGE_SIZE * Math.min(hashesByRange.size() + 1, MAX_RANGES_PER_MAPPING));
+    }
+    IntBuffer hashes = freeHashes.slice(freeHashes.position(), RANGE_SIZE);
+    freeHashes.position(freeHashes.position() + RANGE_SIZE);
+    return hashes;
   }
 
   boolean hasOwner(long sequence) {
@@ -25,8 +47,8 @@ final class SequenceOwners {
   }
 
   private int getHash(long sequence) {
-    int[] hashes = hashesByRange.get(sequence / RANGE_SIZE);
-    return hashes == null ? NO_OWNER : hashes[(int) (sequence % RANGE_SIZE)];
+    IntBuffer hashes = hashesByRange.get(sequence / RANGE_SIZE);
+    return hashes == null ? NO_OWNER : hashes.get((int) (sequence % RANGE_SIZE));
   }
 
   private static int computeHash(GroupId id) {

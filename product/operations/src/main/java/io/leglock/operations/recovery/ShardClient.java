@@ -2,10 +2,13 @@ package io.leglock.operations.recovery;
 
 import io.leglock.client.LeglockClient;
 import io.leglock.operations.ClusterException;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.RecoveryChange;
+import io.leglock.protocol.message.client.RecoveryFragment;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.ShardControls;
@@ -20,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's outcomes, and writes to it while it is stopped. Each method blocks. */
@@ -30,10 +34,12 @@ public record ShardClient(Sender client, int index) {
         int shard, LongFunction<RecoveryRequest> requestFactory);
   }
 
-  /** A request stays under its frame limit with this many bytes of groups, or IDs. */
-  private static final int MAX_BATCH_BYTES = 24 << 10;
+  /** A request stays under its frame limit with a change or a fragment of this size. */
+  private static final int MAX_CHANGE_BYTES = 13 << 10;
 
-  private static final int MAX_BATCH_IDS = 256;
+  private static final int MAX_BATCH_BYTES = 12 << 10;
+
+  private static final int MAX_BATCH_IDS = 160;
 
   /** Reads the shard's state. Its {@code nextPosition} is the outcome count. */
   RecoveryReply readState() {
@@ -79,6 +85,9 @@ public record ShardClient(Sender client, int index) {
    * attempt, and throws if one is missing.
    */
   List<FinalGroup> writeOutcomes(List<FinalGroup> groups) {
+    if (groups.isEmpty()) {
+      return List.of();
+    }
     List<FinalGroup> repeatedGroups = new ArrayList<>();
     if (groups.size() > 1
         && new Encoder().writeList(groups).toByteArray().length > MAX_BATCH_BYTES) {
@@ -120,21 +129,48 @@ public record ShardClient(Sender client, int index) {
   }
 
   RecoveryReply applyChange(RecoveryChange change) {
-    RecoveryReply reply = sendRequest(false, change, Long.MAX_VALUE, List.of());
+    byte[] bytes = new Encoder().write(change).toByteArray();
+    RecoveryReply reply =
+        bytes.length <= MAX_CHANGE_BYTES
+            ? sendRequest(false, change, Long.MAX_VALUE, List.of())
+            : sendFragments(bytes);
     if (reply.stop() == null && change.ledgerEnds().isEmpty()) {
       throw new ClusterException("shard " + index + " is no longer stopped: repeat the command");
     }
     return reply;
   }
 
+  private RecoveryReply sendFragments(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    for (int offset = 0; ; offset += MAX_CHANGE_BYTES) {
+      int length = Math.min(MAX_CHANGE_BYTES, bytes.length - offset);
+      RecoveryFragment fragment =
+          new RecoveryFragment(
+              checksum.getValue(),
+              offset,
+              offset + length == bytes.length,
+              Encoded.copyRemaining(new Decoder(bytes, offset, length)));
+      RecoveryReply reply =
+          sendRequest(
+              requestId ->
+                  new RecoveryRequest(
+                      requestId, index, false, null, Long.MAX_VALUE, List.of(), fragment));
+      if (fragment.isLast()) {
+        return reply;
+      }
+    }
+  }
+
   private RecoveryReply sendRequest(
       boolean stopsShard, @Nullable RecoveryChange change, long position, List<GroupId> ids) {
+    return sendRequest(
+        requestId -> new RecoveryRequest(requestId, index, stopsShard, change, position, ids));
+  }
+
+  private RecoveryReply sendRequest(LongFunction<RecoveryRequest> requestFactory) {
     try {
-      return client
-          .sendRecoveryRequest(
-              index,
-              requestId -> new RecoveryRequest(requestId, index, stopsShard, change, position, ids))
-          .join();
+      return client.sendRecoveryRequest(index, requestFactory).join();
     } catch (CompletionException e) {
       throw new ClusterException(
           Objects.requireNonNullElse(e.getCause(), e).getMessage()

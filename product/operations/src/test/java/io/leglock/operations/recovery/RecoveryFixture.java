@@ -29,6 +29,7 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.Hello;
+import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Submit;
@@ -37,6 +38,7 @@ import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.control.RecordFile;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.storage.log.SegmentRewriter;
@@ -108,9 +110,7 @@ final class RecoveryFixture {
             new Metrics(),
             () -> 1_800_000_000_000L,
             nowNs);
-    for (int step = 0; step < 3_000; step++) {
-      runStep();
-    }
+    runElection();
     sendRequest(new Hello(-1, "secret", 1));
     for (int venue = 0; venue < VENUE_COUNT; venue++) {
       ledgerLogs.add(new MemoryLog());
@@ -174,6 +174,31 @@ final class RecoveryFixture {
     return ledgerWriters.get(venue);
   }
 
+  Backup saveBackup(Runnable actionBetweenShards) throws IOException {
+    Backup backup = new Backup(root.resolve("backup"), CLUSTER_ID);
+    backup.saveShard(shards.get(0));
+    actionBetweenShards.run();
+    backup.saveShard(shards.get(1));
+    Files.createFile(RecordFile.ofDirectory(backup.directory()).path());
+    return backup;
+  }
+
+  /** Stops {@code shard}, applies {@code change} and resumes it. */
+  void applyChange(int shard, RecoveryChange change) {
+    shards.get(shard).stopShard();
+    shards
+        .get(shard)
+        .applyChange(
+            new RecoveryChange(change.controls(), change.groups(), List.of(), List.of(0L)));
+    runElection();
+  }
+
+  private void runElection() {
+    for (int step = 0; step < 3_000; step++) {
+      runStep();
+    }
+  }
+
   void recoverShards(Backup backup, Integer... incompleteVenues) {
     findings.clear();
     ClusterRecovery recovery =
@@ -183,13 +208,10 @@ final class RecoveryFixture {
             backup,
             storeLedgers(incompleteVenues),
             this::addFinding,
-            group -> addFinding(group.group().id(), "dropped"),
+            groups -> groups.forEach(group -> addFinding(group.group().id(), "dropped")),
             progress -> {});
-    recovery.loadShards(() -> {});
-    recovery.resumeShards();
-    for (int step = 0; step < 3_000; step++) {
-      runStep();
-    }
+    recovery.resumeShards(recovery.loadShards(() -> {}));
+    runElection();
   }
 
   List<String> listDifferences() {
@@ -198,11 +220,12 @@ final class RecoveryFixture {
 
   List<String> listDifferences(Runnable actionBetweenPasses) {
     findings.clear();
-    Reconciler reconciler = new Reconciler(shards, storeLedgers());
-    reconciler.scanRanges();
-    actionBetweenPasses.run();
-    long differenceCount = reconciler.reportDifferences(markets, this::addFinding);
-    assertThat(differenceCount).isEqualTo(findings.size());
+    try (Reconciler reconciler = new Reconciler(shards, storeLedgers())) {
+      reconciler.scanRanges();
+      actionBetweenPasses.run();
+      long differenceCount = reconciler.reportDifferences(markets, this::addFinding);
+      assertThat(differenceCount).isEqualTo(findings.size());
+    }
     return findings;
   }
 

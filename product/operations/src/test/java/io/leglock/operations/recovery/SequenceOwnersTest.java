@@ -3,15 +3,23 @@ package io.leglock.operations.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.group.GroupId;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class SequenceOwnersTest {
+  private final ScratchFile file = new ScratchFile();
+
+  @AfterEach
+  void closeFile() {
+    file.close();
+  }
+
   @Test
   void distinguishesIdsWithEqualHashes() {
     GroupId first = new GroupId(7, "01d2ee0a-e40a-48dc-8000-000000000001");
     GroupId second = new GroupId(7, "01d2ee0a-e40a-48dc-8000-000000000002");
     assertThat(second.computeHash()).isEqualTo(first.computeHash());
-    SequenceOwners owners = new SequenceOwners();
+    SequenceOwners owners = new SequenceOwners(file);
 
     owners.addOwner(5, first);
 

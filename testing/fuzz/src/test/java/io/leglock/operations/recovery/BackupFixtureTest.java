@@ -26,17 +26,24 @@ class BackupFixtureTest {
 
   @Test
   void readsABackupOfVersion1() throws IOException {
-    assertContent("backup.txt");
+    assertContent("backup.txt", 6);
   }
 
   @Test
   void readsABackupOfVersion2OnlyBesideItsConfig() throws IOException {
-    assertThatThrownBy(() -> assertContent("backup-2.txt")).hasMessageContaining("no config file");
+    assertThatThrownBy(() -> assertContent("backup-2.txt", 6))
+        .hasMessageContaining("no config file");
     Files.createFile(directory.resolve("config"));
-    assertContent("backup-2.txt");
+    assertContent("backup-2.txt", 6);
   }
 
-  private void assertContent(String fixtureName) throws IOException {
+  @Test
+  void readsABackupOfVersion3() throws IOException {
+    Files.createFile(directory.resolve("config"));
+    assertContent("backup-3.txt", 9);
+  }
+
+  private void assertContent(String fixtureName, long endSequence) throws IOException {
     byte[] bytes = HexFormat.of().parseHex(Fixtures.readText(fixtureName).strip());
     Files.write(directory.resolve("shard-9.gz"), bytes);
     List<Object> values = new ArrayList<>();
@@ -45,6 +52,8 @@ class BackupFixtureTest {
 
     Group group = new Group(new GroupId(7, "a"), List.of(new Leg(3, 11, Side.BUY, 10, 100)), null);
     Outcome outcome = Outcome.ofCommit(List.of(new Fill(0, 10, 99)));
-    assertThat(values).containsExactly(ShardControls.NONE, new FinalGroup(5, group, outcome));
+    assertThat(values)
+        .containsExactly(
+            new Backup.Summary(ShardControls.NONE, endSequence), new FinalGroup(5, group, outcome));
   }
 }

@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers a {@link RecoveryRequest}.
  *
+ * @param controls empty if the request has a position, IDs or a fragment
  * @param groups the outcomes from the request's position, and those of its IDs
  * @param openGroups those of the request's IDs that have begun and have no outcome, each with the
  *     fills of its COMMIT decision, or else with an abort
  * @param answeredIdCount how many of the request's IDs this reply covers, which bounds its size
+ * @param pendingSequence every group below it has an outcome
  */
 public record RecoveryReply(
     long requestId,
@@ -24,7 +26,8 @@ public record RecoveryReply(
     List<FinalGroup> openGroups,
     int answeredIdCount,
     long nextPosition,
-    long nextSequence)
+    long nextSequence,
+    long pendingSequence)
     implements ClientReply {
   @Override
   public MessageType getType() {
@@ -35,7 +38,7 @@ public record RecoveryReply(
   public void encode(Encoder out) {
     out.writeLong(requestId).writeNullable(stop).write(controls).writeList(groups);
     out.writeList(openGroups).writeInt(answeredIdCount);
-    out.writeLong(nextPosition).writeLong(nextSequence);
+    out.writeLong(nextPosition).writeLong(nextSequence).writeLong(pendingSequence);
   }
 
   public static RecoveryReply decode(Decoder in) {
@@ -46,6 +49,7 @@ public record RecoveryReply(
         in.readList(FinalGroup::decode),
         in.readList(FinalGroup::decode),
         in.readInt(),
+        in.readLong(),
         in.readLong(),
         in.readLong());
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position where to start reading a page of outcomes, or {@code Long.MAX_VALUE} for none
  * @param ids the groups to read after the change
+ * @param fragment replaces a {@code change} that is too large for one request
  */
 public record RecoveryRequest(
     long requestId,
@@ -19,8 +20,19 @@ public record RecoveryRequest(
     boolean stopsShard,
     @Nullable RecoveryChange change,
     long position,
-    List<GroupId> ids)
+    List<GroupId> ids,
+    @Nullable RecoveryFragment fragment)
     implements ClientRequest {
+  public RecoveryRequest(
+      long requestId,
+      int shard,
+      boolean stopsShard,
+      @Nullable RecoveryChange change,
+      long position,
+      List<GroupId> ids) {
+    this(requestId, shard, stopsShard, change, position, ids, null);
+  }
+
   @Override
   public MessageType getType() {
     return MessageType.RECOVERY_REQUEST;
@@ -29,7 +41,7 @@ public record RecoveryRequest(
   @Override
   public void encode(Encoder out) {
     out.writeLong(requestId).writeInt(shard).writeBoolean(stopsShard).writeNullable(change);
-    out.writeLong(position).writeList(ids);
+    out.writeLong(position).writeList(ids).writeNullable(fragment);
   }
 
   public static RecoveryRequest decode(Decoder in) {
@@ -39,6 +51,7 @@ public record RecoveryRequest(
         in.readBoolean(),
         in.readNullable(RecoveryChange::decode),
         in.readLong(),
-        in.readList(GroupId::decode));
+        in.readList(GroupId::decode),
+        in.readNullable(RecoveryFragment::decode));
   }
 }

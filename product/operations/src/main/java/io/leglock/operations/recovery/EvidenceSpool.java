@@ -1,0 +1,169 @@
+package io.leglock.operations.recovery;
+
+import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.LockEvent;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.VenueOrder;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Collects the {@link GroupEvidence} of any number of groups on disk, and reads it back in pages.
+ */
+final class EvidenceSpool implements AutoCloseable {
+  private static final int RANGE_SIZE = 1_024;
+  private static final int MAX_BUFFERED_BYTES = 2 << 20;
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private final ScratchFile file = new ScratchFile();
+  private final Map<Integer, SortedMap<Long, Range>> rangesByShard = new HashMap<>();
+  private final Map<Range, Encoder> bufferByRange = new HashMap<>();
+  private final Encoder entry = new Encoder();
+  private long bufferedBytes;
+
+  private enum Source {
+    LEDGER,
+    SHARD,
+    BACKUP
+  }
+
+  private static final class Range {
+    final List<ScratchFile.Chunk> chunks = new ArrayList<>();
+  }
+
+  /** Inputs from before and after a rollback can give one sequence number to two groups. */
+  private record AttemptKey(long sequence, GroupId id) {}
+
+  void addEvent(LedgerEvent event) {
+    entry.clear().writeEnum(Source.LEDGER).writeEnum(event.event()).writeInt(event.venue());
+    entry.write(event.order()).writeList(event.fills()).writeIntList(event.venues());
+    entry.writeSignedLong(event.venueMicros()).writeSignedLong(event.hostMicros());
+    addEntry(event.shard(), event.sequence());
+  }
+
+  void addStoredGroup(int shard, FinalGroup group) {
+    entry.clear().writeEnum(Source.SHARD).write(group);
+    addEntry(shard, group.sequence());
+  }
+
+  void addBackupGroup(int shard, FinalGroup group) {
+    entry.clear().writeEnum(Source.BACKUP).write(group);
+    addEntry(shard, group.sequence());
+  }
+
+  private void addEntry(int shard, long sequence) {
+    Range range = getRanges(shard).computeIfAbsent(sequence / RANGE_SIZE, unused -> new Range());
+    bufferByRange
+        .computeIfAbsent(range, unused -> new Encoder())
+        .writeLong(sequence)
+        .writeBytes(entry.toByteArray());
+    bufferedBytes += entry.getLength();
+    if (bufferedBytes >= MAX_BUFFERED_BYTES) {
+      flushBuffers();
+    }
+  }
+
+  private void flushBuffers() {
+    bufferByRange.forEach(
+        (range, buffer) ->
+            range.chunks.add(
+                file.appendChunk(ByteBuffer.wrap(buffer.getBuffer(), 0, buffer.getLength()))));
+    bufferByRange.clear();
+    bufferedBytes = 0;
+  }
+
+  /**
+   * Passes on the groups of {@code shard} in sequence order. A range of large groups takes several
+   * pages.
+   */
+  void readPages(int shard, Consumer<List<GroupEvidence>> pageConsumer) {
+    flushBuffers();
+    getRanges(shard)
+        .forEach(
+            (index, range) -> {
+              long rangeBytes = range.chunks.stream().mapToLong(ScratchFile.Chunk::length).sum();
+              long pageSize = Math.max(1, RANGE_SIZE / (1 + rangeBytes / PAGE_BYTES));
+              long rangeEnd = (index + 1) * RANGE_SIZE;
+              for (long start = index * RANGE_SIZE; start < rangeEnd; start += pageSize) {
+                pageConsumer.accept(readPage(shard, range, start, start + pageSize));
+              }
+            });
+  }
+
+  private List<GroupEvidence> readPage(
+      int shard, Range range, long startSequence, long endSequence) {
+    Map<AttemptKey, GroupEvidence> evidenceByAttempt = new LinkedHashMap<>();
+    for (ScratchFile.Chunk chunk : range.chunks) {
+      Decoder in = new Decoder(file.readChunk(chunk));
+      while (in.hasRemaining()) {
+        long sequence = in.readLong();
+        byte[] bytes = in.readBytes();
+        if (sequence >= startSequence && sequence < endSequence) {
+          readEntry(
+              new Decoder(bytes),
+              shard,
+              sequence,
+              id ->
+                  evidenceByAttempt.computeIfAbsent(
+                      new AttemptKey(sequence, id), unused -> new GroupEvidence(sequence, id)));
+        }
+      }
+    }
+    return evidenceByAttempt.values().stream()
+        .sorted(Comparator.comparingLong(GroupEvidence::getSequence))
+        .toList();
+  }
+
+  private static void readEntry(
+      Decoder in, int shard, long sequence, Function<GroupId, GroupEvidence> evidenceById) {
+    Source source = in.readEnum(Source.values());
+    if (source == Source.LEDGER) {
+      LedgerEvent event =
+          new LedgerEvent(
+              in.readEnum(LockEvent.values()),
+              in.readInt(),
+              shard,
+              sequence,
+              VenueOrder.decode(in),
+              in.readList(Fill::decode),
+              in.readIntList(),
+              in.readSignedLong(),
+              in.readSignedLong());
+      evidenceById
+          .apply(event.order().id())
+          .eventsByVenue
+          .computeIfAbsent(event.venue(), unused -> new ArrayList<>())
+          .add(event);
+      return;
+    }
+    FinalGroup group = FinalGroup.decode(in);
+    GroupEvidence evidence = evidenceById.apply(group.group().id());
+    if (source == Source.SHARD) {
+      evidence.stored = group;
+    } else {
+      evidence.backupGroup = group;
+    }
+  }
+
+  private SortedMap<Long, Range> getRanges(int shard) {
+    return rangesByShard.computeIfAbsent(shard, unused -> new TreeMap<>());
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

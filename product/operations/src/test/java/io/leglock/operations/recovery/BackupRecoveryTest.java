@@ -1,0 +1,151 @@
+package io.leglock.operations.recovery;
+
+import static io.leglock.operations.recovery.RecoveryFixture.createGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leglock.participant.ledger.EntryType;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.cluster.TradeDateStatus.State;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.client.RecoveryChange;
+import io.leglock.protocol.message.client.ShardControls;
+import io.leglock.protocol.message.commit.Resolved;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code target} has the empty nodes on which a backup of {@code source} is recovered. */
+class BackupRecoveryTest {
+  private static final Group GROUP = createGroup("dated", LocalDate.of(2027, 1, 4), 0, 1);
+  private static final int EPOCH_DAY = GROUP.id().epochDay();
+
+  private RecoveryFixture source;
+  private RecoveryFixture target;
+
+  @BeforeEach
+  void createClusters(@TempDir Path root) {
+    source = new RecoveryFixture(root.resolve("source"));
+    target = new RecoveryFixture(root.resolve("target"));
+  }
+
+  @Test
+  void deletesNoOutcomeInARecoveryThatIsRefused() throws IOException {
+    setDateState(0, State.DROPPED);
+    Backup backup = source.saveBackup(() -> {});
+    commitGroup(target, 0, GROUP);
+    target.appendLock(0, 1, createGroup("partial", 0, 1), EntryType.EXECUTED);
+
+    assertThatThrownBy(() -> target.recoverShards(backup)).hasMessageContaining("incomplete");
+    assertThat(target.listOutcomes()).hasSize(1);
+
+    target.recoverShards(backup, 1);
+    assertThat(target.findings).contains("dated: dropped");
+  }
+
+  @Test
+  void finishesADropThatTheBackupOverlapped() throws IOException {
+    target.recoverShards(saveBackupDuringDrop());
+
+    assertThat(target.shards).allMatch(shard -> shard.readDroppedEpochDays().contains(EPOCH_DAY));
+    assertThat(target.findings).containsExactly("dated: dropped");
+  }
+
+  @Test
+  void keepsAPartlyDroppedDateThatHasTradedSinceTheBackup() throws IOException {
+    Backup backup = saveBackupDuringDrop();
+    commitGroup(target, 0, GROUP);
+    commitGroup(target, 1, createGroup("later", GROUP.id().tradeDate(), 0, 1));
+
+    target.recoverShards(backup);
+
+    assertThat(target.listOutcomes()).hasSize(2);
+  }
+
+  @Test
+  void reconcilesNoDateThatIsDroppedBetweenThePasses() {
+    commitGroup(source, 0, GROUP);
+    Group open = createGroup("open", 0, 1);
+    source.appendLock(0, 1, open);
+
+    assertThat(source.listDifferences(() -> setDateState(0, State.DROPPED)))
+        .singleElement()
+        .asString()
+        .startsWith("open:");
+  }
+
+  @Test
+  void completesEveryPartialGroupOfABackupOnEmptyNodes() throws IOException {
+    int groupCount = 10_001;
+    for (int sequence = 0; sequence < groupCount; sequence++) {
+      Group group = createGroup("g" + sequence, 0, 1);
+      source.appendLock(0, sequence, group, EntryType.EXECUTED);
+      target.appendLock(0, sequence, group, EntryType.EXECUTED);
+      target.appendLock(1, sequence, group, EntryType.EXECUTED);
+    }
+    source.recoverShards(null, 1);
+
+    target.recoverShards(source.saveBackup(() -> {}));
+
+    assertThat(target.listOutcomes()).hasSize(groupCount).noneMatch(FinalGroup::mayLackLegs);
+  }
+
+  @Test
+  void restoresAPartialGroupOfABackupThatNoLedgerHas() throws IOException {
+    source.appendLock(0, 0, GROUP, EntryType.EXECUTED);
+    source.recoverShards(null, 1);
+
+    target.recoverShards(source.saveBackup(() -> {}));
+
+    assertThat(target.listOutcomes()).hasSize(1).isEqualTo(source.listOutcomes());
+  }
+
+  @Test
+  void acceptsALedgerThatEndsBeforeASequenceNumberOfNoGroup() throws IOException {
+    setDateState(0, State.CLOSED);
+    target
+        .getLedger(0)
+        .appendWatermark(0, source.shards.get(0).readState().nextSequence(), List.of());
+
+    target.recoverShards(source.saveBackup(() -> {}));
+
+    assertThat(target.shards.get(0).readState().stop()).isNull();
+  }
+
+  @Test
+  void refusesALedgerThatEndsBeforeAGroupThatWasOpenDuringTheBackup() throws IOException {
+    source.beginGroup(GROUP);
+    Backup backup = source.saveBackup(() -> {});
+    target.getLedger(2).appendWatermark(0, 1, List.of());
+
+    assertThatThrownBy(() -> target.recoverShards(backup))
+        .hasMessageContaining("ends before sequence 0");
+  }
+
+  private Backup saveBackupDuringDrop() throws IOException {
+    commitGroup(source, 0, GROUP);
+    setDateState(0, State.CLOSED);
+    return source.saveBackup(() -> setDateState(1, State.DROPPED));
+  }
+
+  private void setDateState(int shard, State state) {
+    TradeDateStatus date = new TradeDateStatus(EPOCH_DAY, state, 0, 0);
+    source.applyChange(
+        shard, RecoveryChange.ofControls(new ShardControls(List.of(), List.of(date))));
+  }
+
+  private static void commitGroup(RecoveryFixture cluster, long sequence, Group group) {
+    cluster.decideCommit(sequence, group);
+    cluster.deliverMessage(Address.ofVenue(0), new Resolved(0, sequence, Verdict.COMMIT, 0));
+    group
+        .listVenues()
+        .forEach(venue -> cluster.appendLock(venue, sequence, group, EntryType.EXECUTED));
+  }
+}
