@@ -195,6 +195,12 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     router.identifyClient(client, tokenName);
   }
 
+  @Override
+  public long getLastPartialInputNs(Address sender) {
+    Connection connection = router.findActiveConnection(sender);
+    return connection == null ? 0 : connection.getLastPartialInputNs();
+  }
+
   /** Has the actor polled soon. Calls made before that poll share one wake-up. */
   public void wakeUp() {
     if (!isWakeUpPending.getAndSet(true)) {

@@ -41,6 +41,7 @@ final class Connection extends ByteToMessageDecoder {
   /** The rest of a client's frame that took too long to handle at once. */
   private byte @Nullable [] deferredMessages;
 
+  private long lastPartialInputNs;
   private boolean isInputDeferred;
   private boolean isUserTimeoutSuspended;
   private boolean isClosed;
@@ -65,6 +66,10 @@ final class Connection extends ByteToMessageDecoder {
     return dialedAddress != null;
   }
 
+  long getLastPartialInputNs() {
+    return lastPartialInputNs;
+  }
+
   long getAgeMs() {
     return activity.getAgeMs();
   }
@@ -86,6 +91,9 @@ final class Connection extends ByteToMessageDecoder {
     activity.onBytesReceived();
     if (!isInputDeferred) {
       readFrames(input);
+    }
+    if (input.isReadable()) {
+      lastPartialInputNs = ActorHost.getNowNs();
     }
   }
 

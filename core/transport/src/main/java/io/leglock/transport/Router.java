@@ -172,9 +172,13 @@ final class Router {
     }
   }
 
+  @Nullable Connection findActiveConnection(Address address) {
+    Peer peer = peers.get(address);
+    return peer == null ? null : peer.getActiveConnection();
+  }
+
   void identifyClient(Address client, String tokenName) {
-    Peer peer = peers.get(client);
-    Connection connection = peer == null ? null : peer.getActiveConnection();
+    Connection connection = findActiveConnection(client);
     if (connection != null) {
       connection.setTokenName(tokenName);
     }

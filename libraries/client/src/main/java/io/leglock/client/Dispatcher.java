@@ -262,7 +262,13 @@ final class Dispatcher {
 
   private void onTimer(Request request, long nowNs) {
     NodeLink sentLink = request.getSentLink();
-    if (nowNs >= request.getDeadlineNs()) {
+    if (sentLink != null
+        && request instanceof PageRequest page
+        && page.tryAwaitTransfer(
+            sentLink, network.getLastPartialInputNs(sentLink.address), nowNs)) {
+      links.probeLink(sentLink);
+      requests.setTimer(request, nowNs + ATTEMPT_TIMEOUT_NS);
+    } else if (nowNs >= request.getDeadlineNs()) {
       failRequest(request, ErrorCode.NO_QUORUM, describeTimeout(request), nowNs);
     } else if (sentLink == null) {
       sendRequest(request, nowNs);

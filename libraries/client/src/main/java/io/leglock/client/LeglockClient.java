@@ -329,10 +329,7 @@ public final class LeglockClient implements AutoCloseable {
   public CompletableFuture<RecoveryReply> sendRecoveryRequest(
       int shard, LongFunction<RecoveryRequest> requestFactory) {
     return startClusterRequest(
-            new ClusterRequest(
-                shard,
-                (attemptId, link) -> requestFactory.apply(attemptId),
-                ActorHost.getNowNs() + resultTimeoutNs))
+            new PageRequest(shard, requestFactory, ActorHost.getNowNs() + resultTimeoutNs))
         .thenApply(RecoveryReply.class::cast);
   }
 
@@ -454,9 +451,9 @@ public final class LeglockClient implements AutoCloseable {
   private CompletableFuture<FeedPage> readFeedPage(
       int shard, long position, long sinceMs, int epochDay) {
     return startClusterRequest(
-            new ClusterRequest(
+            new PageRequest(
                 shard,
-                (attemptId, link) -> new FeedQuery(attemptId, shard, position, sinceMs, epochDay),
+                attemptId -> new FeedQuery(attemptId, shard, position, sinceMs, epochDay),
                 ActorHost.getNowNs() + resultTimeoutNs))
         .thenApply(FeedPage.class::cast);
   }

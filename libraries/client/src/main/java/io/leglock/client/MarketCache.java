@@ -59,6 +59,8 @@ final class MarketCache {
   private synchronized CompletableFuture<Markets> fetchMarkets(Topology topology, long deadlineNs) {
     Catalog catalog = topology.catalog();
     if (topology.version() != requestedVersion || requestedMarkets.isCompletedExceptionally()) {
+      // Each table gets the remaining time anew, so that a slow link finishes.
+      long timeoutNs = deadlineNs - ActorHost.getNowNs();
       List<String> hashes = catalog.manifest().listHashes();
       tablesByHash.keySet().retainAll(hashes);
       Map<String, MarketTable> tables = new ConcurrentHashMap<>(tablesByHash);
@@ -67,7 +69,7 @@ final class MarketCache {
         if (!tables.containsKey(hash)) {
           fetches =
               fetches
-                  .thenCompose(unused -> fetchTable(hash, topology.version(), deadlineNs))
+                  .thenCompose(unused -> fetchTable(hash, topology.version(), timeoutNs))
                   .thenAccept(
                       table -> {
                         tables.put(hash, table);
@@ -86,13 +88,13 @@ final class MarketCache {
   }
 
   /** Any replica of shard 0 answers. A large table is decoded off the client's thread. */
-  private CompletableFuture<MarketTable> fetchTable(String hash, long minVersion, long deadlineNs) {
+  private CompletableFuture<MarketTable> fetchTable(String hash, long minVersion, long timeoutNs) {
     return requestSender
         .apply(
-            new ClusterRequest(
+            new PageRequest(
                 0,
-                (attemptId, link) -> new MarketTableQuery(attemptId, hash, minVersion),
-                deadlineNs))
+                attemptId -> new MarketTableQuery(attemptId, hash, minVersion),
+                ActorHost.getNowNs() + timeoutNs))
         .thenApplyAsync(reply -> MarketTable.decodeBytes(((MarketTableReply) reply).table()));
   }
 }

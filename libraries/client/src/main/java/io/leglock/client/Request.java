@@ -40,7 +40,7 @@ abstract class Request {
 
   @Nullable Request nextTimer;
 
-  private final long resultDeadlineNs;
+  private long resultDeadlineNs;
   private int attemptCount;
   private @Nullable NodeLink sentLink;
 
@@ -89,6 +89,10 @@ abstract class Request {
   /** Returns when a request that has started nothing stops waiting for a leader. */
   long getStartDeadlineNs() {
     return resultDeadlineNs;
+  }
+
+  final void extendDeadline(long durationNs) {
+    resultDeadlineNs += durationNs;
   }
 
   final long getDeadlineNs() {

@@ -52,6 +52,9 @@ final class ClientFixture {
   long nodeOffsetNs = 900_000 * MILLISECOND_NS;
   boolean isTokenValid = true;
 
+  /** Until this time, parts of a frame arrive on every link. */
+  long partialInputEndNs;
+
   private final ArrayDeque<Attempt> hellos = new ArrayDeque<>();
 
   ClientFixture(ClientSettings settings) {
@@ -60,9 +63,18 @@ final class ClientFixture {
 
   ClientFixture(ClientSettings settings, List<Address> seeds) {
     Network network =
-        (receiver, message) ->
+        new Network() {
+          @Override
+          public void send(Address receiver, Message message) {
             (message instanceof Hello ? hellos : attempts)
                 .add(new Attempt(receiver.index(), (ClientRequest) message));
+          }
+
+          @Override
+          public long getLastPartialInputNs(Address sender) {
+            return Math.min(nowNs, partialInputEndNs);
+          }
+        };
     client = new ClientActor(seeds, settings, network, unused -> {}, new Random(1), new Metrics());
   }
 
