@@ -145,6 +145,12 @@ record RecoveryService(ShardContext context) {
 
   /** An ID keeps the group that the shard has for it, even one that began after the loss. */
   private void proposeChange(Requester requester, RecoveryChange change, Runnable reply) {
+    try {
+      change.validateRanges();
+    } catch (IllegalArgumentException e) {
+      requester.sendError(ErrorCode.INVALID, String.valueOf(e.getMessage()));
+      return;
+    }
     ShardState state = context.state();
     Map<GroupId, Long> sequenceById = mapOpenSequences();
     List<FinalGroup> newGroups = new ArrayList<>();
