@@ -1,5 +1,7 @@
 package io.leglock.formats;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leglock.checker.format.ByteWriter;
 import io.leglock.checker.format.HistoryWriter;
 import io.leglock.checker.format.RecordCodec;
@@ -43,6 +45,8 @@ import io.leglock.protocol.paxos.Ballot;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.ShardArchive;
 import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.FileLabel;
+import io.leglock.storage.log.LogReader;
 import io.leglock.storage.log.MemoryLog;
 import io.leglock.storage.memory.MemoryDisk;
 import java.io.IOException;
@@ -50,6 +54,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -86,6 +91,24 @@ class FileFixtureTest {
     byte[] bytes = Files.readAllBytes(disk.getRoot().resolve("log").resolve("000000000001.log"));
     // The preallocated zeros that follow are not part of the format.
     Fixtures.assertBytes("log-segment", Arrays.copyOf(bytes, 128));
+  }
+
+  @Test
+  void appendsToALogSegmentOfVersionTwo() throws IOException {
+    MemoryDisk disk = new MemoryDisk();
+    Path logDirectory = Files.createDirectory(disk.getRoot().resolve("log"));
+    // The prefix ends before the end frame.
+    byte[] openSegment = Arrays.copyOf(Fixtures.readBytes("log-segment-v2"), 79);
+    Files.write(logDirectory.resolve("000000000001.log"), openSegment);
+    MemoryLog diskLog = new MemoryLog(disk, "log", new DiskFaults());
+    diskLog.append(out -> out.writeString("third frame"));
+    diskLog.flush();
+    diskLog.completeSync();
+
+    List<String> records = new ArrayList<>();
+    new LogReader(logDirectory, FileLabel.NO_CLUSTER)
+        .readRecords(record -> records.add(record.readString()));
+    assertThat(records).containsExactly("first frame", "second frame", "third frame");
   }
 
   @Test

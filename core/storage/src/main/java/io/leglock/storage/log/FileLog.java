@@ -6,6 +6,7 @@ import io.leglock.storage.disk.LockedDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -66,7 +67,9 @@ public final class FileLog extends SegmentedLog {
     try {
       FileLog log =
           new FileLog(
-              directory, new FileSegmentSink(directory, label, faults, WRITE_BUFFER_BYTES), wakeUp);
+              directory,
+              new FileSegmentSink(directory, label, faults, WRITE_BUFFER_BYTES, new SecureRandom()),
+              wakeUp);
       log.writerThread.start();
       return log;
     } catch (IOException | RuntimeException e) {

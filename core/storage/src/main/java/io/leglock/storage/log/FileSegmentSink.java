@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Random;
 
 /**
  * Writes segment files. One deleted segment is kept as the spare file from which the next segment
@@ -22,18 +23,25 @@ final class FileSegmentSink implements Closeable {
   final SegmentDirectory segments;
 
   private final DiskFaults faults;
+  private final Random random;
   private final Path spareFile;
   private final BlockAppender appender;
 
-  FileSegmentSink(LockedDirectory directory, FileLabel label, DiskFaults faults, int bufferBytes)
+  FileSegmentSink(
+      LockedDirectory directory, FileLabel label, DiskFaults faults, int bufferBytes, Random random)
       throws IOException {
     this.directory = directory;
     this.faults = faults;
+    this.random = random;
     segments = new SegmentDirectory(directory.getPath(), label);
     spareFile = directory.getPath().resolve("spare");
     appender = new BlockAppender(directory.getBlockBytes(), bufferBytes);
     // After a partial restore, the spare file could hold frames of a segment number yet to come.
     Files.deleteIfExists(spareFile);
+  }
+
+  long createSalt() {
+    return random.nextLong(SegmentFormat.NO_SALT + 1, Long.MAX_VALUE);
   }
 
   /**
@@ -71,7 +79,7 @@ final class FileSegmentSink implements Closeable {
     // A misplaced file is not recycled: it could hold frames of a segment number yet to come.
     // In a file of unaligned size, a torn append could read as a truncation.
     if (DurableFiles.hasSingleLink(file)
-        && segments.hasExpectedHeader(segment)
+        && segments.findSalt(segment).isPresent()
         && segments.hasAlignedSize(segment)) {
       Files.move(file, spareFile, StandardCopyOption.ATOMIC_MOVE);
     } else {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.OptionalLong;
 
 /** Upgrades a log from format version 1. It can be interrupted and repeated. */
 public final class LogMigration {
@@ -17,9 +18,12 @@ public final class LogMigration {
     for (long segment : segments.listSegments()) {
       // A labelled header is written again, because after a failed sync it is only in the page
       // cache.
-      if (segments.isUnlabelled(segment) || segments.hasExpectedHeader(segment)) {
+      if (segments.isUnlabelled(segment)
+          || segments.findSalt(segment).equals(OptionalLong.of(SegmentFormat.NO_SALT))) {
         Files.write(
-            segments.getPath(segment), segments.encodeHeader(segment), StandardOpenOption.WRITE);
+            segments.getPath(segment),
+            segments.encodeHeader(segment, SegmentFormat.NO_SALT),
+            StandardOpenOption.WRITE);
       }
       DurableFiles.syncPath(segments.getPath(segment));
     }

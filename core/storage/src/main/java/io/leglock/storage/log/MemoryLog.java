@@ -116,7 +116,11 @@ public final class MemoryLog extends SegmentedLog {
   private static FileSegmentSink openSink(Path path, DiskFaults faults) {
     try {
       return new FileSegmentSink(
-          LockedDirectory.open(path, faults), FileLabel.NO_CLUSTER, faults, WRITE_BUFFER_BYTES);
+          LockedDirectory.open(path, faults),
+          FileLabel.NO_CLUSTER,
+          faults,
+          WRITE_BUFFER_BYTES,
+          new Random(0));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -105,7 +105,7 @@ public final class RetainedLog {
     return superseded;
   }
 
-  public SegmentRewriter createRewriter(long segment) {
+  public SegmentRewriter createRewriter(long segment) throws IOException {
     return new SegmentRewriter(segments.directory(), segments.label(), segment);
   }
 

@@ -10,9 +10,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /**
@@ -30,8 +30,8 @@ record SegmentDirectory(Path directory, FileLabel label, boolean acceptsUnlabell
     this(directory, label, /* acceptsUnlabelled= */ false);
   }
 
-  byte[] encodeHeader(long segment) {
-    return SegmentFormat.encodeHeader(label, segment);
+  byte[] encodeHeader(long segment, long salt) {
+    return SegmentFormat.encodeHeader(label, segment, salt);
   }
 
   private byte[] readHeader(long segment) throws IOException {
@@ -40,8 +40,9 @@ record SegmentDirectory(Path directory, FileLabel label, boolean acceptsUnlabell
     }
   }
 
-  boolean hasExpectedHeader(long segment) throws IOException {
-    return Arrays.equals(readHeader(segment), encodeHeader(segment));
+  /** Returns the salt of {@code segment}, if it has the expected header. */
+  OptionalLong findSalt(long segment) throws IOException {
+    return SegmentFormat.findSalt(readHeader(segment), label, segment);
   }
 
   /** An append writes whole sectors, so even a torn one leaves the old size or an aligned one. */
@@ -50,14 +51,16 @@ record SegmentDirectory(Path directory, FileLabel label, boolean acceptsUnlabell
   }
 
   boolean isUnlabelled(long segment) throws IOException {
-    return Arrays.equals(readHeader(segment), SegmentFormat.encodeUnlabelledHeader(segment));
+    return SegmentFormat.hasPrefix(
+        readHeader(segment), SegmentFormat.encodeUnlabelledHeader(segment));
   }
 
-  void validateHeader(long segment) throws IOException {
+  /** Returns the salt of {@code segment}. */
+  long validateHeader(long segment) throws IOException {
     try {
-      if (!acceptsUnlabelled || !isUnlabelled(segment)) {
-        SegmentFormat.validateHeader(readHeader(segment), label, segment, getFileName(segment));
-      }
+      return acceptsUnlabelled && isUnlabelled(segment)
+          ? SegmentFormat.NO_SALT
+          : SegmentFormat.validateHeader(readHeader(segment), label, segment, getFileName(segment));
     } catch (NoSuchFileException e) {
       throw createMissingError(segment);
     }

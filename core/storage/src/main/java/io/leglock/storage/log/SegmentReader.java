@@ -33,7 +33,8 @@ final class SegmentReader {
   private final long segment;
   private final @Nullable Consumer<Decoder> recordConsumer;
   private byte[] frame = new byte[FRAME_HEADER_BYTES];
-  private long offset = SegmentFormat.HEADER_BYTES;
+  private long salt;
+  private long offset;
   private boolean isEnded;
   private boolean endsInsideFrame;
   private boolean isSealed = true;
@@ -48,7 +49,7 @@ final class SegmentReader {
 
   Extent readSegment(boolean isLastSegment) throws IOException {
     String file = source.getFileName(segment);
-    source.validateHeader(segment);
+    readHeader();
     readFrames();
     long invalidOffset = offset;
     if (!isEnded && !isLastSegment) {
@@ -69,12 +70,17 @@ final class SegmentReader {
 
   /** Requires valid frames up to {@code syncedBytes}, or up to the end frame if that is earlier. */
   void verifyPrefix(long syncedBytes) throws IOException {
-    source.validateHeader(segment);
+    readHeader();
     readFrames();
     if (!isEnded && offset < syncedBytes) {
       throw new CorruptLogException(
           source.getFileName(segment), offset, "a synced frame is invalid");
     }
+  }
+
+  private void readHeader() throws IOException {
+    salt = source.validateHeader(segment);
+    offset = SegmentFormat.getHeaderBytes(salt);
   }
 
   private void readFrames() throws IOException {
@@ -103,7 +109,7 @@ final class SegmentReader {
       return -1;
     }
     int frameBytes =
-        SegmentFormat.readFrameBytes(frame, SegmentFormat.computeMarker(segment, offset));
+        SegmentFormat.readFrameBytes(frame, SegmentFormat.computeMarker(segment, salt, offset));
     // The buffer grows with the bytes read, so a damaged length cannot exhaust the heap.
     for (int filledBytes = FRAME_HEADER_BYTES; filledBytes < frameBytes; ) {
       if (filledBytes == frame.length) {
@@ -123,7 +129,7 @@ final class SegmentReader {
     for (long start = offset + 1; ; start += BUFFER_BYTES - Long.BYTES) {
       try (InputStream in = source.openSegment(segment, start)) {
         ByteBuffer window = SegmentFormat.wrapBytes(in.readNBytes(BUFFER_BYTES));
-        long startMarker = SegmentFormat.computeMarker(segment, start);
+        long startMarker = SegmentFormat.computeMarker(segment, salt, start);
         for (int index = 0; index <= window.limit() - Long.BYTES; index++) {
           if (window.getLong(index) == startMarker + index) {
             return true;

@@ -4,18 +4,25 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.FileLabel;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Replaces the records of a segment that its log has ended, also while the log's owner runs. */
 public final class SegmentRewriter {
   private final SegmentDirectory segments;
   private final long segment;
+  private final long salt;
   private final Encoder content = new Encoder();
 
-  public SegmentRewriter(Path directory, FileLabel label, long segment) {
+  public SegmentRewriter(Path directory, FileLabel label, long segment) throws IOException {
     this.segments = new SegmentDirectory(directory, label);
     this.segment = segment;
-    content.writeRaw(segments.encodeHeader(segment), 0, SegmentFormat.HEADER_BYTES);
+    // A reader may have read the header of the old file. An ended segment needs no new salt.
+    salt =
+        Files.notExists(segments.getPath(segment))
+            ? SegmentFormat.NO_SALT
+            : segments.findSalt(segment).orElse(SegmentFormat.NO_SALT);
+    content.writeRaw(segments.encodeHeader(segment, salt), 0, SegmentFormat.getHeaderBytes(salt));
   }
 
   public void addRecord(byte[] record) {
@@ -34,7 +41,7 @@ public final class SegmentRewriter {
   }
 
   private void addFrame(Encoder frame, boolean isEnd) {
-    long marker = SegmentFormat.computeMarker(segment, content.getLength());
+    long marker = SegmentFormat.computeMarker(segment, salt, content.getLength());
     SegmentFormat.writeFrameHeader(frame.getBuffer(), frame.getLength(), marker, isEnd);
     content.writeRaw(frame.getBuffer(), 0, frame.getLength());
   }

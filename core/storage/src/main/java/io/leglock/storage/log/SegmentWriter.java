@@ -17,6 +17,7 @@ final class SegmentWriter {
   private final Encoder frame = new Encoder().writeRaw(BLANK_FRAME_HEADER, 0, FRAME_HEADER_BYTES);
   private long firstSegment;
   private long lastSegment;
+  private long salt;
   private long offset;
   private boolean isSealed = true;
 
@@ -31,6 +32,7 @@ final class SegmentWriter {
     lastSegment = segments.get(segments.size() - 1);
     SegmentReader.Extent extent =
         new SegmentReader(sink.segments, lastSegment, null).readSegment(true);
+    salt = sink.segments.validateHeader(lastSegment);
     offset = extent.byteCount();
     isSealed = extent.isSealed();
     // This also syncs: a killed process can leave a valid frame that is only in a cache.
@@ -44,6 +46,10 @@ final class SegmentWriter {
     return new SyncedRange(firstSegment, lastSegment, offset);
   }
 
+  int getHeaderBytes() {
+    return SegmentFormat.getHeaderBytes(salt);
+  }
+
   int getPayloadBytes() {
     return frame.getLength() - FRAME_HEADER_BYTES;
   }
@@ -54,7 +60,7 @@ final class SegmentWriter {
 
   /** Writes and syncs the added records as one frame. */
   void writeFrame(boolean isSegmentEnd) throws IOException {
-    long marker = SegmentFormat.computeMarker(lastSegment, offset);
+    long marker = SegmentFormat.computeMarker(lastSegment, salt, offset);
     SegmentFormat.writeFrameHeader(frame.getBuffer(), frame.getLength(), marker, isSegmentEnd);
     sink.appendBytes(frame.getBuffer(), frame.getLength());
     offset += frame.getLength();
@@ -80,7 +86,8 @@ final class SegmentWriter {
   }
 
   private void createSegment(long segment) throws IOException {
-    sink.createSegment(segment, sink.segments.encodeHeader(segment));
+    salt = sink.createSalt();
+    sink.createSegment(segment, sink.segments.encodeHeader(segment, salt));
     lastSegment = segment;
     offset = SegmentFormat.HEADER_BYTES;
   }

@@ -52,7 +52,7 @@ public abstract class SegmentedLog implements DurableLog {
     SegmentWriter.SyncedRange range = writer.getSyncedRange();
     firstSegment = range.firstSegment();
     lastSegment = range.lastSegment();
-    segmentBytes = range.lastSegmentBytes() - SegmentFormat.HEADER_BYTES;
+    segmentBytes = range.lastSegmentBytes() - writer.getHeaderBytes();
   }
 
   /** Called on the actor's thread after each queued write. */

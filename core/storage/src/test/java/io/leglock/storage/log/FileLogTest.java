@@ -8,10 +8,12 @@ import io.leglock.storage.disk.FileDamage;
 import io.leglock.storage.disk.FileLabel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -129,7 +131,7 @@ class FileLogTest {
     FileDamage.flipBit(getSegmentPath(0), 40);
     assertThatThrownBy(this::openLog)
         .isInstanceOf(CorruptLogException.class)
-        .hasMessageContaining("000000000000.log is corrupt at offset 20");
+        .hasMessageContaining("000000000000.log is corrupt at offset 32");
   }
 
   @Test
@@ -144,17 +146,44 @@ class FileLogTest {
         .hasMessageContaining("000000000001.log");
   }
 
+  /** The record has the marker that its offset has in another log with the same label. */
+  @Test
+  void tornRecordCannotImitateALaterFrame() throws Exception {
+    storeRecords("first");
+    byte[] bytes = Files.readAllBytes(getSegmentPath(0));
+    int recordOffset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf("first") - 1;
+    int frameOffset = recordOffset - 1 - SegmentFormat.FRAME_HEADER_BYTES;
+    long marker = SegmentFormat.wrapBytes(bytes).getLong(frameOffset) + recordOffset - frameOffset;
+    Files.delete(getSegmentPath(0));
+    try (FileLog log = openLog()) {
+      log.append(
+          out ->
+              out.writeRaw(
+                  SegmentFormat.wrapBytes(new byte[Long.BYTES]).putLong(marker).array(),
+                  0,
+                  Long.BYTES));
+      syncRecord(log, "torn");
+    }
+    bytes = Files.readAllBytes(getSegmentPath(0));
+    Arrays.fill(bytes, recordOffset + Long.BYTES, bytes.length, (byte) 0);
+    Files.write(getSegmentPath(0), bytes);
+
+    storeRecords("next");
+
+    assertThat(readRecords()).containsExactly("next");
+  }
+
   @Test
   void refusesALaterVersionWithoutReportingCorruption() throws Exception {
-    byte[] header = SegmentFormat.encodeHeader(FileLabel.NO_CLUSTER, 0);
-    header[4] = 3;
+    byte[] header = SegmentFormat.encodeHeader(FileLabel.NO_CLUSTER, 0, 1);
+    header[4] = 4;
     CRC32C checksum = new CRC32C();
     checksum.update(header, 0, 16);
     SegmentFormat.wrapBytes(header).putInt(16, (int) checksum.getValue());
     Files.write(getSegmentPath(0), header);
     assertThatThrownBy(this::openLog)
         .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("format version 3");
+        .hasMessageContaining("format version 4");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.FileDamage;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.MarkerFile;
@@ -97,6 +98,10 @@ class LogFailurePointTest {
 
   @Test
   void repeatedMigrationRewritesAHeaderWhoseSyncFailed() throws IOException {
+    DurableFiles.createDirectories(getDirectory(initial));
+    DurableFiles.replacePrivateFile(
+        getFirstSegment(initial),
+        SegmentFormat.encodeHeader(FileLabel.NO_CLUSTER, 0, SegmentFormat.NO_SALT));
     syncRecord(openLog(initial), "first");
     Files.write(
         getFirstSegment(initial), SegmentFormat.encodeUnlabelledHeader(0), StandardOpenOption.SYNC);
@@ -116,7 +121,7 @@ class LogFailurePointTest {
     syncRecord(openLog(initial), "first");
     MemoryDisk disk = initial.reopenAfterKill();
     openLog(disk).sealRecords();
-    FileDamage.flipBit(getFirstSegment(disk), 40);
+    FileDamage.flipBit(getFirstSegment(disk), SegmentFormat.HEADER_BYTES + 20);
 
     assertThatThrownBy(() -> readRecords(disk)).isInstanceOf(CorruptLogException.class);
   }

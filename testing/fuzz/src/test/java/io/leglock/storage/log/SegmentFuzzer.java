@@ -17,7 +17,8 @@ import java.util.List;
 public final class SegmentFuzzer {
   public static void fuzzerTestOneInput(FuzzedDataProvider data) throws IOException {
     ByteArrayOutputStream segment = new ByteArrayOutputStream();
-    segment.writeBytes(SegmentFormat.encodeHeader(FileLabel.NO_CLUSTER, 0));
+    long salt = data.consumeLong();
+    segment.writeBytes(SegmentFormat.encodeHeader(FileLabel.NO_CLUSTER, 0, salt));
     List<Long> expected = new ArrayList<>();
     boolean isLastSegment = data.consumeBoolean();
     for (int remainingCount = data.consumeInt(1, 8); remainingCount > 0; remainingCount--) {
@@ -33,7 +34,7 @@ public final class SegmentFuzzer {
       SegmentFormat.writeFrameHeader(
           frame,
           frame.length,
-          SegmentFormat.computeMarker(0, segment.size()),
+          SegmentFormat.computeMarker(0, salt, segment.size()),
           remainingCount == 1 && !isLastSegment);
       segment.writeBytes(frame);
     }
