@@ -5,8 +5,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Replaces small files so that a reader or a power loss sees the old content or the new. */
@@ -14,7 +17,7 @@ public final class AtomicFiles {
   private AtomicFiles() {}
 
   public static void writeText(Path file, String text) {
-    replaceFile(file, text.getBytes(StandardCharsets.UTF_8), "rw-r--r--");
+    replaceFile(file, text.getBytes(StandardCharsets.UTF_8), /* isSecret= */ false);
   }
 
   /** Writes a file that only its owner can read, at every moment. */
@@ -23,17 +26,21 @@ public final class AtomicFiles {
   }
 
   public static void writeSecret(Path file, byte[] content) {
-    replaceFile(file, content, "rw-------");
+    replaceFile(file, content, /* isSecret= */ true);
   }
 
-  private static void replaceFile(Path file, byte[] content, String permissions) {
+  private static void replaceFile(Path path, byte[] content, boolean isSecret) {
     try {
+      Path file = resolveLink(path);
       Path directory = file.toAbsolutePath().resolveSibling("");
       DurableFiles.createDirectories(directory);
       Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
       try {
         Files.write(temporaryFile, content);
-        Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
+        if (isSecret || !tryCopyAttributes(file, temporaryFile)) {
+          Files.setPosixFilePermissions(
+              temporaryFile, PosixFilePermissions.fromString(isSecret ? "rw-------" : "rw-r--r--"));
+        }
         DurableFiles.adoptDataOwner(temporaryFile);
         DurableFiles.syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -43,6 +50,37 @@ public final class AtomicFiles {
       DurableFiles.syncPath(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Returns the target of a symbolic link if it can be replaced. It must belong to the link's
+   * owner, who could otherwise have a command that root runs overwrite any file.
+   */
+  private static Path resolveLink(Path path) throws IOException {
+    if (!Files.isSymbolicLink(path) || !Files.isRegularFile(path)) {
+      return path;
+    }
+    Path target = path.toRealPath();
+    return Files.isWritable(target.resolveSibling(""))
+            && Files.getOwner(target).equals(Files.getOwner(path, LinkOption.NOFOLLOW_LINKS))
+        ? target
+        : path;
+  }
+
+  /** Returns false if {@code source} is missing, or this user cannot assign its owner or group. */
+  private static boolean tryCopyAttributes(Path source, Path target) {
+    try {
+      PosixFileAttributes attributes = Files.readAttributes(source, PosixFileAttributes.class);
+      PosixFileAttributeView view =
+          Files.getFileAttributeView(
+              target, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+      view.setPermissions(attributes.permissions());
+      view.setGroup(attributes.group());
+      view.setOwner(attributes.owner());
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 }
