@@ -12,6 +12,7 @@ import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Manifest;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.commit.Reserve;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ public record ClusterConfig(
   public static final int MAX_PROCESS_COUNT = 4_096;
   public static final int MAX_SHARD_COUNT = 4_096;
   public static final int MAX_LANE_COUNT = 64;
+  private static final int MAX_BYTES = 4 << 20;
 
   public ClusterConfig {
     if (formatVersion != FORMAT_VERSION) {
@@ -147,6 +149,15 @@ public record ClusterConfig(
         coordinators.stream().map(ProcessConfig::getEndpoint).toList(),
         venues.stream().map(ProcessConfig::getEndpoint).toList(),
         shards.stream().map(ShardConfig::toPlacement).toList());
+  }
+
+  /** Throws if this config is too large to be committed. */
+  public void validateSize() {
+    int byteCount = YamlFiles.formatValue(this).getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount > MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "the config has %d bytes as YAML: expected at most %d".formatted(byteCount, MAX_BYTES));
+    }
   }
 
   /** Throws if a token or a limit names an account that {@code knownMarkets} lacks. */

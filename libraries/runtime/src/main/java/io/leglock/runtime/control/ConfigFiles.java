@@ -1,5 +1,8 @@
 package io.leglock.runtime.control;
 
+import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.market.MarketEntry;
+import io.leglock.protocol.market.MarketTable;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.FixedSettings;
@@ -67,6 +70,7 @@ final class ConfigFiles {
             "%s has no tokens, like a venue's copy: %s needs the file of a coordinator's or an operator's host"
                 .formatted(directory.configFile(), self.name()));
       }
+      fileConfig.validateSize();
       return uncommitted;
     }
     return stored;
@@ -140,7 +144,12 @@ final class ConfigFiles {
     if (FixedSettings.formatImmutableSettings(fileConfig)
         .equals(FixedSettings.formatImmutableSettings(stored))) {
       try {
-        return fileConfig.withReplicatedState(stored);
+        ClusterConfig merged = fileConfig.withReplicatedState(stored);
+        if (!merged.equals(stored)) {
+          merged.validateSize();
+          validateAccountCount(stored);
+        }
+        return merged;
       } catch (IllegalArgumentException e) {
         problem = e.getMessage();
       }
@@ -151,5 +160,32 @@ final class ConfigFiles {
         directory.configFile(),
         problem);
     return stored;
+  }
+
+  /** Each account keeps one index, under which its IDs, limits and kill switch are stored. */
+  private void validateAccountCount(ClusterConfig stored) {
+    int accountCount = fileConfig.accountCount();
+    if (accountCount < stored.accountCount()) {
+      throw new IllegalArgumentException(
+          "accountCount is %d: expected at least %d, since accounts may have stored outcomes"
+              .formatted(accountCount, stored.accountCount()));
+    }
+    String hash = stored.toCatalog().manifest().accountsHash();
+    if (hash == null || accountCount == stored.accountCount()) {
+      return;
+    }
+    MarketTable accounts = openMarketStore().findStoredTable(hash);
+    if (accounts == null) {
+      throw new IllegalArgumentException(
+          "accountCount cannot change until this process has fetched the market table " + hash);
+    }
+    for (MarketEntry account : accounts.listEntries()) {
+      int index = NameFormat.ACCOUNT.findIndex(MarketTable.toKey(account.name()));
+      if (index >= stored.accountCount() && index < accountCount) {
+        throw new IllegalArgumentException(
+            "accountCount is %d: expected at most %d, since \"%s\" is a named account"
+                .formatted(accountCount, index, account.name()));
+      }
+    }
   }
 }

@@ -144,7 +144,7 @@ final class ConfigFollower {
       case VENUE -> onVenueReport(sender.index(), version);
       case CLIENT -> store.addEvidence(new ConfigEvidence("a gateway", version));
     }
-    String text = poll.requestsText() ? getText(sender.role()) : "";
+    String text = poll.requestsText() ? getText(sender.role(), version) : "";
     ConfigPoll.Reply reply =
         new ConfigPoll.Reply(
             poll.nonce(),
@@ -244,14 +244,26 @@ final class ConfigFollower {
     }
   }
 
-  private String getText(Address.Role role) {
+  private String getText(Address.Role role, ConfigVersion receiverVersion) {
     ConfigRecord full = store.getRecord();
     if (!full.toVersion().equals(textVersion)) {
       textVersion = full.toVersion();
       textsByRole.clear();
     }
-    return textsByRole.computeIfAbsent(
-        role, unused -> (role == Address.Role.VENUE ? full.withoutPolicy() : full).formatText());
+    return role != Address.Role.COORDINATOR && full.precedesRecentHistory(receiverVersion)
+        ? formatText(role, receiverVersion)
+        : textsByRole.computeIfAbsent(role, unused -> formatText(role, receiverVersion));
+  }
+
+  private String formatText(Address.Role role, ConfigVersion receiverVersion) {
+    ConfigRecord full = store.getRecord();
+    ConfigRecord visible =
+        switch (role) {
+          case COORDINATOR -> full;
+          case CLIENT -> full.withRecentHistory(receiverVersion);
+          case VENUE -> full.withRecentHistory(receiverVersion).withoutPolicy();
+        };
+    return visible.formatText();
   }
 
   private long getNextRoundNs() {

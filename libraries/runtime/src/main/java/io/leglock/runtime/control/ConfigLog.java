@@ -8,20 +8,15 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.group.NameFormat;
-import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.replica.ConsensusMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.ClusterConfig;
-import io.leglock.runtime.config.FixedSettings;
-import io.leglock.runtime.config.MarketChange;
 import io.leglock.storage.log.DurableLog;
 import java.time.InstantSource;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,12 +31,20 @@ final class ConfigLog {
   /** The group runs on the nodes of this shard, and moves with it. */
   static final int HOST_SHARD = 0;
 
+  private record UpdateKey(
+      ConfigVersion version, boolean commitsFile, List<List<Integer>> nodeSets) {}
+
+  private record Update(UpdateKey key, ConfigRecord next, ConfigEntry entry) {}
+
   private final int node;
   private final ConfigStore store;
   private final ConfigFollower follower;
   private final ReplicaHost host;
   private final InstantSource clock;
   private @Nullable ConfigStateMachine machine;
+
+  /** Formatting a large config can cost the leadership, so the next term reuses the result. */
+  private @Nullable Update lastUpdate;
 
   ConfigLog(
       Address self,
@@ -97,106 +100,66 @@ final class ConfigLog {
    */
   private void updateLog(ConfigStateMachine leader) {
     ConfigRecord logged = leader.findLastRecord();
-    ConfigRecord next = store.getRecord();
-    if (logged == null && next.history().isEmpty()) {
-      next =
-          next.createSuccessor(
-              next.config(), ConfigChange.FILE_AUTHOR, "initial config", clock.instant());
-    } else if (store.findUneditedConfig().isPresent()
-        && store.findMissingEvidence().isEmpty()
-        && (logged == null || !logged.config().equals(next.config()))) {
-      ClusterConfig edited = next.config().withRevision(next.config().revision() + 1);
-      String description =
-          ConfigDiff.describeChanges(store.findUneditedConfig().orElseThrow(), edited, List.of());
-      next = next.createSuccessor(edited, ConfigChange.FILE_AUTHOR, description, clock.instant());
-    }
+    ConfigRecord current = store.getRecord();
+    boolean isEdited =
+        store.findUneditedConfig().isPresent()
+            && (logged == null || !logged.config().equals(current.config()));
     List<List<Integer>> nodeSets =
         leader.listFormerNodeSets().stream()
             .filter(nodes -> !follower.hasCurrentMajority(nodes))
             .toList();
     boolean isOutdated =
         logged == null
-            || next.isDescendantOf(logged)
+            || isEdited
+            || current.isDescendantOf(logged)
             || !nodeSets.equals(leader.listFormerNodeSets());
-    if (isOutdated && store.findMissingEvidence(next).isEmpty()) {
-      var unused = leader.appendRecord(next, nodeSets);
+    if (!isOutdated) {
+      lastUpdate = null;
+      return;
+    }
+    boolean commitsFile = current.history().isEmpty() ? logged == null : isEdited;
+    UpdateKey key = new UpdateKey(current.toVersion(), commitsFile, nodeSets);
+    if (lastUpdate == null || !lastUpdate.key().equals(key)) {
+      ConfigRecord next = commitsFile ? createFileRevision(current) : current;
+      lastUpdate = new Update(key, next, ConfigEntry.of(next, nodeSets));
+    }
+    if (store.findMissingEvidence(lastUpdate.next()).isEmpty()) {
+      var unused = leader.appendEntry(lastUpdate.entry().encodeBytes());
     }
   }
 
-  /**
-   * Logs {@code next}, which must be the next revision or a repetition of a committed one.
-   *
-   * @throws IllegalArgumentException if the change is invalid
-   * @throws RequestFailedException if this node does not lead, or the token or revision is wrong
-   */
-  CompletableFuture<ConfigChange> proposeChange(String token, ClusterConfig next) {
+  private ConfigRecord createFileRevision(ConfigRecord current) {
+    ClusterConfig next = current.config();
+    String description = "initial config";
+    if (!current.history().isEmpty()) {
+      next = next.withRevision(next.revision() + 1);
+      description =
+          ConfigDiff.describeChanges(store.findUneditedConfig().orElseThrow(), next, List.of());
+    }
+    return current.createSuccessor(next, ConfigChange.FILE_AUTHOR, description, clock.instant());
+  }
+
+  /** Throws {@link RequestFailedException} if this node does not lead, or the token is wrong. */
+  ChangeValidator createValidator(String token) {
+    return new ChangeValidator(
+        store.getRecord(),
+        store.getMarkets(),
+        store.getMarketStore(),
+        requireLeader().listFormerNodeSets(),
+        follower.findUnverifiedVenue(),
+        store.findMissingTableReason(),
+        authorizeToken(token).name(),
+        clock.instant());
+  }
+
+  /** Logs the {@code entry} of {@code validator}, unless another change has come first. */
+  CompletableFuture<ConfigChange> appendChange(ChangeValidator validator, byte[] entry) {
     ConfigStateMachine leader = requireLeader();
-    Grant author = authorizeToken(token);
-    ClusterConfig current = store.getConfig();
-    if (next.equals(current)) {
-      List<ConfigChange> history = store.getRecord().history();
-      return CompletableFuture.completedFuture(history.get(history.size() - 1));
+    if (!validator.parent().toVersion().equals(store.getVersion())) {
+      // This is no conflict yet, since the other change may be an earlier attempt of this one.
+      throw new RequestFailedException(ErrorCode.NO_QUORUM, "the config changed during validation");
     }
-    if (next.revision() != current.revision() + 1) {
-      Optional<ConfigChange> earlierChange = store.getRecord().findChange(next);
-      if (earlierChange.isPresent()) {
-        return CompletableFuture.completedFuture(earlierChange.get());
-      }
-      // A conflict says that next is never committed, which a deposed leader may not know.
-      throw new RequestFailedException(
-          next.revision() > current.revision() ? ErrorCode.NO_QUORUM : ErrorCode.CONFLICT,
-          "revision is %d: expected %d".formatted(next.revision(), current.revision() + 1));
-    }
-    FixedSettings.validateChange(current, next);
-    Markets markets = loadValidMarkets(next);
-    if (!next.toAccessPolicy(markets).isAdmin(token)) {
-      throw new IllegalArgumentException(
-          "the change revokes its own token \"%s\": put another admin token in admin.token first"
-              .formatted(author.name()));
-    }
-    List<String> marketChanges = new MarketChange(store.getMarkets(), markets).describeChanges();
-    String description = ConfigDiff.describeChanges(current, next, marketChanges);
-    return leader.appendRecord(
-        store.getRecord().createSuccessor(next, author.name(), description, clock.instant()),
-        listFormerNodeSets(leader, next));
-  }
-
-  private List<List<Integer>> listFormerNodeSets(ConfigStateMachine leader, ClusterConfig next) {
-    Set<List<Integer>> nodeSets = new LinkedHashSet<>(leader.listFormerNodeSets());
-    List<ShardPlacement> currentShards = store.getTopology().shards();
-    List<ShardPlacement> nextShards = next.toTopology().shards();
-    for (int shard = 0; shard < currentShards.size(); shard++) {
-      List<Integer> nodes = currentShards.get(shard).nodes();
-      if (!Set.copyOf(nodes).equals(Set.copyOf(nextShards.get(shard).nodes()))) {
-        nodeSets.add(nodes.stream().sorted().toList());
-      }
-    }
-    return List.copyOf(nodeSets);
-  }
-
-  private Markets loadValidMarkets(ClusterConfig next) {
-    if (!store.listMissingHashes().isEmpty()) {
-      throw new RequestFailedException(
-          ErrorCode.NO_QUORUM, store.findMissingTableReason().orElseThrow());
-    }
-    List<String> missingHashes = store.getMarketStore().loadTables(next.toCatalog().manifest());
-    if (!missingHashes.isEmpty()) {
-      throw new IllegalArgumentException(
-          "C%d lacks the market table %s: run `leglock markets apply`"
-              .formatted(node, missingHashes.get(0)));
-    }
-    Markets markets = store.getMarketStore().createMarkets(next.toCatalog());
-    MarketChange change = new MarketChange(store.getMarkets(), markets);
-    change.requireStableIntegers();
-    next.validateAccounts(markets);
-    OptionalInt venue = follower.findUnverifiedVenue();
-    if (venue.isPresent() && change.addsIntegers()) {
-      throw new RequestFailedException(
-          ErrorCode.NO_QUORUM,
-          "venue %s has not reported its config since the nodes restarted, and may know names that they lost: start or retire it before adding a name"
-              .formatted(store.getMarkets().formatVenue(venue.getAsInt())));
-    }
-    return markets;
+    return leader.appendEntry(entry);
   }
 
   CompletableFuture<List<ConfigChange>> listChanges(String token) {

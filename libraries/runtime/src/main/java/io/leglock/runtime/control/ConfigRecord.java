@@ -32,6 +32,10 @@ public record ConfigRecord(
     ClusterConfig config,
     List<ConfigChange> history) {
   private static final int FORMAT_VERSION = 2;
+
+  /** These take about 6 MiB without their details. */
+  private static final int RECENT_REVISION_COUNT = 50_000;
+
   private static final ParseCache<String, ConfigRecord> CACHE = new ParseCache<>();
 
   private record Document(
@@ -100,6 +104,30 @@ public record ConfigRecord(
         initialLogNodes,
         config.withoutPolicy(),
         history.stream().map(ConfigChange::withoutDetails).toList());
+  }
+
+  /**
+   * Returns a record that fits one frame to a venue or a gateway. Its history has the recent
+   * changes and that of {@code receiverVersion}, and only the last keeps its details.
+   */
+  ConfigRecord withRecentHistory(ConfigVersion receiverVersion) {
+    long firstRevision = config.revision() - RECENT_REVISION_COUNT;
+    return new ConfigRecord(
+        logGeneration,
+        initialLogNodes,
+        config,
+        history.stream()
+            .filter(
+                change ->
+                    change.revision() >= firstRevision
+                        || change.hash().equals(receiverVersion.hash()))
+            .map(
+                change -> change.revision() == config.revision() ? change : change.withoutDetails())
+            .toList());
+  }
+
+  boolean precedesRecentHistory(ConfigVersion version) {
+    return version.isCommitted() && version.revision() < config.revision() - RECENT_REVISION_COUNT;
   }
 
   /**

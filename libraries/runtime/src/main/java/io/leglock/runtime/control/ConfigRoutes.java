@@ -13,6 +13,7 @@ import io.leglock.runtime.http.NodeInfo;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -80,7 +81,14 @@ public final class ConfigRoutes {
 
   private byte[] changeConfig(String token, byte[] body) {
     ClusterConfig next = YamlFiles.parseBytes("the new config", body, ClusterConfig.class);
-    return callLog(() -> log.proposeChange(token, next));
+    ChangeValidator validator =
+        awaitLog(() -> CompletableFuture.completedFuture(log.createValidator(token)));
+    Optional<ConfigChange> earlierChange = validator.findEarlierChange(next);
+    if (earlierChange.isPresent()) {
+      return encodeJson(earlierChange.get());
+    }
+    byte[] entry = validator.createEntry(token, next);
+    return callLog(() -> log.appendChange(validator, entry));
   }
 
   private byte[] storeMarketTable(byte[] body) {
@@ -123,12 +131,15 @@ public final class ConfigRoutes {
   }
 
   private <T> byte[] callLog(Supplier<CompletableFuture<T>> call) {
+    return encodeJson(awaitLog(call));
+  }
+
+  private <T> T awaitLog(Supplier<CompletableFuture<T>> call) {
     try {
-      return encodeJson(
-          CompletableFuture.completedFuture(call)
-              .thenComposeAsync(Supplier::get, logExecutor)
-              .orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-              .join());
+      return CompletableFuture.completedFuture(call)
+          .thenComposeAsync(Supplier::get, logExecutor)
+          .orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof TimeoutException) {
         throw new RequestFailedException(

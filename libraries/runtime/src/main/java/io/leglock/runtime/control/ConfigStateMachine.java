@@ -53,8 +53,8 @@ final class ConfigStateMachine implements ReplicatedStateMachine {
     return read;
   }
 
-  CompletableFuture<ConfigChange> appendRecord(ConfigRecord next, List<List<Integer>> nodeSets) {
-    if (!replica.propose(ConfigEntry.of(next, nodeSets).encodeBytes())) {
+  CompletableFuture<ConfigChange> appendEntry(byte[] entry) {
+    if (!replica.propose(entry)) {
       return CompletableFuture.failedFuture(
           new RequestFailedException(ErrorCode.NO_QUORUM, "the config log's leader is changing"));
     }

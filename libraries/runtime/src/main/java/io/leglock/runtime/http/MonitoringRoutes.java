@@ -1,7 +1,6 @@
 package io.leglock.runtime.http;
 
 import io.leglock.protocol.cluster.ShardStatus;
-import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.http.Route.Access;
 import io.leglock.runtime.monitor.NodeStatus;
@@ -19,8 +18,8 @@ import java.util.function.Supplier;
 
 /** Health, metrics, node status, the operator page and the process's own admin routes. */
 public final class MonitoringRoutes {
-  /** The largest body is a market table in Base64. */
-  private static final int MAX_ADMIN_BODY_BYTES = MarketTable.MAX_BYTES / 3 * 4;
+  /** The largest body is the config that a recovery reinstates, with its history. */
+  private static final int MAX_ADMIN_BODY_BYTES = 64 << 20;
 
   private static final String TEXT_TYPE = "text/plain; charset=utf-8";
   private static final ApiResponse OK =

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.protocol.market.Manifest;
+import io.leglock.protocol.market.MarketTable;
+import io.leglock.protocol.market.NamedAccount;
 import io.leglock.protocol.market.TradingStatus;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
@@ -100,6 +102,28 @@ class ConfigStoreTest {
   }
 
   @Test
+  void ignoresALowerAccountCount() throws IOException {
+    assertThat(
+            openStore(NEXT_TEXT.replace("Count: 3000", "Count: 2000")).getConfig().accountCount())
+        .isEqualTo(3_000);
+  }
+
+  @Test
+  void ignoresAnAccountCountThatCoversANamedAccount() throws IOException {
+    ConfigStore store = openStore(NEXT_TEXT);
+    MarketTable accounts =
+        MarketTable.of(List.of(new NamedAccount("a3500", TradingStatus.RETIRED)));
+    store.getMarketStore().addTable(accounts);
+    adoptMarkets(store, accounts.getHash());
+    String text = Files.readString(directory.configFile());
+
+    assertThat(openStore(text.replace("Count: 3000", "Count: 3501")).getConfig().accountCount())
+        .isEqualTo(3_000);
+    assertThat(openStore(text.replace("Count: 3000", "Count: 3500")).getConfig().accountCount())
+        .isEqualTo(3_500);
+  }
+
+  @Test
   void treatsADamagedRecordAsMissingAndGivesTheFileNoLease() throws IOException {
     Path recordFile = directory.root().resolve("data/C0/config");
     Files.writeString(recordFile, Files.readString(recordFile).replace("A0008", "A0009"));
@@ -180,6 +204,14 @@ class ConfigStoreTest {
     store.adoptIfNewer(
         store.getRecord().createSuccessor(store.getConfig(), "admin", "", Instant.EPOCH));
     assertThat(openStore(otherText).getRecord()).isEqualTo(store.getRecord());
+  }
+
+  private static void adoptMarkets(ConfigStore store, String accountsHash) {
+    Manifest manifest =
+        new Manifest(
+            1, accountsHash, List.of(new Manifest.Venue("V00", TradingStatus.ACTIVE, null)));
+    ClusterConfig next = store.getConfig().withMarkets(store.getConfig().venues(), manifest);
+    store.adoptIfNewer(store.getRecord().createSuccessor(next, "admin", "", Instant.EPOCH));
   }
 
   private ConfigRecord adoptNextRevision() throws IOException {

@@ -190,7 +190,13 @@ final class SimulatedConfigCluster {
   CompletableFuture<ConfigChange> proposeChange(String token, UnaryOperator<ClusterConfig> change) {
     for (Node node : nodes) {
       try {
-        return node.actor.getLog().proposeChange(token, change.apply(node.store.getConfig()));
+        ConfigLog log = node.actor.getLog();
+        ClusterConfig next = change.apply(node.store.getConfig());
+        ChangeValidator validator = log.createValidator(token);
+        return validator
+            .findEarlierChange(next)
+            .map(CompletableFuture::completedFuture)
+            .orElseGet(() -> log.appendChange(validator, validator.createEntry(token, next)));
       } catch (RequestFailedException e) {
         if (e.getCode() != ErrorCode.NO_QUORUM) {
           throw e;
