@@ -11,4 +11,5 @@
 - **Cost:** A shard that moves back transfers its whole archive. Not covered: a former replica that has also lost the
   log with its tombstone, and that starts with a config that already gives it the shard. It looks like a current replica
   with a lost log, whose archive must stay.
-- **Test:** `FormerReplicaTest`.
+  It stops if it replays a restored outcome that contradicts its archive, but not after a snapshot install.
+- **Test:** `FormerReplicaTest`, `RecoveryServiceTest`.

@@ -32,6 +32,8 @@ import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Forgotten;
+import io.leglock.storage.archive.ArchiveStore;
+import io.leglock.storage.archive.ShardArchive;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
@@ -182,6 +184,22 @@ class RecoveryServiceTest {
       script.advanceTime(50);
     }
     return script.lastLogonByVenue.get(1).watermark();
+  }
+
+  @Test
+  void stopsAReplicaWhoseArchiveHasOtherGroupsThanARecoveryRestores() {
+    recoverShard(WHOLE_GROUP);
+    ShardArchive archive = ArchiveStore.createInMemory().openArchive(0);
+    for (int index = 0; index < 2; index++) {
+      Group group = createGroup(0, "stale-" + index);
+      archive.appendIfAbsent(group.id(), index, new FinalGroup(index, group, COMMIT));
+    }
+    ScriptedShard follower = new ScriptedShard(archive);
+
+    script.committedEntries.forEach(follower.shard::apply);
+    follower.shard.runMaintenance(false);
+
+    assertThat(follower.shard.getStop()).isEqualTo(ShardStop.LOG_BEHIND_ARCHIVE);
   }
 
   @Test

@@ -201,9 +201,11 @@ public final class ShardState {
     FinalGroup restored =
         new FinalGroup(sequence, group, lost.outcome().withProvenance(provenance));
     maxDecidedAtMs = Math.max(maxDecidedAtMs, provenance.decidedAtMs());
+    long recordIndex = tradeDates.addOutcome(group.id().epochDay(), outcomeCount);
+    hasDivergedArchive |= archive.contradictsIndex(group.id(), recordIndex);
     archive.appendIfAbsent(
         group.id(),
-        tradeDates.addOutcome(group.id().epochDay(), outcomeCount),
+        recordIndex,
         out ->
             ArchivedGroup.writeKeys(
                 out.write(restored),
