@@ -43,7 +43,13 @@ public final class LeglockCommand {
   private LeglockCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    int exitCode = createCommandLine(arguments).execute(arguments);
+    // System.out records a write error instead of throwing it.
+    if (exitCode < ErrorMessages.EXIT_CODE && System.out.checkError()) {
+      System.err.println("leglock: the output is incomplete, because a write to stdout failed");
+      exitCode = ErrorMessages.EXIT_CODE;
+    }
+    System.exit(exitCode);
   }
 
   static CommandLine createCommandLine(String... arguments) {
@@ -52,6 +58,8 @@ public final class LeglockCommand {
     return root.setCaseInsensitiveEnumValuesAllowed(true)
         // A group ID may begin with @, which picocli would read as a file of arguments.
         .setExpandAtFiles(false)
+        // Otherwise the ID -hedge would be -h, and exit with the code of COMMITTED.
+        .setPosixClusteredShortOptionsAllowed(false)
         .setParameterExceptionHandler((error, unused) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, parsed) -> reportError(error, command));
   }

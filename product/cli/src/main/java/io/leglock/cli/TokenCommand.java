@@ -1,5 +1,6 @@
 package io.leglock.cli;
 
+import io.leglock.operations.ClusterException;
 import io.leglock.operations.TokenRotation;
 import io.leglock.operations.Tokens;
 import io.leglock.protocol.access.AccessPolicy;
@@ -40,6 +41,12 @@ final class TokenCommand {
                 config.withTokens(
                     Stream.concat(config.tokens().stream(), Stream.of(entry)).toList()));
     System.out.println(token);
+    if (System.out.checkError()) {
+      throw new ClusterException(
+          "token \""
+              + name
+              + "\" is active, but a write to stdout failed: revoke it and create it again");
+    }
   }
 
   @Command(name = "list", description = "Prints each token's name, role and accounts.")

@@ -3,6 +3,7 @@ package io.leglock.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The input, output and cursor files of {@code submit} and {@code feed}, on a real cluster. */
@@ -125,6 +128,32 @@ class TradingFilesEndToEndTest {
     } finally {
       feed.destroyForcibly();
     }
+  }
+
+  @Test
+  void readsNoHelpOptionInAnId() {
+    cluster.assertCommandError("status --account " + ACCOUNT + " -hedge-1", "ID");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void reportsOutputThatWasNotWritten() throws IOException {
+    File fullDevice = new File("/dev/full");
+    String submit = SUBMIT + writeCsv(createRows("unprinted", "", "SPY"));
+
+    CliProcess.Result token =
+        CliProcess.runProcess(
+            createBuilder("token create lost --accounts all").redirectOutput(fullDevice));
+    CliProcess.Result dryRun =
+        CliProcess.runProcess(createBuilder(submit + " --dry-run").redirectOutput(fullDevice));
+    CliProcess.Result submission =
+        CliProcess.runProcess(createBuilder(submit).redirectOutput(fullDevice));
+
+    assertThat(List.of(token, dryRun, submission))
+        .map(CliProcess.Result::exitCode)
+        .containsExactly(2, 2, 3);
+    assertThat(token.stderr()).contains("revoke");
+    assertThat(submission.stderr()).contains("MAY HAVE TRADED");
   }
 
   private ProcessBuilder createBuilder(String command) {

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class BulkSubmitter {
   private static final int INITIAL_WINDOW = 8;
+  private static final int MAY_HAVE_TRADED_EXIT_CODE = 3;
 
   /** Together these balance where load aborts 0.5% of the groups. */
   private static final double WINDOW_CHANGE_ON_SUCCESS = 0.05;
@@ -43,6 +44,7 @@ final class BulkSubmitter {
   private final LeglockClient client;
   private final int maxInFlight;
   private double window;
+  private int sentCount;
 
   BulkSubmitter(LeglockClient client, int maxInFlight) throws IOException {
     this.client = client;
@@ -52,9 +54,20 @@ final class BulkSubmitter {
   }
 
   /** Returns the exit code. After an UNKNOWN result it starts no more groups. */
-  int submitGroups(GroupSpool spool) throws IOException {
+  int submitGroups(GroupSpool spool) {
+    try {
+      return submitAndPrintGroups(spool);
+    } catch (IOException | RuntimeException e) {
+      System.err.printf(
+          "leglock: %s%nSent %d of %d groups, which MAY HAVE TRADED. Repeat the command: no ID trades twice.%n",
+          Objects.requireNonNullElse(e.getMessage(), e), sentCount, spool.getGroupCount());
+      return MAY_HAVE_TRADED_EXIT_CODE;
+    }
+  }
+
+  private int submitAndPrintGroups(GroupSpool spool) throws IOException {
     int groupCount = spool.getGroupCount();
-    int sentCount = 0;
+
     boolean stopped = false;
     long lastProgressNs = System.nanoTime();
     while ((!stopped && sentCount < groupCount) || !inFlight.isEmpty()) {
@@ -73,11 +86,11 @@ final class BulkSubmitter {
           Math.min(maxInFlight, Math.max(INITIAL_WINDOW, window + computeWindowChange(submission)));
       if (System.nanoTime() - lastProgressNs > PROGRESS_INTERVAL_NS) {
         lastProgressNs = System.nanoTime();
-        printProgress(sentCount, groupCount);
+        printProgress(groupCount);
       }
     }
     printer.flushOutput();
-    printProgress(sentCount, groupCount);
+    printProgress(groupCount);
     if (printer.getReplayedCount() > 0) {
       System.err.printf(
           "%d of %d groups were submitted before, and placed NO NEW ORDER: their stored outcomes are marked \"replayed\".%n",
@@ -95,7 +108,7 @@ final class BulkSubmitter {
     return printer.getExitCode();
   }
 
-  private void printProgress(int sentCount, int groupCount) {
+  private void printProgress(int groupCount) {
     System.err.printf("Sent %d of %d groups: %s%n", sentCount, groupCount, printer.formatCounts());
   }
 
