@@ -72,7 +72,8 @@ public final class ArchiveMigration {
   private void labelGroupFile() throws IOException {
     Path temporary = DurableFiles.getTemporaryPath(path);
     boolean isOwnFile;
-    try (FileChannel source = FileChannel.open(path)) {
+    try (FileChannel file = FileChannel.open(path)) {
+      RecordCursor.ByteSource source = (offset, bytes) -> FileAccess.readBytes(file, offset, bytes);
       GroupHeader header = GroupHeader.read(source);
       if (header != null) {
         header.requireKnownVersion(path);
@@ -106,7 +107,8 @@ public final class ArchiveMigration {
    * Copies each valid record to the same offset, and leaves zeros for damaged ones. Returns false
    * at a record of another partition.
    */
-  private boolean tryCopyRecords(FileChannel source, FileChannel copy) throws IOException {
+  private boolean tryCopyRecords(RecordCursor.ByteSource source, FileChannel copy)
+      throws IOException {
     RecordFormat format = RecordFormat.of(label);
     RecordCursor cursor = RecordCursor.openFile(RecordFormat.UNLABELLED, source);
     Encoder payload = new Encoder();

@@ -14,17 +14,38 @@ import java.util.function.ToLongFunction;
  * @param maxBatchKeyCount the most keys that a shard's index collects before it writes a run
  * @param random the source of each new group file's key multiplier
  * @param executorFactory creates the executor of a background job, given the job's name
+ * @param fileCache bounds the store's open files
  */
 public record ArchiveSettings(
     int maxBatchKeyCount,
     ToLongFunction<GroupId> hashFunction,
     Random random,
-    Function<String, BackgroundExecutor> executorFactory) {
+    Function<String, BackgroundExecutor> executorFactory,
+    FileCache fileCache) {
   /** Just under what an {@link IndexBatch} holds in 8 MiB. */
   public static final int DEFAULT_BATCH_KEY_COUNT = 360_000;
 
+  /** Uses limits on open files that do not depend on the host. */
+  public ArchiveSettings(
+      int maxBatchKeyCount,
+      ToLongFunction<GroupId> hashFunction,
+      Random random,
+      Function<String, BackgroundExecutor> executorFactory) {
+    this(
+        maxBatchKeyCount,
+        hashFunction,
+        random,
+        executorFactory,
+        new FileCache(FileCache.MAX_CHANNEL_COUNT, FileCache.MAX_MAPPING_COUNT));
+  }
+
   /** Uses threads, and key multipliers that no client can predict. */
   ArchiveSettings(int maxBatchKeyCount, ToLongFunction<GroupId> hashFunction) {
-    this(maxBatchKeyCount, hashFunction, new SecureRandom(), BackgroundThread::new);
+    this(
+        maxBatchKeyCount,
+        hashFunction,
+        new SecureRandom(),
+        BackgroundThread::new,
+        FileCache.createForProcess());
   }
 }

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -31,7 +33,7 @@ import java.util.stream.Stream;
  * and its index. The store is thread-safe; each archive belongs to one thread.
  */
 public final class ArchiveStore implements AutoCloseable {
-  /** With more open shards than this, batches shrink so that their total size stays the same. */
+  /** With more partitions than this, batches shrink so that their total size stays the same. */
   private static final int FULL_BATCH_SHARD_COUNT = 8;
 
   /** An idle step takes 1 s. */
@@ -46,6 +48,13 @@ public final class ArchiveStore implements AutoCloseable {
   final ArchiveWorker merger;
   final MergeScheduler mergeScheduler = new MergeScheduler(this::hasSpaceFor);
   final DiskFaults faults;
+  final FileCache fileCache;
+
+  /** The bytes of all partitions that are queued for the writer. */
+  final AtomicLong unwrittenBytes = new AtomicLong();
+
+  /** The names of the partitions that have filled a batch since they were last idle. */
+  final Set<String> busyPartitions = ConcurrentHashMap.newKeySet();
 
   private final LockedDirectory directory;
   private final FileLabel clusterLabel;
@@ -64,6 +73,7 @@ public final class ArchiveStore implements AutoCloseable {
     this.clusterLabel = clusterLabel;
     this.faults = faults;
     this.settings = settings;
+    fileCache = settings.fileCache();
     directory = LockedDirectory.open(path, faults);
     writer = new ArchiveWorker(settings.executorFactory().apply("archive-writer"));
     indexer = new ArchiveWorker(settings.executorFactory().apply("archive-indexer"));
@@ -125,7 +135,8 @@ public final class ArchiveStore implements AutoCloseable {
               directory,
               getPath(name + GROUP_FILE_SUFFIX),
               clusterLabel.resolve(name),
-              settings.random());
+              settings.random(),
+              fileCache);
       try {
         FileArchive archive = new FileArchive(name, file, this);
         openArchives.put(name, archive);
@@ -167,10 +178,14 @@ public final class ArchiveStore implements AutoCloseable {
     return settings.hashFunction().applyAsLong(id);
   }
 
-  int getBatchKeyLimit() {
-    return settings.maxBatchKeyCount()
-        * FULL_BATCH_SHARD_COUNT
-        / Math.max(FULL_BATCH_SHARD_COUNT, openArchives.size());
+  /** Busy partitions share one budget of keys, and all others share a second. */
+  int getBatchKeyLimit(boolean isBusy) {
+    int partitionCount = isBusy ? busyPartitions.size() : openArchives.size();
+    return Math.max(
+        1,
+        settings.maxBatchKeyCount()
+            * FULL_BATCH_SHARD_COUNT
+            / Math.max(FULL_BATCH_SHARD_COUNT, partitionCount));
   }
 
   /** Returns the trade dates for which {@code shard} has a file with {@code suffix}. */
@@ -293,6 +308,7 @@ public final class ArchiveStore implements AutoCloseable {
   void onArchiveClosing(String name) {
     synchronized (mergeScheduler) {
       openArchives.remove(name);
+      busyPartitions.remove(name);
     }
   }
 

@@ -17,6 +17,9 @@ import java.util.Queue;
 final class DeletedFiles implements Closeable {
   static final int STEP_BYTES = 8 << 20;
 
+  /** Bounds the descriptors. Beyond it, the smallest file is freed at once. */
+  static final int MAX_FILE_COUNT = 64;
+
   private final Queue<FileChannel> channels = new ArrayDeque<>();
 
   /** Deletes {@code path}, which must not be mapped. A file with another hard link stays whole. */
@@ -25,6 +28,14 @@ final class DeletedFiles implements Closeable {
       channels.add(FileChannel.open(path, StandardOpenOption.WRITE));
     }
     Files.deleteIfExists(path);
+    if (channels.size() > MAX_FILE_COUNT) {
+      FileChannel smallest = channels.element();
+      for (FileChannel channel : channels) {
+        smallest = channel.size() < smallest.size() ? channel : smallest;
+      }
+      channels.remove(smallest);
+      smallest.close();
+    }
   }
 
   /** Frees up to {@link #STEP_BYTES}. */

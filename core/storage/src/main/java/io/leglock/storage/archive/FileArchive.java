@@ -45,19 +45,31 @@ final class FileArchive implements OutcomeArchive {
 
   private @Nullable ArchivedGroup lastGroup;
   private boolean hasJoinedMarker;
+  private boolean isBusy;
   private boolean isClosed;
 
   FileArchive(String name, GroupFile file, ArchiveStore store) throws IOException {
     this.name = name;
     this.file = file;
     this.store = store;
-    runs = new RunSet(store.getIndexDirectory(name), file.getKeyMultiplier(), file.getLength());
+    runs =
+        new RunSet(
+            store.getIndexDirectory(name),
+            file.getKeyMultiplier(),
+            file.getLength(),
+            store.fileCache);
     index = new ShardIndex(runs, file.getKeyMultiplier());
     scrubber = new Scrubber(file, runs);
     rebuilder = new RunRebuilder(store, file, runs, index);
     recovered = runs.getPrefix();
     hasJoinedMarker = store.getJoinedMarker(name).exists();
     store.mergeScheduler.addRunSet(runs);
+    if (!file.isCreated()) {
+      // The creation takes two syncs, for which the owner's thread must not wait.
+      store.writer.submitTask(file::openFile);
+      appender = new GroupAppender(file, recovered, store);
+      return;
+    }
     try {
       recoverTail();
     } catch (RuntimeException e) {
@@ -74,6 +86,7 @@ final class FileArchive implements OutcomeArchive {
     getAppender().appendGroup(payload);
     index.addGroup(store.computeHash(id), getSize() - 1, offset);
     if (isBatchFull(getSize())) {
+      markBusy();
       storeIndexBatch(index.getBatchKeyCount());
     }
   }
@@ -273,13 +286,20 @@ final class FileArchive implements OutcomeArchive {
   public void flush() {
     requireUsable();
     getAppender().requestSync();
+    getAppender().releaseBuffers();
   }
 
   @Override
   public void releaseMemory() {
     requireUsable();
-    if (index.getBatchKeyCount() > 0 && !index.isBacklogged()) {
+    if (index.getBatchKeyCount() > (isBusy ? 0 : IndexBatch.EXTRA_CAPACITY)
+        && !index.isBacklogged()) {
       storeIndexBatch(0);
+    }
+    if (isBusy && index.getBatchKeyCount() == 0) {
+      index.releaseEmptyBatch();
+      isBusy = false;
+      store.busyPartitions.remove(name);
     }
     getAppender().releaseBuffers();
   }
@@ -363,7 +383,10 @@ final class FileArchive implements OutcomeArchive {
         if (offset >= syncedBytes) {
           file.rewriteTail(offset);
           file.syncPrefix(offset);
-          appender = new GroupAppender(file, recovered, store.writer, store.faults);
+          appender = new GroupAppender(file, recovered, store);
+          if (isBusy) {
+            releaseMemory();
+          }
         }
         return;
       }
@@ -371,6 +394,7 @@ final class FileArchive implements OutcomeArchive {
           store.computeHash(FinalGroup.decodeId(payload)), recovered.groupCount(), offset);
       recovered = new ArchivePrefix(recovered.groupCount() + 1, cursor.getOffset());
       if (isBatchFull(recovered.groupCount()) && recovered.endOffset() <= syncedBytes) {
+        markBusy();
         store.indexer.submitTask(index.finishBatch(recovered, index.getBatchKeyCount()));
         awaitIndexCapacity();
       }
@@ -383,8 +407,13 @@ final class FileArchive implements OutcomeArchive {
    */
   private boolean isBatchFull(long groupCount) {
     long keyLimit =
-        Math.min(store.getBatchKeyLimit(), Math.max(FIRST_BATCH_KEY_COUNT, groupCount / 2));
+        Math.min(store.getBatchKeyLimit(isBusy), Math.max(FIRST_BATCH_KEY_COUNT, groupCount / 2));
     return index.getBatchKeyCount() >= keyLimit;
+  }
+
+  private void markBusy() {
+    isBusy = true;
+    store.busyPartitions.add(name);
   }
 
   private GroupAppender getAppender() {

@@ -6,7 +6,9 @@ import io.leglock.storage.disk.DiskFaults;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Appends records to a {@link GroupFile} in chunks, through the writer thread, and keeps each chunk
@@ -14,19 +16,24 @@ import java.util.TreeMap;
  */
 final class GroupAppender implements RecordCursor.ByteSource {
   private static final int CHUNK_BYTES = 128 << 10;
+  private static final int MAX_IDLE_BUFFER_BYTES = 512;
 
   /** Small syncs keep the disk available for the write-ahead logs. */
   private static final int SYNC_INTERVAL_BYTES = 1 << 20;
 
   private static final long BACKLOG_BYTES = 32L << 20;
+  private static final long STORE_BACKLOG_BYTES = 128L << 20;
   private static final long MAX_UNWRITTEN_BYTES = 256L << 20;
 
   private final GroupFile file;
   private final ArchiveWorker writer;
   private final DiskFaults faults;
-  private final Encoder payload = new Encoder();
+  private final AtomicLong storeUnwrittenBytes;
 
-  private final TreeMap<Long, byte[]> submittedChunks = new TreeMap<>();
+  /** The writer removes a chunk after it has advanced {@link #writtenOffset} past it. */
+  private final NavigableMap<Long, byte[]> submittedChunks = new ConcurrentSkipListMap<>();
+
+  private Encoder payload = new Encoder();
   private Encoder chunk = new Encoder();
   private long chunkOffset;
   private long groupCount;
@@ -34,10 +41,11 @@ final class GroupAppender implements RecordCursor.ByteSource {
   private volatile long writtenOffset;
   private volatile long durableGroupCount;
 
-  GroupAppender(GroupFile file, ArchivePrefix synced, ArchiveWorker writer, DiskFaults faults) {
+  GroupAppender(GroupFile file, ArchivePrefix synced, ArchiveStore store) {
     this.file = file;
-    this.writer = writer;
-    this.faults = faults;
+    writer = store.writer;
+    faults = store.faults;
+    storeUnwrittenBytes = store.unwrittenBytes;
     chunkOffset = synced.endOffset();
     syncRequestOffset = chunkOffset;
     writtenOffset = chunkOffset;
@@ -77,10 +85,12 @@ final class GroupAppender implements RecordCursor.ByteSource {
         });
   }
 
-  /** Frees the chunks that are written. */
+  /** Frees the buffers that appends have enlarged. */
   void releaseBuffers() {
-    submittedChunks.headMap(writtenOffset).clear();
-    if (chunk.getLength() == 0) {
+    if (payload.getBuffer().length > MAX_IDLE_BUFFER_BYTES) {
+      payload = new Encoder();
+    }
+    if (chunk.getLength() == 0 && chunk.getBuffer().length > MAX_IDLE_BUFFER_BYTES) {
       chunk = new Encoder();
     }
   }
@@ -102,23 +112,27 @@ final class GroupAppender implements RecordCursor.ByteSource {
   }
 
   boolean isBacklogged() {
-    return chunkOffset - writtenOffset > BACKLOG_BYTES;
+    return chunkOffset - writtenOffset > BACKLOG_BYTES
+        || storeUnwrittenBytes.get() > STORE_BACKLOG_BYTES;
   }
 
   @Override
   public int readBytes(long offset, byte[] bytes) throws IOException {
-    if (offset < writtenOffset) {
-      return file.readBytes(offset, bytes);
-    }
     if (offset >= chunkOffset) {
       return copyBytes(chunk.getBuffer(), (int) (offset - chunkOffset), chunk.getLength(), bytes);
     }
     Map.Entry<Long, byte[]> entry = submittedChunks.floorEntry(offset);
+    if (entry == null || offset < writtenOffset) {
+      return file.readBytes(offset, bytes);
+    }
     return copyBytes(
         entry.getValue(), (int) (offset - entry.getKey()), entry.getValue().length, bytes);
   }
 
   private void submitChunk() {
+    if (chunk.getLength() == 0) {
+      return; // It would have the offset of the next chunk, and its removal would remove that one.
+    }
     if (chunkOffset - writtenOffset > MAX_UNWRITTEN_BYTES) {
       throw new UncheckedIOException(
           new IOException(
@@ -126,7 +140,7 @@ final class GroupAppender implements RecordCursor.ByteSource {
     }
     long offset = chunkOffset;
     byte[] bytes = chunk.toByteArray();
-    submittedChunks.headMap(writtenOffset).clear();
+    storeUnwrittenBytes.addAndGet(bytes.length);
     submittedChunks.put(offset, bytes);
     chunkOffset += bytes.length;
     chunk.clear();
@@ -134,6 +148,8 @@ final class GroupAppender implements RecordCursor.ByteSource {
         () -> {
           file.writeBytes(offset, bytes);
           writtenOffset = offset + bytes.length;
+          submittedChunks.remove(offset);
+          storeUnwrittenBytes.addAndGet(-bytes.length);
         });
   }
 

@@ -46,33 +46,37 @@ final class GroupFile implements Closeable {
   private final LockedDirectory directory;
   private final Path path;
   private final NavigableSet<Long> damagedOffsets = new ConcurrentSkipListSet<>();
+  private final FileCache cache;
 
   /** A replaced channel stays open, because another thread may be reading it. */
-  private final List<FileChannel> openChannels = new ArrayList<>();
+  private final List<Closeable> replacedHandles = new ArrayList<>();
 
-  private volatile FileChannel channel;
+  private volatile ResourceCache<FileChannel>.Handle handle;
   private volatile GroupHeader header;
-  private @Nullable Object fileKey;
+  private volatile boolean isCreated;
+  private volatile @Nullable Object fileKey;
 
-  /** The copy that will replace a deleted or replaced file, or null. */
+  /** While set, the handle is pinned: a new descriptor could miss an error of the writeback. */
+  private boolean hasUnsyncedRecords;
+
+  /** The copy that will replace a deleted or replaced file, whose handle is pinned, or null. */
   private @Nullable FileChannel restoredCopy;
 
   /**
-   * Opens {@code path}. If it is absent or lacks {@code label}, atomically creates an empty one.
+   * Reads the header of {@code path}. If that file is absent or lacks {@code label}, the first
+   * access atomically creates an empty one.
    */
-  GroupFile(LockedDirectory directory, Path path, FileLabel label, Random random)
+  GroupFile(LockedDirectory directory, Path path, FileLabel label, Random random, FileCache cache)
       throws IOException {
     this.directory = directory;
     this.path = path;
+    this.cache = cache;
     format = RecordFormat.of(label);
     Files.deleteIfExists(DurableFiles.getTemporaryPath(path));
     GroupHeader stored = DurableFiles.exists(path) ? recoverHeader(label, random) : null;
     header = stored != null ? stored : GroupHeader.of(label, random.nextLong() | 1, DATA_OFFSET);
-    if (stored == null) {
-      DurableFiles.replacePrivateFile(path, header.encode());
-    }
-    fileKey = readFileKey();
-    channel = openChannel(path);
+    isCreated = stored != null;
+    handle = cache.channels.createHandle(this::openOrCreate);
   }
 
   static long computeChecksum(byte[] bytes, int offset, int length) {
@@ -89,16 +93,38 @@ final class GroupFile implements Closeable {
     return header.syncedBytes();
   }
 
+  boolean isCreated() {
+    return isCreated;
+  }
+
+  /** Opens the file, and creates it if it is new. */
+  void openFile() throws IOException {
+    handle.pin();
+    handle.unpin();
+  }
+
   long getLength() throws IOException {
-    return channel.size();
+    return isCreated ? handle.applyPinned(FileChannel::size) : DATA_OFFSET;
   }
 
   int readBytes(long offset, byte[] bytes) throws IOException {
-    return FileAccess.readBytes(channel, offset, bytes);
+    return handle.applyPinned(channel -> UnreadablePages.readBytes(path, channel, offset, bytes));
   }
 
-  void writeBytes(long offset, byte[] bytes) throws IOException {
-    FileAccess.writeBytes(channel, offset, ByteBuffer.wrap(bytes));
+  /** Syncs at once if too many files have unsynced records. */
+  synchronized void writeBytes(long offset, byte[] bytes) throws IOException {
+    FileChannel channel = handle.pin();
+    try {
+      UnreadablePages.writeBytes(channel, offset, bytes);
+      if (!hasUnsyncedRecords && cache.unsyncedFilePermits.tryAcquire()) {
+        handle.pin();
+        hasUnsyncedRecords = true;
+      } else if (!hasUnsyncedRecords) {
+        channel.force(false);
+      }
+    } finally {
+      handle.unpin();
+    }
   }
 
   /** Rewrites the recovered bytes before {@code endOffset} that are not known to be synced. */
@@ -108,10 +134,16 @@ final class GroupFile implements Closeable {
 
   /** Syncs the first {@code byteCount} bytes, and drops any others. */
   synchronized void syncPrefix(long byteCount) throws IOException {
-    channel.truncate(byteCount).force(false);
-    GroupHeader synced = header.withSyncedBytes(byteCount);
-    writeBytes(0, synced.encode());
-    header = synced;
+    FileChannel channel = handle.pin();
+    try {
+      channel.truncate(byteCount).force(false);
+      releaseUnsyncedPin();
+      GroupHeader synced = header.withSyncedBytes(byteCount);
+      UnreadablePages.writeBytes(channel, 0, synced.encode());
+      header = synced;
+    } finally {
+      handle.unpin();
+    }
   }
 
   RecordCursor openCursor(long offset) {
@@ -151,9 +183,12 @@ final class GroupFile implements Closeable {
   }
 
   /** Overwrites whole records. Intact bytes keep their values, so a torn write loses nothing. */
-  void repairRange(long offset, byte[] records) throws IOException {
+  synchronized void repairRange(long offset, byte[] records) throws IOException {
     writeBytes(offset, records);
-    channel.force(false);
+    if (hasUnsyncedRecords) {
+      handle.getPinned().force(false);
+      releaseUnsyncedPin();
+    }
     long endOffset = offset + records.length;
     if (endOffset < getSyncedBytes() && openCursor(endOffset).readPayload() == null) {
       damagedOffsets.add(endOffset);
@@ -165,32 +200,57 @@ final class GroupFile implements Closeable {
 
   /**
    * Rewrites an overwritten header. If the path no longer leads to the open file, whose content is
-   * still intact, copies one more part of it back. The writer thread calls it.
+   * still intact, copies one more part of it back. The writer thread calls it. It skips a file that
+   * the cache has closed.
    *
    * @return whether there is more to copy
    */
   synchronized boolean tryAdvanceRestore() throws IOException {
-    if (!channel.isOpen()) {
+    ResourceCache<FileChannel>.Handle current = handle;
+    if (!current.tryPin()) {
       return false;
     }
-    if (!header.equals(GroupHeader.read(channel))) {
-      LOGGER.warn("{} has a damaged header; rewriting it", path);
-      writeBytes(0, header.encode());
-    }
-    if (restoredCopy == null) {
-      if (Objects.equals(fileKey, readFileKey())) {
-        return false;
+    try {
+      FileChannel channel = current.getPinned();
+      if (!header.equals(GroupHeader.read(toByteSource(channel)))) {
+        LOGGER.warn("{} has a damaged header; rewriting it", path);
+        UnreadablePages.writeBytes(channel, 0, header.encode());
       }
-      Quarantine.moveFile(path, path + " was deleted or replaced while it was open");
-      restoredCopy = openChannel(DurableFiles.getTemporaryPath(path));
+      if (restoredCopy == null) {
+        if (Objects.equals(fileKey, readFileKey())) {
+          return false;
+        }
+        handle.pin();
+        Quarantine.moveFile(path, path + " was deleted or replaced while it was open");
+        restoredCopy =
+            DurableFiles.openPrivateFile(
+                DurableFiles.getTemporaryPath(path),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+      }
+      return directory.hasSpaceFor(0) && copyNextPart(restoredCopy);
+    } finally {
+      current.unpin();
     }
-    return directory.hasSpaceFor(0) && copyNextPart(restoredCopy);
   }
 
   @Override
   public synchronized void close() throws IOException {
-    for (FileChannel open : openChannels) {
-      open.close();
+    releaseUnsyncedPin();
+    handle.close();
+    for (Closeable replaced : replacedHandles) {
+      replaced.close();
+    }
+    if (restoredCopy != null) {
+      restoredCopy.close();
+    }
+  }
+
+  private void releaseUnsyncedPin() {
+    if (hasUnsyncedRecords) {
+      hasUnsyncedRecords = false;
+      handle.unpin();
+      cache.unsyncedFilePermits.release();
     }
   }
 
@@ -201,20 +261,37 @@ final class GroupFile implements Closeable {
     copy.force(false);
     if (byteCount < bytes.length) {
       DurableFiles.replaceFile(DurableFiles.getTemporaryPath(path), path);
-      fileKey = readFileKey();
-      channel = copy;
+      copy.close();
+      releaseUnsyncedPin();
+      ResourceCache<FileChannel>.Handle replaced = handle;
+      replacedHandles.add(replaced);
+      handle = cache.channels.createHandle(this::openOrCreate);
+      openFile();
+      replaced.unpin();
       restoredCopy = null;
       LOGGER.info("{} is restored from the open file", path);
     }
     return true;
   }
 
-  private FileChannel openChannel(Path file) throws IOException {
-    FileChannel opened =
-        DurableFiles.openPrivateFile(
-            file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
-    openChannels.add(opened);
-    return opened;
+  /** If the file was deleted while the cache had closed it, all its records count as damaged. */
+  private FileChannel openOrCreate() throws IOException {
+    if (!DurableFiles.exists(path)) {
+      if (isCreated) {
+        Quarantine.moveFile(path, path + " was deleted");
+      }
+      if (getSyncedBytes() > DATA_OFFSET) {
+        damagedOffsets.add((long) DATA_OFFSET);
+      }
+      DurableFiles.replacePrivateFile(path, header.encode());
+    }
+    isCreated = true;
+    fileKey = readFileKey();
+    return FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  private RecordCursor.ByteSource toByteSource(FileChannel channel) {
+    return (offset, bytes) -> UnreadablePages.readBytes(path, channel, offset, bytes);
   }
 
   private @Nullable Object readFileKey() throws IOException {
@@ -228,7 +305,7 @@ final class GroupFile implements Closeable {
   /** Returns the stored or rebuilt header. Quarantines a file without {@code label}, for null. */
   private @Nullable GroupHeader recoverHeader(FileLabel label, Random random) throws IOException {
     try (FileChannel file = FileChannel.open(path)) {
-      GroupHeader stored = GroupHeader.read(file);
+      GroupHeader stored = GroupHeader.read(toByteSource(file));
       if (stored != null) {
         stored.requireKnownVersion(path);
         if (stored.hasLabel(label)) {
@@ -236,7 +313,7 @@ final class GroupFile implements Closeable {
         }
       } else {
         // All up to the last valid record counts as synced, so that none is truncated.
-        RecordCursor cursor = RecordCursor.openFile(format, file);
+        RecordCursor cursor = RecordCursor.openFile(format, toByteSource(file));
         long endOffset = DATA_OFFSET;
         while (cursor.findPayload() != null) {
           endOffset = cursor.getOffset();

@@ -3,7 +3,6 @@ package io.leglock.storage.archive;
 import io.leglock.storage.disk.FileLabel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +27,10 @@ record GroupHeader(int version, int labelHash, long keyMultiplier, long syncedBy
     return new GroupHeader(VERSION, (int) label.computeHash(), keyMultiplier, syncedBytes);
   }
 
-  /** Returns null if the header of {@code channel} is damaged. */
-  static @Nullable GroupHeader read(FileChannel channel) throws IOException {
+  /** Returns null if the header of {@code file} is damaged. */
+  static @Nullable GroupHeader read(RecordCursor.ByteSource file) throws IOException {
     byte[] bytes = new byte[CHECKSUM_OFFSET + Integer.BYTES];
-    FileAccess.readBytes(channel, 0, bytes);
+    file.readBytes(0, bytes);
     ByteBuffer view = ByteBuffer.wrap(bytes);
     if (view.getInt() != MAGIC
         || view.getInt(CHECKSUM_OFFSET)

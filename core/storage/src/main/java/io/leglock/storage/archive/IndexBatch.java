@@ -15,7 +15,8 @@ import org.agrona.collections.LongArrayList;
  * <p>Once the batch is full, the index thread may call {@link #sortEntries}.
  */
 final class IndexBatch {
-  private static final int EXTRA_CAPACITY = 16;
+  /** Even an empty batch has the memory for this many keys. */
+  static final int EXTRA_CAPACITY = 16;
 
   private long[] keys;
   private long[] offsets;

@@ -12,13 +12,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
-import org.agrona.IoUtil;
 import org.agrona.collections.LongArrayList;
 
 /** Reads a file in {@link RunFormat}, from any thread. Only its summaries are mapped to memory. */
@@ -26,26 +25,30 @@ final class IndexRun implements Closeable {
   /** A run indexes the groups from {@code firstPosition} to the end of {@code prefix}. */
   record Footer(int entryCount, long keyMultiplier, long firstPosition, ArchivePrefix prefix) {}
 
+  private static final int VERIFY_BUFFER_BYTES = 64 << 10;
+
   private final Path path;
-  private final FileChannel channel;
+  private final ResourceCache<FileChannel>.Handle file;
+  private final ResourceCache<FileMapping>.Handle summaries;
+  private final long fileBytes;
   private final Footer footer;
   private final int bucketCount;
-  private final MappedByteBuffer summaries;
+  private final long summariesOffset;
   private volatile boolean isDamaged;
 
-  private IndexRun(Path path, FileChannel channel) throws IOException {
+  private IndexRun(Path path, ResourceCache<FileChannel>.Handle file, FileCache cache)
+      throws IOException {
     this.path = path;
-    this.channel = channel;
-    long footerOffset = Math.max(0, channel.size() - FOOTER_BYTES);
-    byte[] footerBytes = new byte[FOOTER_BYTES];
-    FileAccess.readBytes(channel, footerOffset, footerBytes);
-    ByteBuffer in = ByteBuffer.wrap(footerBytes);
+    this.file = file;
+    fileBytes = file.applyPinned(FileChannel::size);
+    long footerOffset = Math.max(0, fileBytes - FOOTER_BYTES);
+    ByteBuffer in = ByteBuffer.wrap(readBytes(footerOffset, FOOTER_BYTES));
     int version = in.getInt();
     footer =
         new Footer(
             in.getInt(), in.getLong(), in.getLong(), new ArchivePrefix(in.getLong(), in.getLong()));
     bucketCount = RunFormat.computeBucketCount(footer.entryCount());
-    long summariesOffset = RunFormat.computeSummariesOffset(footer.entryCount());
+    summariesOffset = RunFormat.computeSummariesOffset(footer.entryCount());
     if (version != RunFormat.VERSION) {
       throw new CorruptLogException(
           path.toString(),
@@ -55,24 +58,26 @@ final class IndexRun implements Closeable {
     if (summariesOffset + (long) bucketCount * SUMMARY_BYTES != footerOffset) {
       throw new CorruptLogException(path.toString(), footerOffset, "the footer is invalid");
     }
-    summaries =
-        channel.map(
-            FileChannel.MapMode.READ_ONLY, summariesOffset, channel.size() - summariesOffset);
+    // A checksum of the mapping would crash the JVM at an unreadable page.
     CRC32C checksum = new CRC32C();
-    checksum.update(summaries.slice(0, summaries.limit() - Integer.BYTES));
+    long endOffset = fileBytes - Integer.BYTES;
+    for (long offset = summariesOffset; offset < endOffset; offset += VERIFY_BUFFER_BYTES) {
+      checksum.update(readBytes(offset, (int) Math.min(VERIFY_BUFFER_BYTES, endOffset - offset)));
+    }
     if ((int) checksum.getValue() != in.getInt()) {
-      IoUtil.unmap(summaries);
       throw new CorruptLogException(path.toString(), summariesOffset, "the summaries are invalid");
     }
+    summaries = cache.mappings.createHandle(() -> file.applyPinned(this::mapSummaries));
   }
 
   /** Opens {@code path}, and verifies all of it except the entries, which each read verifies. */
-  static IndexRun open(Path path) throws IOException {
-    FileChannel channel = FileChannel.open(path);
+  static IndexRun open(Path path, FileCache cache) throws IOException {
+    ResourceCache<FileChannel>.Handle file =
+        cache.channels.createHandle(() -> FileChannel.open(path));
     try {
-      return new IndexRun(path, channel);
+      return new IndexRun(path, file, cache);
     } catch (IOException | RuntimeException e) {
-      channel.close();
+      file.close();
       throw e;
     }
   }
@@ -89,29 +94,47 @@ final class IndexRun implements Closeable {
     return footer.entryCount();
   }
 
-  /**
-   * Returns the check word of the filter line of {@code key}, and so brings that line to the cache.
-   */
-  long readCheckWord(long key) {
-    int lineOffset = RunFormat.computeLineOffset(RunFormat.computeLine(key, bucketCount));
-    return summaries.getLong(lineOffset + CHECK_WORD_OFFSET);
+  /** Keeps the summaries mapped until {@link #unpinSummaries}. */
+  void pinSummaries() {
+    try {
+      summaries.pin();
+    } catch (IOException e) {
+      throw convertError(e);
+    }
+  }
+
+  void unpinSummaries() {
+    summaries.unpin();
   }
 
   /**
-   * Adds the offsets of {@code key}, for which {@link #readCheckWord} returned {@code checkWord}.
+   * Returns the check word of the filter line of {@code key}, and so brings that line to the cache.
+   * Around this and {@link #mayContain}, the caller pins the summaries and handles the {@link
+   * InternalError} of a {@link FileMapping}.
+   */
+  long readCheckWord(long key) {
+    return summaries.getPinned().readLong(computeFilterOffset(key) + CHECK_WORD_OFFSET);
+  }
+
+  /**
+   * Tests the filter for {@code key}, for which {@link #readCheckWord} returned {@code checkWord}.
    * Overwrites the buffer {@code filterLine}.
    */
-  void collectOffsets(long key, long checkWord, long[] filterLine, LongArrayList offsets) {
-    int line = RunFormat.computeLine(key, bucketCount);
-    readLine(RunFormat.computeLineOffset(line), checkWord, filterLine);
+  boolean mayContain(long key, long checkWord, long[] filterLine) {
+    readPinnedLine(computeFilterOffset(key), checkWord, filterLine);
     long missingBits = 0;
     for (int word = 0; word < DATA_WORDS_PER_LINE; word++) {
       missingBits |= RunFormat.computeFilterBit(key, word) & ~filterLine[word];
     }
-    if (missingBits != 0) {
-      return;
-    }
-    ByteBuffer entries = readBucket(line / LINES_PER_BUCKET);
+    return missingBits == 0;
+  }
+
+  void verifyFilterLine(long key) {
+    readLine(computeFilterOffset(key));
+  }
+
+  void collectOffsets(long key, LongArrayList offsets) {
+    ByteBuffer entries = readBucket(RunFormat.computeLine(key, bucketCount) / LINES_PER_BUCKET);
     for (int start = 0; start < entries.limit(); start += ENTRY_BYTES) {
       if (entries.getLong(start) == key) {
         offsets.addLong(entries.getLong(start + Long.BYTES));
@@ -128,7 +151,7 @@ final class IndexRun implements Closeable {
     return isDamaged;
   }
 
-  /** A deleted run stays readable, but a merge and a restart need its file. */
+  /** A deleted run stays readable while it is open, but a merge and a restart need its file. */
   void verifyPath() {
     if (!Files.exists(path)) {
       throw recordDamage(0, "the file is missing");
@@ -137,10 +160,8 @@ final class IndexRun implements Closeable {
 
   /** Reads the filter lines and the entries of {@code bucket}. */
   void verifyBucket(int bucket) {
-    long[] filterLine = new long[DATA_WORDS_PER_LINE];
     for (int line = 0; line < LINES_PER_BUCKET; line++) {
-      int lineOffset = RunFormat.computeLineOffset(bucket * LINES_PER_BUCKET + line);
-      readLine(lineOffset, summaries.getLong(lineOffset + CHECK_WORD_OFFSET), filterLine);
+      readLine(RunFormat.computeLineOffset(bucket * LINES_PER_BUCKET + line));
     }
     readBucket(bucket);
   }
@@ -152,21 +173,42 @@ final class IndexRun implements Closeable {
   /** Unmaps the summaries, so no thread may read this run during or after the call. */
   @Override
   public void close() throws IOException {
-    IoUtil.unmap(summaries);
-    channel.close();
+    summaries.close();
+    file.close();
+  }
+
+  private int computeFilterOffset(long key) {
+    return RunFormat.computeLineOffset(RunFormat.computeLine(key, bucketCount));
+  }
+
+  private FileMapping mapSummaries(FileChannel channel) throws IOException {
+    if (channel.size() < fileBytes) {
+      throw recordDamage(channel.size(), "the file is truncated");
+    }
+    return new FileMapping(
+        channel.map(FileChannel.MapMode.READ_ONLY, summariesOffset, fileBytes - summariesOffset));
+  }
+
+  private byte[] readBytes(long offset, int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    try {
+      file.applyPinned(channel -> UnreadablePages.readBytes(path, channel, offset, bytes));
+    } catch (IOException e) {
+      throw convertError(e);
+    }
+    return bytes;
+  }
+
+  private RuntimeException convertError(IOException error) {
+    return error instanceof NoSuchFileException
+        ? recordDamage(0, "the file is missing")
+        : new UncheckedIOException(error);
   }
 
   private ByteBuffer readBucket(int bucket) {
-    int lineOffset = bucket * SUMMARY_BYTES + RunFormat.FILTER_BYTES;
-    long[] location = new long[DATA_WORDS_PER_LINE];
-    readLine(lineOffset, summaries.getLong(lineOffset + CHECK_WORD_OFFSET), location);
+    long[] location = readLine(bucket * SUMMARY_BYTES + RunFormat.FILTER_BYTES);
     long offset = location[0] * ENTRY_BYTES;
-    byte[] entries = new byte[(int) location[1] * ENTRY_BYTES];
-    try {
-      FileAccess.readBytes(channel, offset, entries);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    byte[] entries = readBytes(offset, (int) location[1] * ENTRY_BYTES);
     if ((int) GroupFile.computeChecksum(entries, 0, entries.length) != (int) location[2]) {
       throw recordDamage(offset, "a bucket is invalid");
     }
@@ -178,15 +220,30 @@ final class IndexRun implements Closeable {
     return new CorruptLogException(path.toString(), offset, problem);
   }
 
-  private void readLine(int lineOffset, long expectedCheckWord, long[] dataWords) {
+  private long[] readLine(int lineOffset) {
+    long[] dataWords = new long[DATA_WORDS_PER_LINE];
+    pinSummaries();
+    try {
+      readPinnedLine(
+          lineOffset, summaries.getPinned().readLong(lineOffset + CHECK_WORD_OFFSET), dataWords);
+      return dataWords;
+    } catch (InternalError e) {
+      throw recordDamage(summariesOffset + lineOffset, "the file is truncated or unreadable");
+    } finally {
+      unpinSummaries();
+    }
+  }
+
+  private void readPinnedLine(int lineOffset, long expectedCheckWord, long[] dataWords) {
+    FileMapping mapping = summaries.getPinned();
     long checkWord = RunFormat.startCheckWord(footer, lineOffset);
     for (int word = 0; word < DATA_WORDS_PER_LINE; word++) {
-      dataWords[word] = summaries.getLong(lineOffset + word * Long.BYTES);
+      dataWords[word] = mapping.readLong(lineOffset + word * Long.BYTES);
       checkWord = RunFormat.updateCheckWord(checkWord, dataWords[word]);
     }
     if (checkWord != expectedCheckWord) {
-      long fileOffset = RunFormat.computeSummariesOffset(footer.entryCount()) + lineOffset;
-      throw recordDamage(fileOffset, "a summary line is invalid");
+      mapping.throwPendingFault();
+      throw recordDamage(summariesOffset + lineOffset, "a summary line is invalid");
     }
   }
 }

@@ -3,7 +3,6 @@ package io.leglock.storage.archive;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive records of a {@link GroupFile} through a buffer. */
@@ -35,12 +34,8 @@ final class RecordCursor {
     buffer = new byte[bufferBytes];
   }
 
-  static RecordCursor openFile(RecordFormat format, FileChannel file) {
-    return new RecordCursor(
-        format,
-        (offset, bytes) -> FileAccess.readBytes(file, offset, bytes),
-        GroupFile.DATA_OFFSET,
-        SCAN_BUFFER_BYTES);
+  static RecordCursor openFile(RecordFormat format, ByteSource file) {
+    return new RecordCursor(format, file, GroupFile.DATA_OFFSET, SCAN_BUFFER_BYTES);
   }
 
   /** Returns the file offset of the next record. */

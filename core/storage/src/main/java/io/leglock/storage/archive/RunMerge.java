@@ -30,7 +30,7 @@ final class RunMerge implements Closeable {
     }
     writer.writeStep();
     if (writer.isComplete()) {
-      runSet.replaceRuns(inputs, List.of(writer.publishRun()));
+      runSet.replaceRuns(inputs, List.of(writer.publishRun(runSet.cache)));
       for (IndexRun input : inputs) {
         input.close();
         deletedFiles.deleteFile(input.getPath());

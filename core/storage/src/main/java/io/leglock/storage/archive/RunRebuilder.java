@@ -47,7 +47,10 @@ final class RunRebuilder implements Closeable {
       rebuilt = runs.getPrefixBefore(run);
     }
     long endPosition = run.getFooter().prefix().groupCount();
-    writeReplacement((int) Math.min(store.getBatchKeyLimit(), endPosition - rebuilt.groupCount()));
+    writeReplacement(
+        (int)
+            Math.min(
+                store.getBatchKeyLimit(/* isBusy= */ true), endPosition - rebuilt.groupCount()));
     if (rebuilt.groupCount() == endPosition) {
       runs.replaceRuns(List.of(run), replacements);
       replacements.clear();

@@ -24,9 +24,12 @@ final class RunSet implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RunSet.class);
   private static final String FILE_SUFFIX = ".run";
 
+  final FileCache cache;
+
   private final Path directory;
   private final long keyMultiplier;
   private final List<IndexRun> runs = new ArrayList<>();
+  private final List<IndexRun> candidateRuns = new ArrayList<>();
   private final long[] filterLine = new long[RunFormat.DATA_WORDS_PER_LINE];
   private long[] checkWords = new long[0];
   private boolean isClosed;
@@ -36,7 +39,9 @@ final class RunSet implements Closeable {
    * Opens the longest chain of valid runs in {@code directory} that ends by {@code maxEndOffset},
    * and deletes all other files.
    */
-  RunSet(Path directory, long keyMultiplier, long maxEndOffset) throws IOException {
+  RunSet(Path directory, long keyMultiplier, long maxEndOffset, FileCache cache)
+      throws IOException {
+    this.cache = cache;
     this.directory = directory;
     this.keyMultiplier = keyMultiplier;
     if (!DurableFiles.exists(directory)) {
@@ -76,6 +81,29 @@ final class RunSet implements Closeable {
 
   synchronized void collectOffsets(long key, LongArrayList offsets) {
     requireOpen();
+    candidateRuns.clear();
+    int pinnedCount = 0;
+    try {
+      for (; pinnedCount < runs.size(); pinnedCount++) {
+        runs.get(pinnedCount).pinSummaries();
+      }
+      collectCandidateRuns(key);
+    } catch (InternalError e) {
+      // The error does not say which mapping failed. If none fails again, no filter is used.
+      runs.forEach(run -> run.verifyFilterLine(key));
+      candidateRuns.clear();
+      candidateRuns.addAll(runs);
+    } finally {
+      while (pinnedCount > 0) {
+        runs.get(--pinnedCount).unpinSummaries();
+      }
+    }
+    for (int index = 0; index < candidateRuns.size(); index++) {
+      candidateRuns.get(index).collectOffsets(key, offsets);
+    }
+  }
+
+  private void collectCandidateRuns(long key) {
     if (checkWords.length < runs.size()) {
       checkWords = new long[runs.size()];
     }
@@ -84,7 +112,9 @@ final class RunSet implements Closeable {
       checkWords[index] = runs.get(index).readCheckWord(key);
     }
     for (int index = 0; index < runs.size(); index++) {
-      runs.get(index).collectOffsets(key, checkWords[index], filterLine, offsets);
+      if (runs.get(index).mayContain(key, checkWords[index], filterLine)) {
+        candidateRuns.add(runs.get(index));
+      }
     }
   }
 
@@ -120,7 +150,7 @@ final class RunSet implements Closeable {
       while (!writer.isComplete()) {
         writer.writeStep();
       }
-      return writer.publishRun();
+      return writer.publishRun(cache);
     }
   }
 
@@ -164,7 +194,7 @@ final class RunSet implements Closeable {
     for (Path file : DurableFiles.listEntries(directory)) {
       try {
         if (file.toString().endsWith(FILE_SUFFIX)) {
-          validRuns.add(IndexRun.open(file));
+          validRuns.add(IndexRun.open(file, cache));
           continue;
         }
       } catch (CorruptLogException e) {

@@ -86,8 +86,8 @@ final class RunWriter implements Closeable {
   }
 
   /** Gives the complete file its name, and opens it. The caller syncs the directory. */
-  IndexRun publishRun() throws IOException {
-    return IndexRun.open(Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE));
+  IndexRun publishRun(FileCache cache) throws IOException {
+    return IndexRun.open(Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE), cache);
   }
 
   @Override

@@ -65,6 +65,11 @@ final class ShardIndex {
     };
   }
 
+  /** Frees the capacity of the current batch, which must be empty. */
+  void releaseEmptyBatch() {
+    batch = new IndexBatch(0);
+  }
+
   boolean isFull() {
     return fullBatches.size() >= MAX_BATCH_COUNT;
   }

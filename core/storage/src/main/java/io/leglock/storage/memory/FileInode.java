@@ -25,6 +25,9 @@ final class FileInode extends Inode {
   /** Each runs after every write, to update a memory mapping. */
   final List<Runnable> writeListeners = new ArrayList<>();
 
+  /** A read or a partial write of one of these pages fails, until a write covers all of it. */
+  final BitSet unreadablePages = new BitSet();
+
   /** The unsynced changes, newest first. */
   private final Deque<UndoRecord> undoLog = new ArrayDeque<>();
 

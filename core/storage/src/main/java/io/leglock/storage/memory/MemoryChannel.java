@@ -18,6 +18,8 @@ import java.util.Set;
 
 /** An open file or directory of a {@link MemoryDisk}. */
 final class MemoryChannel extends FileChannel {
+  static final int PAGE_BYTES = 4096;
+
   /** A larger read, or a larger write without O_SYNC, is short. */
   private static final int MAX_TRANSFER_BYTES = 4096;
 
@@ -42,6 +44,7 @@ final class MemoryChannel extends FileChannel {
   @Override
   public int read(ByteBuffer destination, long offset) throws IOException {
     disk.countRead();
+    requireReadable(offset, Math.min(destination.remaining(), MAX_TRANSFER_BYTES));
     return getFile().readBytes(destination, offset, MAX_TRANSFER_BYTES);
   }
 
@@ -61,7 +64,12 @@ final class MemoryChannel extends FileChannel {
   public int write(ByteBuffer source, long offset) throws IOException {
     int byteCount =
         syncsEachWrite ? source.remaining() : Math.min(source.remaining(), MAX_TRANSFER_BYTES);
-    beginChange().writeBytes(source, Math.toIntExact(offset), byteCount);
+    FileInode file = beginChange();
+    int firstWholePage = (int) ((offset + PAGE_BYTES - 1) / PAGE_BYTES);
+    file.unreadablePages.clear(
+        firstWholePage, Math.max(firstWholePage, (int) ((offset + byteCount) / PAGE_BYTES)));
+    requireReadable(offset, byteCount);
+    file.writeBytes(source, Math.toIntExact(offset), byteCount);
     if (syncsEachWrite) {
       force(false);
     }
@@ -162,6 +170,16 @@ final class MemoryChannel extends FileChannel {
   protected void implCloseChannel() {
     if (inode instanceof FileInode file) {
       file.writeListeners.removeAll(mappingUpdaters);
+    }
+  }
+
+  private void requireReadable(long offset, int byteCount) throws IOException {
+    long page =
+        getFile()
+            .unreadablePages
+            .nextSetBit((int) Math.min(Integer.MAX_VALUE, offset / PAGE_BYTES));
+    if (page >= 0 && page * PAGE_BYTES < offset + byteCount) {
+      throw new IOException("simulated unreadable sector");
     }
   }
 

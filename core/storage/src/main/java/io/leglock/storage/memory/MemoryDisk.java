@@ -61,6 +61,11 @@ public final class MemoryDisk extends FileSystemProvider {
     remainingReadCount = readCount;
   }
 
+  /** Makes the page at {@code offset} in {@code file} unreadable, as a bad sector does. */
+  public void markUnreadable(Path file, int offset) throws IOException {
+    ((FileInode) getInode(file)).unreadablePages.set(offset / MemoryChannel.PAGE_BYTES);
+  }
+
   /** Returns whether an injected failure has occurred. */
   public boolean hasFailed() {
     return remainingOperationCount < 0 || remainingReadCount < 0;

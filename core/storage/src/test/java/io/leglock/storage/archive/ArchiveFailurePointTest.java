@@ -7,17 +7,14 @@ import static io.leglock.storage.memory.FailurePoints.verifyPowerLosses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.DurableFiles;
-import io.leglock.storage.memory.InlineExecutor;
 import io.leglock.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class ArchiveFailurePointTest {
@@ -87,7 +84,6 @@ class ArchiveFailurePointTest {
     return new ArchiveStore(
         disk.getRoot().resolve("archive"),
         new DiskFaults(),
-        new ArchiveSettings(
-            batchKeyCount, GroupId::computeHash, new Random(1), name -> new InlineExecutor()));
+        SampleGroups.createInlineSettings(batchKeyCount));
   }
 }

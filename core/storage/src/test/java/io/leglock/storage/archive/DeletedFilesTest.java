@@ -34,6 +34,21 @@ class DeletedFilesTest {
   }
 
   @Test
+  void keepsABoundedNumberOfFilesOpen() throws IOException {
+    int stepCount = 0;
+    try (DeletedFiles files = new DeletedFiles()) {
+      byte[] content = new byte[STEP_BYTES / DeletedFiles.MAX_FILE_COUNT];
+      for (int index = 0; index < 2 * DeletedFiles.MAX_FILE_COUNT; index++) {
+        files.deleteFile(Files.write(directory.resolve("file"), content));
+      }
+      for (; !files.isEmpty(); stepCount++) {
+        files.freeStep();
+      }
+    }
+    assertThat(stepCount).isOne();
+  }
+
+  @Test
   void keepsAHardLinkedBackupWhole() throws IOException {
     Path file = Files.write(directory.resolve("file"), new byte[2 * STEP_BYTES]);
     Path backup = Files.createLink(directory.resolve("backup"), file);

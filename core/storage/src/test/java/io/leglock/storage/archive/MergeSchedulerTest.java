@@ -30,8 +30,9 @@ class MergeSchedulerTest {
 
   @BeforeEach
   void openRunSets() throws IOException {
-    firstShard = new RunSet(directory.resolve("first"), KEY_MULTIPLIER, Long.MAX_VALUE);
-    secondShard = new RunSet(directory.resolve("second"), KEY_MULTIPLIER, Long.MAX_VALUE);
+    FileCache cache = FileCache.createForProcess();
+    firstShard = new RunSet(directory.resolve("first"), KEY_MULTIPLIER, Long.MAX_VALUE, cache);
+    secondShard = new RunSet(directory.resolve("second"), KEY_MULTIPLIER, Long.MAX_VALUE, cache);
     scheduler.addRunSet(firstShard);
     scheduler.addRunSet(secondShard);
   }

@@ -8,8 +8,10 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
 import io.leglock.storage.disk.FileLabel;
+import io.leglock.storage.memory.InlineExecutor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
@@ -21,6 +23,12 @@ final class SampleGroups {
   static final RecordFormat FORMAT = RecordFormat.of(FileLabel.NO_CLUSTER.resolve("shard-0"));
 
   private SampleGroups() {}
+
+  /** Returns settings under which no thread runs, and so no scrub, rebuild or merge. */
+  static ArchiveSettings createInlineSettings(int batchKeyCount) {
+    return new ArchiveSettings(
+        batchKeyCount, GroupId::computeHash, new Random(1), name -> new InlineExecutor());
+  }
 
   static FinalGroup createGroup(long sequence) {
     SplittableRandom random = new SplittableRandom(sequence);

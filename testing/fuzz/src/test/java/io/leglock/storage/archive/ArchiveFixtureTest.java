@@ -66,7 +66,7 @@ class ArchiveFixtureTest {
     RecordFormat.of(LABEL).encodeRecord(payload, record);
     Path path = directory.resolve("shard-9.groups");
     try (LockedDirectory locked = LockedDirectory.open(directory, new DiskFaults());
-        GroupFile file = new GroupFile(locked, path, LABEL, new Random(1))) {
+        GroupFile file = new GroupFile(locked, path, LABEL, new Random(1), new FileCache(2, 1))) {
       file.writeBytes(GroupFile.DATA_OFFSET, record.toByteArray());
       file.syncPrefix(GroupFile.DATA_OFFSET + (long) record.getLength());
     }
@@ -86,7 +86,7 @@ class ArchiveFixtureTest {
       while (!writer.isComplete()) {
         writer.writeStep();
       }
-      writer.publishRun().close();
+      writer.publishRun(new FileCache(2, 1)).close();
     }
 
     Fixtures.assertBytes("index-run", Files.readAllBytes(path));
