@@ -5,8 +5,9 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import java.security.SecureRandom;
 import java.time.LocalDate;
-import java.util.SplittableRandom;
+import java.util.Comparator;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +18,17 @@ import org.jspecify.annotations.Nullable;
  * <p>A lower-case UUID, the usual choice, is stored and encoded as 16 bytes. Its text is formatted
  * on first use, which a venue never needs.
  */
-public final class GroupId implements Encodable {
+public final class GroupId implements Encodable, Comparable<GroupId> {
   public static final int MAX_LENGTH = 64;
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-  private static final Hasher64 SEEDED_HASHER =
-      Hashing.komihash5_0(new SplittableRandom().nextLong());
+  private static final long PROCESS_KEY = new SecureRandom().nextLong();
+  private static final Comparator<GroupId> ORDER =
+      Comparator.comparingInt(GroupId::account)
+          .thenComparingInt(GroupId::epochDay)
+          .thenComparing(GroupId::isUuid)
+          .thenComparing(GroupId::text);
   private static final int UUID_FLAG = 1;
   private static final int TRADE_DATE_FLAG = 2;
 
@@ -101,24 +106,43 @@ public final class GroupId implements Encodable {
     return result;
   }
 
-  /** Returns the stable hash that selects the shard and keys the on-disk outcome index. */
+  /** Returns the stable hash that selects the shard. A client can construct collisions of it. */
   public long computeHash() {
-    return computeHash(HASHER);
-  }
-
-  private long computeHash(Hasher64 hasher) {
-    long scope = account + ((long) epochDay << Integer.SIZE);
     return isUuid
-        ? hasher.hashLongLongLongToLong(highBits, lowBits, scope)
-        : hasher.hashLongLongToLong(hasher.hashCharsToLong(text()), scope);
+        ? HASHER.hashLongLongLongToLong(highBits, lowBits, getScope())
+        : HASHER.hashLongLongToLong(HASHER.hashCharsToLong(text()), getScope());
   }
 
   /**
-   * Returns a hash whose seed differs in each process, so no actor may use it. It is for a table
-   * that stores no IDs, because a client can construct IDs with equal {@link #computeHash()}.
+   * Returns a hash whose collisions depend on the secret {@code key}. The outcome index stores it.
+   */
+  public long computeHash(long key) {
+    SipHash hash = new SipHash(key, 0).addWord(getScope());
+    if (isUuid) {
+      return hash.addWord(-1).addWord(highBits).addWord(lowBits).finishHash();
+    }
+    String chars = text();
+    hash.addWord(chars.length());
+    long word = 0;
+    for (int index = 0; index < chars.length(); index++) {
+      word = (word << Character.SIZE) | chars.charAt(index);
+      if ((index + 1) % (Long.SIZE / Character.SIZE) == 0 || index + 1 == chars.length()) {
+        hash.addWord(word);
+      }
+    }
+    return hash.finishHash();
+  }
+
+  private long getScope() {
+    return account + ((long) epochDay << Integer.SIZE);
+  }
+
+  /**
+   * Returns a hash for tables in memory, whose key differs in each process. So no output of an
+   * actor may depend on its value, or on the order of such a table.
    */
   public long computeSeededHash() {
-    return computeHash(SEEDED_HASHER);
+    return computeHash(PROCESS_KEY);
   }
 
   public int computeShard(int shardCount) {
@@ -160,6 +184,12 @@ public final class GroupId implements Encodable {
   @Override
   public int hashCode() {
     return (int) computeHash();
+  }
+
+  /** Lets a {@code HashMap} find an ID in logarithmic time among IDs with equal hash codes. */
+  @Override
+  public int compareTo(GroupId other) {
+    return ORDER.compare(this, other);
   }
 
   @Override

@@ -6,7 +6,6 @@ import io.leglock.storage.disk.BackgroundThread;
 import java.security.SecureRandom;
 import java.util.Random;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 
 /**
  * What tests and the simulation vary in an {@link ArchiveStore}.
@@ -18,17 +17,22 @@ import java.util.function.ToLongFunction;
  */
 public record ArchiveSettings(
     int maxBatchKeyCount,
-    ToLongFunction<GroupId> hashFunction,
+    IdHasher hashFunction,
     Random random,
     Function<String, BackgroundExecutor> executorFactory,
     FileCache fileCache) {
+  /** Hashes an ID with the secret key of its group file. */
+  public interface IdHasher {
+    long computeHash(GroupId id, long key);
+  }
+
   /** Just under what an {@link IndexBatch} holds in 8 MiB. */
   public static final int DEFAULT_BATCH_KEY_COUNT = 360_000;
 
   /** Uses limits on open files that do not depend on the host. */
   public ArchiveSettings(
       int maxBatchKeyCount,
-      ToLongFunction<GroupId> hashFunction,
+      IdHasher hashFunction,
       Random random,
       Function<String, BackgroundExecutor> executorFactory) {
     this(
@@ -40,7 +44,7 @@ public record ArchiveSettings(
   }
 
   /** Uses threads, and key multipliers that no client can predict. */
-  ArchiveSettings(int maxBatchKeyCount, ToLongFunction<GroupId> hashFunction) {
+  ArchiveSettings(int maxBatchKeyCount, IdHasher hashFunction) {
     this(
         maxBatchKeyCount,
         hashFunction,

@@ -174,8 +174,8 @@ public final class ArchiveStore implements AutoCloseable {
     }
   }
 
-  long computeHash(GroupId id) {
-    return settings.hashFunction().applyAsLong(id);
+  long computeHash(GroupId id, GroupFile file) {
+    return settings.hashFunction().computeHash(id, file.getKeyMultiplier());
   }
 
   /** Busy partitions share one budget of keys, and all others share a second. */

@@ -84,7 +84,7 @@ final class FileArchive implements OutcomeArchive {
     lastGroup = null;
     long offset = getAppender().getEndOffset();
     getAppender().appendGroup(payload);
-    index.addGroup(store.computeHash(id), getSize() - 1, offset);
+    index.addGroup(store.computeHash(id, file), getSize() - 1, offset);
     if (isBatchFull(getSize())) {
       markBusy();
       storeIndexBatch(index.getBatchKeyCount());
@@ -112,7 +112,7 @@ final class FileArchive implements OutcomeArchive {
   @Override
   public @Nullable FinalGroup find(GroupId id) {
     requireUsable();
-    LongArrayList offsets = index.findIdOffsets(store.computeHash(id));
+    LongArrayList offsets = index.findIdOffsets(store.computeHash(id, file));
     for (int candidate = 0; candidate < offsets.size(); candidate++) {
       RecordCursor cursor =
           new RecordCursor(
@@ -122,8 +122,8 @@ final class FileArchive implements OutcomeArchive {
         return group;
       }
       // After a misdirected write the checksum is valid, but the record is of another key.
-      if (index.toIdKey(store.computeHash(group.group().id()))
-          != index.toIdKey(store.computeHash(id))) {
+      if (index.toIdKey(store.computeHash(group.group().id(), file))
+          != index.toIdKey(store.computeHash(id, file))) {
         throw file.recordMisplacedRecord(offsets.getLong(candidate));
       }
     }
@@ -391,7 +391,7 @@ final class FileArchive implements OutcomeArchive {
         return;
       }
       index.addGroup(
-          store.computeHash(FinalGroup.decodeId(payload)), recovered.groupCount(), offset);
+          store.computeHash(FinalGroup.decodeId(payload), file), recovered.groupCount(), offset);
       recovered = new ArchivePrefix(recovered.groupCount() + 1, cursor.getOffset());
       if (isBatchFull(recovered.groupCount()) && recovered.endOffset() <= syncedBytes) {
         markBusy();

@@ -22,7 +22,9 @@ package io.leglock.storage.archive;
  * any time, and one cleared bit would let a stored ID trade twice.
  */
 final class RunFormat {
-  static final int VERSION = 2;
+  /** Also covers the hash from which an ID gets its key. */
+  static final int VERSION = 3;
+
   static final int ENTRY_BYTES = 16;
   static final int FOOTER_BYTES = 44;
   static final int LINE_BYTES = 64;

@@ -78,7 +78,8 @@ final class RunRebuilder implements Closeable {
       if (payload == null) {
         return;
       }
-      index.addGroup(batch, store.computeHash(FinalGroup.decodeId(payload)), position, offset);
+      index.addGroup(
+          batch, store.computeHash(FinalGroup.decodeId(payload), file), position, offset);
     }
     ArchivePrefix prefix = new ArchivePrefix(endPosition, cursor.getOffset());
     replacements.add(runs.writeRun(batch, rebuilt.groupCount(), prefix));

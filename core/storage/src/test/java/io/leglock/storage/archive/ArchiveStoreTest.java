@@ -88,7 +88,9 @@ class ArchiveStoreTest {
     for (int start = 0; start < groups.size(); start += 400) {
       try (ArchiveStore store =
           new ArchiveStore(
-              directory, faults, new ArchiveSettings(40, id -> id.computeHash() & 0xFF))) {
+              directory,
+              faults,
+              new ArchiveSettings(40, (id, key) -> id.computeHash(key) & 0xFF))) {
         OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
         appendGroups(archive, groups.subList(start, start + 400));
         finishMerges(store);
@@ -195,7 +197,9 @@ class ArchiveStoreTest {
     for (int restart = 0; restart < 25; restart++) {
       try (ArchiveStore store =
           new ArchiveStore(
-              directory, faults, new ArchiveSettings(20, id -> id.computeHash() & 0x3FF))) {
+              directory,
+              faults,
+              new ArchiveSettings(20, (id, key) -> id.computeHash(key) & 0x3FF))) {
         OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
         List<FinalGroup> groups = createGroups(expected.size(), 30 + random.nextInt(50));
         appendGroups(archive, groups);

@@ -106,7 +106,7 @@ final class Attempt {
 
   void setGroup(Group group, Encoded<Group> encodedGroup) {
     rows.setEncoded(row, GROUP, encodedGroup);
-    rows.setLong(row, ID_HASH, group.id().computeHash());
+    rows.setLong(row, ID_HASH, group.id().computeSeededHash());
     setDeferredParticipant(-1);
     for (int index = 0; index < group.legs().size(); index++) {
       int venue = group.legs().get(index).venue();

@@ -94,7 +94,7 @@ final class Attempts {
   }
 
   @Nullable Attempt findById(GroupId id) {
-    Attempt attempt = findAttempt(sequenceByIdHash.get(id.computeHash()));
+    Attempt attempt = findAttempt(sequenceByIdHash.get(id.computeSeededHash()));
     while (attempt != null && !attempt.getId().equals(id)) {
       attempt = findAttempt(attempt.getCollidingSequence());
     }

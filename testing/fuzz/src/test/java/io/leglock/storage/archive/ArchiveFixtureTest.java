@@ -1,5 +1,7 @@
 package io.leglock.storage.archive;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.leglock.formats.Fixtures;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Fill;
@@ -15,6 +17,7 @@ import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.LockedDirectory;
 import io.leglock.storage.disk.MarkerFile;
+import io.leglock.storage.log.CorruptLogException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +75,15 @@ class ArchiveFixtureTest {
     }
 
     Fixtures.assertBytes("group-file", Files.readAllBytes(path));
+  }
+
+  @Test
+  void discardsAnIndexRunOfVersionTwoWhoseHashHadNoKey() throws IOException {
+    Path path = Files.write(directory.resolve("3-5.run"), Fixtures.readBytes("index-run-v2"));
+
+    assertThatThrownBy(() -> IndexRun.open(path, new FileCache(2, 1)))
+        .isInstanceOf(CorruptLogException.class)
+        .hasMessageContaining("the version is 2");
   }
 
   @Test

@@ -161,7 +161,7 @@ public final class CoordinatorProcess extends NodeProcess {
     ArchiveSettings settings =
         new ArchiveSettings(
             shape.indexBatchKeyCount(),
-            id -> id.computeHash() & shape.idHashMask(),
+            (id, key) -> id.computeHash(key) & shape.idHashMask(),
             context.random(),
             name -> createExecutor());
     try {
