@@ -7,6 +7,7 @@ import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.protocol.message.replica.ArchiveRequest;
 import io.leglock.storage.archive.ArchiveStore;
@@ -41,6 +42,11 @@ final class ArchiveTransfer {
   /** A source that lacks a recent record may be about to apply it from its log. */
   private static final long LOSS_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long DROP_QUERY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /** No partition has a record here, so a page for this offset only says whether it is dropped. */
+  private static final long DROP_QUERY_OFFSET = Long.MAX_VALUE;
+
   private record Location(int epochDay, long offset) {}
 
   private final int shard;
@@ -51,8 +57,10 @@ final class ArchiveTransfer {
   private int sourceNode = -1;
   private Map<Integer, Long> targetSizes = Map.of();
   private @Nullable Location requested;
+  private boolean isWaitingForDisk;
   private long firstRequestNs;
   private long requestDeadlineNs;
+  private long nextDropQueryNs = Long.MIN_VALUE;
 
   ArchiveTransfer(int shard, LaneContext lane, ShardArchive archive) {
     this.shard = shard;
@@ -106,7 +114,9 @@ final class ArchiveTransfer {
     // Not decoded, because this runs on the thread of a leader that has groups waiting.
     OutcomeArchive partition = archive.findPartition(request.epochDay());
     List<Encoded<FinalGroup>> groups =
-        partition == null ? List.of() : partition.readRecords(request.offset(), PAGE_GROUPS);
+        partition == null || request.offset() == DROP_QUERY_OFFSET
+            ? List.of()
+            : partition.readRecords(request.offset(), PAGE_GROUPS);
     boolean isDropped = archive.isDropped(request.epochDay());
     lane.getNetwork()
         .send(
@@ -116,13 +126,14 @@ final class ArchiveTransfer {
 
   void onPage(Address sender, ArchivePage page) {
     Location location = new Location(page.epochDay(), page.offset());
-    if (!location.equals(requested) || !location.equals(findNeededRecord())) {
-      return;
-    }
-    if (page.isDropped()) {
+    boolean isNeeded = location.equals(requested) && location.equals(findNeededRecord());
+    if (page.isDropped() && (isNeeded || (page.offset() == DROP_QUERY_OFFSET && isActive()))) {
       lane.getMetrics().countEvent("archive_drop_received");
       archive.dropPartition(page.epochDay());
       requestPageIfDue();
+      return;
+    }
+    if (!isNeeded) {
       return;
     }
     if (page.groups().isEmpty()) {
@@ -144,6 +155,10 @@ final class ArchiveTransfer {
     }
     if (archive.findIncompleteEpochDay(targetSizes) == null) {
       archive.flush();
+    } else if (partition.getSize() >= targetSizes.getOrDefault(page.epochDay(), 0L)) {
+      // Otherwise the buffers of every date would stay in memory until the last is complete.
+      partition.flush();
+      partition.releaseMemory();
     }
     requestPageIfDue();
   }
@@ -161,7 +176,15 @@ final class ArchiveTransfer {
         ShardStop.Cause.DATA_LOST, describeRecord() + " is damaged or missing on every replica");
   }
 
+  /** Returns whether the needed record is new here, and the archive can take no more. */
+  boolean isWaitingForDisk() {
+    return isWaitingForDisk;
+  }
+
   String describeRepair() {
+    if (isWaitingForDisk) {
+      return "cannot fetch outcomes, because its disk is nearly full or slow; if this lasts, free space or drop a trade date";
+    }
     if (!isActive()) {
       return "rebuilding the index of its archive; no action is needed";
     }
@@ -203,14 +226,36 @@ final class ArchiveTransfer {
   private void sendRequest(int node) {
     sourceNode = node;
     requestDeadlineNs = lane.nowNs + REQUEST_TIMEOUT_NS;
-    if (requested != null
-        && node >= 0
-        && (requested.offset() < archive.getOrCreatePartition(requested.epochDay()).getEndOffset()
-            || !archive.isBacklogged())) {
-      lane.getNetwork()
-          .send(
-              lane.topology.getReplicaAddress(shard, node),
-              new ArchiveRequest(shard, requested.epochDay(), requested.offset()));
+    isWaitingForDisk =
+        requested != null
+            && requested.offset()
+                >= archive.getOrCreatePartition(requested.epochDay()).getEndOffset()
+            && archive.isBacklogged();
+    if (isWaitingForDisk) {
+      queryDropsIfDue();
+    } else if (requested != null && node >= 0) {
+      sendRequest(node, requested.epochDay(), requested.offset());
     }
+  }
+
+  /** A drop frees space, but this replica applies none from the log until the transfer ends. */
+  private void queryDropsIfDue() {
+    if (lane.nowNs < nextDropQueryNs) {
+      return;
+    }
+    nextDropQueryNs = lane.nowNs + DROP_QUERY_INTERVAL_NS;
+    archive.forEachPartition(
+        (epochDay, partition) -> {
+          if (epochDay != TradeDates.NONE) {
+            sourceNodes.forEach(node -> sendRequest(node, epochDay, DROP_QUERY_OFFSET));
+          }
+        });
+  }
+
+  private void sendRequest(int node, int epochDay, long offset) {
+    lane.getNetwork()
+        .send(
+            lane.topology.getReplicaAddress(shard, node),
+            new ArchiveRequest(shard, epochDay, offset));
   }
 }

@@ -358,7 +358,7 @@ final class ShardReplica implements ReplicatedStateMachine {
     if (stop != null) {
       return status.withStop(stop);
     }
-    return isIntact && replica != null
+    return isIntact && replica != null && !archiveTransfer.isWaitingForDisk()
         ? status.withUnverifiedVenues(listUnverifiedVenues())
         : status.withWaitReason(archiveTransfer.describeRepair());
   }
