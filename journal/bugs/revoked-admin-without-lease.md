@@ -13,6 +13,8 @@
   node accepts the admin tokens of its own history on these routes.
 - **Rejected:** Requiring the lease blocks every recovery from a config rollback. Exempting a node that has evidence of
   a newer revision admits a cut-off node that still hears a venue.
+- **Failed attempt:** The check first threw an exception of the client library, which an SDK venue lacks, so none
+  started. `ExampleVenueEndToEndTest` showed it.
 - **Cost:** `recover` repeats a request that gets 503 for up to 15 s. A rolled-back node whose every shard needs a
   replaced node reaches no quorum: it needs a copy of `config.committed`, as the error says.
 - **Test:** `TokenEndToEndTest.nodeThatStartsWithoutItsPeersServesNoRecoveryRoute`, and the two tests of admin requests

@@ -1,6 +1,5 @@
 package io.leglock.runtime.control;
 
-import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.cluster.Topology;
@@ -9,6 +8,7 @@ import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.http.ProblemException;
 import io.leglock.transport.ActorHost;
 import java.util.List;
 import java.util.Map;
@@ -246,11 +246,10 @@ public final class ConfigStore implements PolicySource {
    */
   public void requireCurrentAdmin(String token, long nowNs) {
     if (nowNs >= contactExpiryNs) {
-      throw new RequestFailedException(
-          ErrorCode.NO_QUORUM, findWaitReason().orElse(NO_LEASE_REASON));
+      throw new ProblemException(ErrorCode.NO_QUORUM, findWaitReason().orElse(NO_LEASE_REASON));
     }
     if (!policy.isAdmin(token)) {
-      throw new RequestFailedException(ErrorCode.FORBIDDEN, "the token is not an admin token");
+      throw new ProblemException(ErrorCode.FORBIDDEN, "the token is not an admin token");
     }
   }
 

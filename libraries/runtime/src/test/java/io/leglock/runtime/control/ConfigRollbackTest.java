@@ -15,6 +15,7 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.control.SimulatedConfigCluster.Disk;
 import io.leglock.runtime.control.SimulatedConfigCluster.Node;
+import io.leglock.runtime.http.ProblemException;
 import io.leglock.storage.log.MemoryLog;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -95,7 +96,7 @@ class ConfigRollbackTest {
 
     assertThat(cluster.nodes[4].store.findRollbackReason()).isPresent();
     assertThatThrownBy(() -> cluster.nodes[4].store.requireCurrentAdmin(ADMIN_TOKEN, cluster.nowNs))
-        .isInstanceOf(RequestFailedException.class);
+        .isInstanceOf(ProblemException.class);
   }
 
   @Test
