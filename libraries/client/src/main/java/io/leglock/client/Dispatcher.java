@@ -234,7 +234,11 @@ final class Dispatcher {
     ErrorCode code = rejection.code();
     if (!request.recordAnswer(rejection.requestId(), code != ErrorCode.UNKNOWN)) {
       // A group that waited for its whole timeout can be refused between two attempts.
-      if (code.isRefusal() && nowNs >= request.getDeadlineNs()) {
+      boolean isLastAnswer =
+          request instanceof SubmitRequest
+              && !request.mayHaveStarted()
+              && code != ErrorCode.NO_QUORUM;
+      if (code.isRefusal() && (isLastAnswer || nowNs >= request.getDeadlineNs())) {
         rejectRequest(request, rejection, nowNs);
       }
       return;

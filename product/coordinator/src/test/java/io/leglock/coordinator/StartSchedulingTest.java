@@ -8,6 +8,7 @@ import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Redirect;
+import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Vote;
 import java.util.List;
@@ -62,6 +63,18 @@ class StartSchedulingTest {
     advanceIdleShard(30);
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
     assertThat(getRefusalCount("OVERLOADED", "VENUE_NO_BUDGET")).isOne();
+  }
+
+  @Test
+  void retryOfAQueuedGroupIsRefusedWithIt() {
+    setWindowLimit(1);
+    Group group = ScriptedShard.createGroup(1, "queued");
+    long deadlineNs = script.lane.nowNs + 1_000 * ScriptedShard.MILLISECOND_NS;
+    script.submitGroup(group);
+    script.shard.submitGroup(
+        script.createRequester(), new Submit(1, group, deadlineNs, true, ScriptedShard.SUBMITTER));
+    advanceIdleShard(1_020);
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.OVERLOADED, ErrorCode.OVERLOADED);
   }
 
   @Test

@@ -29,6 +29,9 @@ final class Submission {
 
   void addRequester(Requester requester, Submit submit) {
     requesters.add(requester);
-    needsOutcome |= submit.needsOutcome();
+    // A retry that joins a waiting submission is refused together with its earlier attempts. A
+    // client that still has an unanswered attempt then asks again.
+    needsOutcome |=
+        submit.needsOutcome() && (requesters.size() == 1 || !submit.submitter().equals(submitter));
   }
 }
