@@ -4,6 +4,7 @@ import io.leglock.protocol.market.Markets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,16 @@ record RecentResults(List<NodeStatus.Sample> counts) {
   private static final int MIN_FAILURE_COUNT = 5;
   private static final int WARNING_PERCENT = 90;
   private static final int ERROR_PERCENT = 50;
+
+  /** The abort reasons and error codes that a group's own terms cause in a healthy cluster. */
+  private static final Set<String> TRADER_REASONS =
+      Set.of(
+          "NO_LIQUIDITY",
+          "NET_LIMIT_EXCEEDED",
+          "LIMIT_EXCEEDED",
+          "INVALID",
+          "TRADE_DATE_CLOSED",
+          "TRADE_DATE_DROPPED");
 
   Optional<Alert> findAlert(Markets markets) {
     Map<String, Long> failuresByCause = sumByLabel("groups_aborted", "reason");
@@ -36,7 +47,18 @@ record RecentResults(List<NodeStatus.Sample> counts) {
                 failureCount,
                 venue -> Alert.formatProcess(venue, markets));
     return Optional.of(
-        new Alert(percent < ERROR_PERCENT ? Alert.Level.ERROR : Alert.Level.WARNING, text));
+        new Alert(isClusterFailing(commitCount) ? Alert.Level.ERROR : Alert.Level.WARNING, text));
+  }
+
+  private boolean isClusterFailing(long commitCount) {
+    long failureCount = 0;
+    for (String name : List.of("groups_aborted", "groups_refused")) {
+      Map<String, Long> failuresByReason = sumByLabel(name, "reason");
+      failuresByReason.keySet().removeAll(TRADER_REASONS);
+      failureCount += sumValues(failuresByReason);
+    }
+    return failureCount >= MIN_FAILURE_COUNT
+        && 100 * commitCount < ERROR_PERCENT * (commitCount + failureCount);
   }
 
   /** Returns the process names of the venues that failed more groups than they executed. */

@@ -46,6 +46,18 @@ class DiagnosisTest {
     assertThat(listAlerts()).map(Alert::level).isEqualTo(Stream.ofNullable(expectedLevel).toList());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "groups_aborted,NO_LIQUIDITY,WARNING",
+    "groups_aborted,NET_LIMIT_EXCEEDED,WARNING",
+    "groups_refused,LIMIT_EXCEEDED,WARNING",
+    "groups_aborted,LEASE_EXPIRED,ERROR"
+  })
+  void tradersOwnLimitsRaiseNoError(String counter, String reason, Alert.Level expectedLevel) {
+    metrics.getCounter(counter, "reason", reason, "cause", reason).set(6);
+    assertThat(listAlerts()).map(Alert::level).containsExactly(expectedLevel);
+  }
+
   @Test
   void namesTheMainCauseAndTheWorstVenue() {
     metrics.getCounter("groups_aborted", "reason", "NO_LIQUIDITY").set(2);
