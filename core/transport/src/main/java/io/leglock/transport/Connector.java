@@ -7,20 +7,13 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
-import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** Opens a host's sockets: its listener, and the connections that it dials. */
 @SuppressWarnings("FutureReturnValueIgnored") // addListener returns the future that it observes.
 final class Connector {
-  /** Host name lookups block, so they run off the event loop. Each peer has at most one. */
-  private static final Executor RESOLVER =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("leglock-resolver", true));
 
   private final Router router;
   private final EventLoop loop;
@@ -63,22 +56,24 @@ final class Connector {
     }
     Connection connection = new Connection(router, channel, address);
     attachConnection(channel, connection);
-    boolean isLiteral =
-        NetUtil.isValidIpV4Address(endpoint.host()) || NetUtil.isValidIpV6Address(endpoint.host());
-    Executor executor = isLiteral ? Runnable::run : RESOLVER;
-    executor.execute(
-        () ->
-            channel
-                .connect(
-                    unixAddress != null
-                        ? unixAddress
-                        : new InetSocketAddress(endpoint.host(), endpoint.port()))
-                .addListener(
-                    result -> {
-                      if (!result.isSuccess()) {
-                        connection.close();
-                      }
-                    }));
+    HostResolver.PROCESS
+        .resolveHost(endpoint.host())
+        .whenComplete(
+            (hostAddress, failure) -> {
+              // An unresolved address fails the connect on the event loop.
+              SocketAddress remote =
+                  failure == null
+                      ? new InetSocketAddress(hostAddress, endpoint.port())
+                      : InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port());
+              channel
+                  .connect(unixAddress != null ? unixAddress : remote)
+                  .addListener(
+                      result -> {
+                        if (!result.isSuccess()) {
+                          connection.close();
+                        }
+                      });
+            });
     return true;
   }
 

@@ -29,6 +29,7 @@ final class PeerDirectory {
     fence = settings.recoveryFence();
     topology = settings.topology();
     clusterId = settings.clusterId();
+    prefetchHosts(settings.topology());
   }
 
   String getClusterId() {
@@ -47,6 +48,16 @@ final class PeerDirectory {
 
   void setTopology(Topology newTopology) {
     topology = newTopology;
+    prefetchHosts(newTopology);
+  }
+
+  private void prefetchHosts(@Nullable Topology peers) {
+    if (peers != null) {
+      peers.coordinators().forEach(endpoint -> HostResolver.PROCESS.prefetchHost(endpoint.host()));
+      if (self.role() != Role.CLIENT) {
+        peers.venues().forEach(endpoint -> HostResolver.PROCESS.prefetchHost(endpoint.host()));
+      }
+    }
   }
 
   @Nullable Endpoint findEndpoint(Address address) {
