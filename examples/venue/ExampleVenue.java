@@ -78,8 +78,15 @@ public final class ExampleVenue implements Venue {
     }
     List<OrderBook.Slice> slices = book.lockLots(leg.quantity(), leg.limitTicks());
     if (slices.isEmpty()) {
+      long ownLots =
+          hold.parts().stream()
+              .filter(part -> part.book() == book)
+              .map(LockedPart::slice)
+              .filter(slice -> book.isWithinLimit(slice.order().priceTicks, leg.limitTicks()))
+              .mapToLong(OrderBook.Slice::lots)
+              .sum();
       // On LIQUIDITY_LOCKED the SDK waits briefly for other locks to end, and calls again.
-      return book.countLots(leg.limitTicks()) < leg.quantity()
+      return book.countLots(leg.limitTicks()) - ownLots < leg.quantity()
           ? AbortCode.NO_LIQUIDITY
           : AbortCode.LIQUIDITY_LOCKED;
     }

@@ -44,6 +44,10 @@ final class OrderBook {
     return order;
   }
 
+  boolean isWithinLimit(long priceTicks, long limitTicks) {
+    return ordersByPrice.comparator().compare(priceTicks, limitTicks) <= 0;
+  }
+
   /** Returns the lots within {@code limitTicks}, locked or not. */
   long countLots(long limitTicks) {
     return ordersByPrice.headMap(limitTicks, true).values().stream()

@@ -121,6 +121,7 @@ final class BookChecks {
               + " lots are locked",
           answer);
       locks.sequences().forEach(cluster::releaseGroup);
+      checkOwnLegsExceedBook(cluster, locks);
       // Each of these orders would keep half of the book if its first leg stayed locked.
       for (int count = 0; count < 3; count++) {
         cluster.requireNoYesVote(
@@ -128,6 +129,18 @@ final class BookChecks {
                 halfBookLeg, TestSymbol.NUMBERED.createUnmarketableLeg(Side.BUY)));
       }
       cluster.releaseGroup(cluster.requireYesVote(cluster.createReserve(halfBookLeg)).sequence());
+    }
+  }
+
+  /** LIQUIDITY_LOCKED would tell the trader that other groups hold the lots. */
+  private static void checkOwnLegsExceedBook(ScriptedCluster cluster, BookLocks releasedLocks) {
+    Leg leg = releasedLocks.createHalfBookLeg();
+    if (leg.quantity() < Leg.MAX_QUANTITY) {
+      GroupMessage answer = cluster.requestAsShard(cluster.createReserve(leg, leg, leg, leg));
+      requireTrue(
+          isRefusal(answer, reason -> reason.code() == AbortCode.NO_LIQUIDITY),
+          "NO_LIQUIDITY for four legs that each need half of the book",
+          answer);
     }
   }
 
