@@ -55,6 +55,10 @@ final class ClientThread implements Actor, AutoCloseable {
     return host.getClusterId();
   }
 
+  void executeTask(Runnable task) {
+    host.execute(task);
+  }
+
   boolean isCurrentThread() {
     return host.isHostThread();
   }

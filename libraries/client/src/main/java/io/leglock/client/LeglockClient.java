@@ -333,6 +333,13 @@ public final class LeglockClient implements AutoCloseable {
         .thenApply(RecoveryReply.class::cast);
   }
 
+  /**
+   * Runs {@code probe} on the client's thread. It serves health checks, and is not a stable API.
+   */
+  public void runProbe(Runnable probe) {
+    thread.executeTask(probe);
+  }
+
   /** Completes the open requests at once, as UNKNOWN if they may have started, and disconnects. */
   @Override
   public void close() {

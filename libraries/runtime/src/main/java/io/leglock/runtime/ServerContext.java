@@ -83,6 +83,7 @@ public final class ServerContext implements AutoCloseable {
   private final @Nullable TlsSettings tls;
   private final Consumer<Throwable> fatalHandler;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private int clientCount;
 
   private @Nullable RecoveryMarkers recoveryMarkers;
 
@@ -274,7 +275,10 @@ public final class ServerContext implements AutoCloseable {
   }
 
   public LeglockClient connectClient() {
-    return addResource(directory.connectClient(configStore.getConfig(), readServiceToken()));
+    LeglockClient client =
+        addResource(directory.connectClient(configStore.getConfig(), readServiceToken()));
+    monitor.watchThread("gateway client " + ++clientCount, client::runProbe);
+    return client;
   }
 
   public String readServiceToken() {

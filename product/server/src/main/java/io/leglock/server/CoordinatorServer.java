@@ -109,9 +109,7 @@ final class CoordinatorServer implements Server {
         context
             .createConfigService(socketHost, configHost)
             .startNode(server.node, context.openLog("config-log", configHost));
-    LeglockClient client =
-        context.addResource(
-            context.directory.connectClient(context.configStore.getConfig(), server.serviceToken));
+    LeglockClient client = context.connectClient();
     if (context.self.fixPort() != 0) {
       GatewayServer.startFix(context, context.self.fixPort(), server::mayHaveOutcome);
     }

@@ -98,6 +98,13 @@ public final class ProcessMonitor implements AutoCloseable {
         });
   }
 
+  /** Fails readiness while {@code thread}, which owns no log, runs no task. */
+  public void watchThread(String name, Executor thread) {
+    StallDetector detector = new StallDetector(null, thread);
+    stallDetectorsByLog.put(name, detector);
+    repeatEverySecond(detector::sendProbe);
+  }
+
   /** Returns a fault that the actors cannot report themselves. */
   public Optional<String> findWaitReason() {
     return stallDetectorsByLog.entrySet().stream()

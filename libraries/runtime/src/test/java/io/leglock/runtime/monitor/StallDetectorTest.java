@@ -2,6 +2,7 @@ package io.leglock.runtime.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.log.FileLog;
@@ -9,9 +10,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class StallDetectorTest {
@@ -45,6 +49,19 @@ class StallDetectorTest {
     assertThat(tasks).hasSize(1);
     tasks.remove().run();
     assertThat(detector.isStalled()).isFalse();
+  }
+
+  @Test
+  @Timeout(120)
+  void blockedThreadWithoutALogFailsReadiness() throws InterruptedException {
+    BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    try (ProcessMonitor monitor = new ProcessMonitor(new Metrics())) {
+      monitor.watchThread("gateway client 1", tasks::add);
+      while (monitor.findWaitReason().isEmpty()) {
+        Thread.sleep(50);
+      }
+      assertThat(monitor.findWaitReason().orElseThrow()).contains("gateway client 1");
+    }
   }
 
   private static boolean isStalledAfterProbes(StallDetector detector) {
