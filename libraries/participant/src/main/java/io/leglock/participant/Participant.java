@@ -44,6 +44,7 @@ import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
+import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Witnesses;
@@ -140,6 +141,17 @@ public final class Participant implements Actor {
   /** Returns what this venue has seen of a shard, for the reply to its {@code logon}. */
   public ShardProgress getProgress(Logon logon) {
     return shards.get(logon.shard()).getProgress(logon.undecidedSequences());
+  }
+
+  /**
+   * Requests a page for the repair of the ledger, unless the shard's watermark is below {@code
+   * minWatermark}. The host takes the page, which this participant ignores.
+   */
+  public void requestRepairPage(ReplayRequest request, long minWatermark, boolean isRetry) {
+    Shard shard = shards.get(request.shard());
+    if (shard.replay.isComplete() && shard.getProgress(List.of()).watermark() >= minWatermark) {
+      shard.link.send(request, isRetry);
+    }
   }
 
   public void updateTopology(Topology topology) {

@@ -189,12 +189,7 @@ class LedgerRetentionTest extends GroupScript {
       venue.deliver(LEADER, new Confirm(0, nextSequence));
       venue.sendLogon(0, nextSequence);
     }
-    MemoryLog disk = venue.log.copy();
-    for (long segment : disk.listSegments()) {
-      SegmentRewriter file = new SegmentRewriter(directory, ledger.getLabel(), segment);
-      disk.readSegment(segment, record -> file.addRecord(record.readRemainingBytes()));
-      file.replaceSegment();
-    }
+    venue.storeLedger(ledger);
   }
 
   private static void copyRecord(Decoder record, DurableLog log) {

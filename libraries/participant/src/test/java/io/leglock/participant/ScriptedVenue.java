@@ -3,6 +3,7 @@ package io.leglock.participant;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.LockEvent;
+import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.WireDelivery;
 import io.leglock.protocol.cluster.ShardPlacement;
@@ -25,6 +26,8 @@ import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.MemoryLog;
+import io.leglock.storage.log.SegmentRewriter;
+import java.io.IOException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -182,6 +185,16 @@ final class ScriptedVenue {
       disk.readSegment(segment, new LedgerReader(events::add)::readRecord);
     }
     return events;
+  }
+
+  /** Copies the durable segments to the files of {@code ledger}. */
+  void storeLedger(StoredLedger ledger) throws IOException {
+    MemoryLog disk = log.copy();
+    for (long segment : disk.listSegments()) {
+      SegmentRewriter file = new SegmentRewriter(ledger.directory(), ledger.getLabel(), segment);
+      disk.readSegment(segment, record -> file.addRecord(record.readRemainingBytes()));
+      file.replaceSegment();
+    }
   }
 
   List<LockEvent> readEvents(long sequence) {

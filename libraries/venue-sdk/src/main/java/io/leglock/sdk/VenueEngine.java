@@ -12,12 +12,14 @@ import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.session.ReplayPage;
+import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueConfig;
 import io.leglock.sdk.session.SessionLayer;
 import io.leglock.storage.log.DurableLog;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -34,6 +36,7 @@ public final class VenueEngine implements Actor {
   private long hostNs;
   private long timerNs;
   private long configExpiryNs = Long.MAX_VALUE;
+  private Consumer<ReplayPage> repairPageListener = page -> {};
   private MarketTable knownInstruments = MarketTable.EMPTY;
 
   public VenueEngine(
@@ -136,6 +139,13 @@ public final class VenueEngine implements Actor {
     books.updateInstruments(instruments, timerNs);
   }
 
+  /** See {@link Participant#requestRepairPage}. {@code listener} gets every later page. */
+  void requestRepairPage(
+      ReplayRequest request, long minWatermark, boolean isRetry, Consumer<ReplayPage> listener) {
+    repairPageListener = listener;
+    participant.requestRepairPage(request, minWatermark, isRetry);
+  }
+
   public void updateTopology(Topology topology) {
     participant.updateTopology(topology);
   }
@@ -154,6 +164,9 @@ public final class VenueEngine implements Actor {
    * instruments. A dropped message is sent again.
    */
   private void deliverMessage(Address sender, Message message) {
+    if (message instanceof ReplayPage page) {
+      repairPageListener.accept(page);
+    }
     if (hasConfigLease() || !hasUnknownInstrument(message)) {
       participant.onMessage(sender, message, timerNs);
     }

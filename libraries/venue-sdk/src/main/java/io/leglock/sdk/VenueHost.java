@@ -2,6 +2,7 @@ package io.leglock.sdk;
 
 import io.leglock.participant.Participant;
 import io.leglock.participant.ParticipantSettings;
+import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
@@ -72,6 +73,11 @@ public final class VenueHost implements Server {
     ledger = context.openLog("ledger", engineHost);
     engine =
         new HostedActor<>(engineHost, hasEngineThread ? startOnTwoThreads() : startOnOneThread());
+    ClusterConfig config = context.configStore.getConfig();
+    StoredLedger storedLedger =
+        new StoredLedger(
+            context.dataPath.resolve("ledger"), config.clusterId(), context.self.getIndex());
+    context.addResource(new LedgerRepairer(storedLedger, ledger, engine, config.shards().size()));
     context.monitor.watchOverdueLocks(
         context.dataPath.resolve(LockHistory.FILE_NAME),
         context.getLabel(LockHistory.FILE_NAME),
@@ -256,7 +262,7 @@ public final class VenueHost implements Server {
     }
   }
 
-  private static long getHostMicros() {
+  static long getHostMicros() {
     Instant now = Instant.now();
     return TimeUnit.SECONDS.toMicros(now.getEpochSecond())
         + TimeUnit.NANOSECONDS.toMicros(now.getNano());

@@ -109,6 +109,22 @@ public final class RetainedLog {
     return new SegmentRewriter(segments.directory(), segments.label(), segment);
   }
 
+  /**
+   * Quarantines a damaged segment without ever leaving a gap. Its replacement can lack records, so
+   * the log counts as {@linkplain #wasEmptied emptied}.
+   */
+  public void replaceDamagedSegment(long segment, SegmentRewriter replacement) throws IOException {
+    emptiedMarker.writeValue(0);
+    Path file = segments.getPath(segment);
+    Path link = segments.directory().resolveSibling(file.getFileName());
+    Files.deleteIfExists(link);
+    if (DurableFiles.exists(file)) {
+      Files.createLink(link, file);
+    }
+    Quarantine.moveFile(link, file + " is damaged or missing");
+    replacement.replaceSegment();
+  }
+
   /** Deletes {@code segment}, which must be the first. */
   public void deleteSegment(long segment) throws IOException {
     firstSegmentMarker.writeValue(segment + 1);

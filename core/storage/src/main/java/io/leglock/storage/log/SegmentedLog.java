@@ -141,6 +141,11 @@ public abstract class SegmentedLog implements DurableLog {
     return lastDamagedSegment >= firstSegment;
   }
 
+  /** Returns the last segment that failed its latest scrub, or -1. Any thread may call it. */
+  public final long getLastDamagedSegment() {
+    return lastDamagedSegment;
+  }
+
   final void setLastDamagedSegment(long segment) {
     lastDamagedSegment = segment;
   }

@@ -1,0 +1,212 @@
+package io.leglock.participant.ledger;
+
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.session.ReplayPage;
+import io.leglock.protocol.message.session.ReplayRequest;
+import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.disk.LockedDirectory;
+import io.leglock.storage.log.CorruptLogException;
+import io.leglock.storage.log.MemoryLog;
+import io.leglock.storage.log.RetainedLog;
+import io.leglock.storage.log.SegmentRewriter;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds a damaged segment that its ledger has ended, while the venue runs. The new segment has
+ * the records before the damage, and then the shards' executions that the ledger lacks.
+ */
+public final class SegmentRepair {
+  /** The shards' side of a repair. */
+  public interface PageSource {
+    /**
+     * Blocks until the ledger's watermark of the shard is durably at least {@code minWatermark}.
+     */
+    ReplayPage fetchPage(ReplayRequest request, long minWatermark) throws IOException;
+  }
+
+  private record GroupKey(int shard, long sequence) {}
+
+  private final StoredLedger ledger;
+  private final RetainedLog log;
+  private final long segment;
+
+  /** For each shard, the sequence numbers of which the damaged part can have had events. */
+  private final long[] startSequences;
+
+  private final long[] endSequences;
+  private final Map<GroupKey, LedgerEvent> unfinishedLocks = new LinkedHashMap<>();
+  private final Map<GroupKey, Execution> lostExecutions = new LinkedHashMap<>();
+  private final Map<Integer, List<Integer>> droppedEpochDaysByShard = new HashMap<>();
+
+  public SegmentRepair(StoredLedger ledger, long segment, int shardCount) throws IOException {
+    this.ledger = ledger;
+    this.log = ledger.openLog();
+    this.segment = segment;
+    startSequences = new long[shardCount];
+    endSequences = new long[shardCount];
+  }
+
+  public boolean isDamaged() {
+    return !readRecords(segment, record -> {});
+  }
+
+  /**
+   * Returns false if the segment is intact, deleted, or not yet followed by a checkpoint. Earlier
+   * segments must be repaired first.
+   */
+  @SuppressWarnings("try") // The lock keeps a drop out.
+  public boolean tryRepairSegment(PageSource source, long hostMicros) throws IOException {
+    if (!isDamaged()) {
+      return false;
+    }
+    try (LockedDirectory lock = LockedDirectory.open(log.getDropDirectory(), new DiskFaults())) {
+      SegmentRewriter rewriter = log.createRewriter(segment);
+      if (!ledger.listSegments().containsAll(List.of(segment, segment + 1))
+          || !tryFindLostRange(rewriter)) {
+        return false;
+      }
+      for (int shard = 0; shard < startSequences.length; shard++) {
+        fetchExecutions(source, shard, hostMicros);
+      }
+      removeStoredEvents();
+      appendLostEvents(rewriter, hostMicros);
+      log.replaceDamagedSegment(segment, rewriter);
+      return true;
+    }
+  }
+
+  private boolean tryFindLostRange(SegmentRewriter rewriter) throws IOException {
+    LedgerReader reader = ledger.createReader(this::trackLock);
+    List<Long> segments = ledger.listSegments();
+    int index = segments.indexOf(segment);
+    segments.subList(0, index).forEach(earlier -> readRecords(earlier, reader::readRecord));
+    readRecords(
+        segment,
+        record -> {
+          byte[] bytes = record.readRemainingBytes();
+          rewriter.addRecord(bytes);
+          reader.readRecord(new Decoder(bytes));
+        });
+    Arrays.setAll(startSequences, reader::getWatermark);
+
+    // The checkpoint that starts the next segment gives the end of the lost range.
+    AtomicBoolean hasCheckpoint = new AtomicBoolean();
+    for (int later = index + 1; later < segments.size() && !hasCheckpoint.get(); later++) {
+      readRecords(
+          segments.get(later),
+          record -> {
+            if (!hasCheckpoint.getAndSet(true)) {
+              reader.readRecord(record);
+            }
+          });
+    }
+    Arrays.setAll(endSequences, reader::getNextSequence);
+    return hasCheckpoint.get();
+  }
+
+  private void trackLock(LedgerEvent event) {
+    GroupKey key = new GroupKey(event.shard(), event.sequence());
+    if (isOpen(event)) {
+      unfinishedLocks.put(key, event);
+    } else {
+      unfinishedLocks.remove(key);
+    }
+  }
+
+  private void fetchExecutions(PageSource source, int shard, long incarnation) throws IOException {
+    long endPosition = Long.MAX_VALUE;
+    for (long position = ReplayRequest.FIRST_PAGE; position < endPosition; ) {
+      ReplayPage page =
+          source.fetchPage(
+              new ReplayRequest(shard, incarnation, startSequences[shard], position),
+              endSequences[shard]);
+      for (Execution execution : page.executions()) {
+        if (execution.sequence() < endSequences[shard]) {
+          lostExecutions.put(new GroupKey(shard, execution.sequence()), execution);
+        }
+      }
+      droppedEpochDaysByShard.put(shard, page.droppedEpochDays());
+      endPosition = Math.min(endPosition, page.endPosition());
+      position = page.nextPosition();
+    }
+  }
+
+  /** The watermarks have passed the lost range, so each of its groups has had its last event. */
+  private void removeStoredEvents() throws IOException {
+    LedgerReader reader =
+        ledger.createReader(
+            event -> {
+              if (!isOpen(event)) {
+                GroupKey key = new GroupKey(event.shard(), event.sequence());
+                unfinishedLocks.remove(key);
+                lostExecutions.remove(key);
+              }
+            });
+    ledger.listSegments().forEach(stored -> readRecords(stored, reader::readRecord));
+  }
+
+  private void appendLostEvents(SegmentRewriter rewriter, long hostMicros) {
+    MemoryLog records = new MemoryLog();
+    records.setDurableRecordListener(record -> rewriter.addRecord(record.readRemainingBytes()));
+    LedgerWriter writer =
+        new LedgerWriter(ledger.venue(), records, () -> hostMicros, () -> hostMicros);
+    // An empty verdict word tells a later repair where the range ends, and raises no watermark.
+    writer.appendCheckpoint(
+        () -> {
+          for (int shard = 0; shard < endSequences.length; shard++) {
+            writer.appendVerdictWord(shard, endSequences[shard], 0);
+          }
+        });
+    unfinishedLocks.forEach((key, lock) -> finishLock(writer, lock, lostExecutions.remove(key)));
+    for (Execution execution : lostExecutions.values()) {
+      writer.recordTime(0);
+      writer.appendTerms(
+          EntryType.RESTORED_EXECUTION,
+          execution.shard(),
+          execution.sequence(),
+          new LockTerms(execution.order(), execution.fills(), List.of()));
+    }
+    writer.flush();
+    records.completeSync();
+  }
+
+  private void finishLock(LedgerWriter writer, LedgerEvent lock, @Nullable Execution execution) {
+    EntryType type = lock.event() == LockEvent.IN_DOUBT ? EntryType.EXPIRED : EntryType.RELEASED;
+    if (execution != null) {
+      type = EntryType.EXECUTED;
+    } else if (droppedEpochDaysByShard
+        .getOrDefault(lock.shard(), List.of())
+        .contains(lock.order().id().epochDay())) {
+      type = EntryType.TOMBSTONE;
+    }
+    LockTerms terms =
+        new LockTerms(
+            lock.order(), execution == null ? List.of() : execution.fills(), lock.venues());
+    writer.recordTime(0);
+    writer.appendTerms(EntryType.OPEN_LOCK, lock.shard(), lock.sequence(), terms);
+    writer.appendKey(type, lock.shard(), lock.sequence());
+  }
+
+  private static boolean isOpen(LedgerEvent event) {
+    return event.event() == LockEvent.RESERVED || event.event() == LockEvent.IN_DOUBT;
+  }
+
+  /** Passes the records that precede any damage, and returns whether there is none. */
+  private boolean readRecords(long segmentNumber, Consumer<Decoder> recordConsumer) {
+    try {
+      log.createReader().readSegment(segmentNumber, recordConsumer);
+      return true;
+    } catch (CorruptLogException e) {
+      return false;
+    }
+  }
+}

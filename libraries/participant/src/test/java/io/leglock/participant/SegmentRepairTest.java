@@ -1,0 +1,149 @@
+package io.leglock.participant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.participant.ledger.LockEvent;
+import io.leglock.participant.ledger.SegmentRepair;
+import io.leglock.participant.ledger.StoredLedger;
+import io.leglock.protocol.message.commit.Confirm;
+import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.Release;
+import io.leglock.protocol.message.session.ReplayPage;
+import io.leglock.storage.disk.Quarantine;
+import io.leglock.storage.log.MemoryLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A repaired ledger has each execution once, and no lock without an end. */
+class SegmentRepairTest extends GroupScript {
+  private static final int GROUP_COUNT = 300;
+
+  /** So many locks are open at any time, and so at every end of a segment or of its intact part. */
+  private static final int OPEN_LOCK_COUNT = 5;
+
+  private StoredLedger ledger;
+
+  @BeforeEach
+  void storeLedger(@TempDir Path dataDirectory) throws IOException {
+    venue.settings = new ParticipantSettings(10, 2_000);
+    venue.restart(new MemoryLog());
+    venue.completeReplay(0);
+    for (long sequence = -OPEN_LOCK_COUNT; sequence < GROUP_COUNT; sequence++) {
+      if (sequence + OPEN_LOCK_COUNT < GROUP_COUNT) {
+        venue.requestVote(sequence + OPEN_LOCK_COUNT, 0, 1);
+      }
+      venue.advanceMs(5);
+      if (sequence >= 0) {
+        venue.deliver(
+            LEADER, isCommitted(sequence) ? new Confirm(0, sequence) : new Release(0, sequence));
+        venue.sendLogon(0, sequence);
+      }
+    }
+    ledger = new StoredLedger(Files.createDirectory(dataDirectory.resolve("ledger")), "test", 0);
+    venue.storeLedger(ledger);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, 900", "2, 2, 900", "2, 2, 0", "0, 1, -1", "1, 3, 900", "1, 3, 0"})
+  void restoresEveryExecutionOnce(int firstSegment, int lastSegment, int offset)
+      throws IOException {
+    for (int segment = firstSegment; segment <= lastSegment; segment++) {
+      damageSegment(segment, offset);
+    }
+    for (long segment : ledger.listSegments()) {
+      assertThat(tryRepairSegment(segment))
+          .isEqualTo(segment >= firstSegment && segment <= lastSegment);
+    }
+    assertLedgerIsComplete();
+    assertThat(Quarantine.listDirectories(ledger.directory().getParent()))
+        .hasSize(lastSegment - firstSegment + 1);
+  }
+
+  @Test
+  void repairsASegmentBesideARebuiltOne() throws IOException {
+    for (int segment : List.of(2, 1, 3, 2)) {
+      damageSegment(segment, 0);
+      assertThat(tryRepairSegment(segment)).isTrue();
+      assertLedgerIsComplete();
+    }
+  }
+
+  @Test
+  void leavesTheSegmentThatTheVenueWrites() throws IOException {
+    long lastSegment = Collections.max(ledger.listSegments());
+    damageSegment(lastSegment, 0);
+    assertThat(tryRepairSegment(lastSegment)).isFalse();
+  }
+
+  private void assertLedgerIsComplete() throws IOException {
+    List<Execution> executions = new ArrayList<>();
+    Map<Long, LockEvent> lastEvents = new HashMap<>();
+    ledger.readEvents(
+        event -> {
+          lastEvents.put(event.sequence(), event.event());
+          if (event.event() == LockEvent.EXECUTED) {
+            executions.add(new Execution(0, event.sequence(), event.order(), event.fills()));
+          }
+        });
+    assertThat(executions).containsExactlyInAnyOrderElementsOf(listExecutions(0, GROUP_COUNT));
+    assertThat(lastEvents)
+        .allSatisfy(
+            (sequence, event) ->
+                assertThat(event)
+                    .isEqualTo(isCommitted(sequence) ? LockEvent.EXECUTED : LockEvent.RELEASED));
+  }
+
+  /** Flips a bit at {@code offset}, or deletes the file if that is negative. */
+  private void damageSegment(long segment, int offset) throws IOException {
+    Path file = ledger.directory().resolve("%012d.log".formatted(segment));
+    byte[] bytes = Files.readAllBytes(file);
+    Files.delete(file);
+    if (offset >= 0) {
+      bytes[offset] ^= 1;
+      Files.write(file, bytes);
+    }
+  }
+
+  private boolean tryRepairSegment(long segment) throws IOException {
+    return new SegmentRepair(ledger, segment, 1)
+        .tryRepairSegment(
+            (request, minWatermark) -> {
+              long start = Math.max(request.watermark(), request.position());
+              long end = Math.min(GROUP_COUNT, start + 7);
+              return new ReplayPage(
+                  0,
+                  0,
+                  request.position(),
+                  end,
+                  GROUP_COUNT,
+                  GROUP_COUNT,
+                  0,
+                  listExecutions(start, end),
+                  List.of());
+            },
+            1);
+  }
+
+  private List<Execution> listExecutions(long start, long end) {
+    return LongStream.range(start, end)
+        .filter(SegmentRepairTest::isCommitted)
+        .mapToObj(venue::createExecution)
+        .toList();
+  }
+
+  private static boolean isCommitted(long sequence) {
+    return sequence % 3 != 0;
+  }
+}
