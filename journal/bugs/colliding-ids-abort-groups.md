@@ -10,5 +10,9 @@
 - **Rejected:** A seed for komihash, which promises nothing against chosen input. A random `hashCode`, which would make
   the simulation and the split of a trace between load generators differ between processes. Guava has SipHash, but every
   trader who embeds the client would get that dependency.
-- **Cost:** Index runs have version 3. The first start reads every group file to rebuild them, before its shard serves.
+- **Cost:** Index runs have version 3. The first start reads every group file to rebuild them, before its shard serves:
+  6 million groups took 4.3, 4.5 and 3.9 s on one thread. Together with the
+  [file cache](trade-dates-exhaust-descriptors.md), a miss in `ArchiveBenchmark` takes 769, 755 and 761 ns of CPU, against
+  668, 625 and 572 ns before. An append takes 373 to 441 ns, against 352 to 462 ns. The runs alternated, with 6 million
+  groups, at a load average of 70 to 100.
 - **Test:** `CollidingIdsTest`, and `GroupIdHashTest`, whose expected values come from OpenSSL.

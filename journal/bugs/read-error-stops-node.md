@@ -9,6 +9,7 @@
   write or sync still stops the node.
 - **Rejected:** A short read would have ended the search for the last valid record behind a damaged header. Quarantining
   the file would copy all of it for one sector, and would hide records that only this replica has intact.
-- **Cost:** A file with no readable header or record is quarantined and fetched again. The upgrade of an unlabelled group
-  file still stops at a read error. No real disk with a bad sector was tested.
+- **Cost:** An unreadable file of one page is quarantined and fetched again. A larger one with no readable page still stops
+  the node, because the device may recover. So does a read error in a log or a marker at a start, or in the upgrade of an
+  unlabelled group file. No real disk with a bad sector was tested.
 - **Test:** `UnreadableFileTest.repairsEachUnreadablePage`.

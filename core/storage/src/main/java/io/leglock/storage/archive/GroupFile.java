@@ -322,6 +322,10 @@ final class GroupFile implements Closeable {
           LOGGER.warn("{} has a damaged header; rebuilding it and the index", path);
           return GroupHeader.of(label, random.nextLong() | 1, endOffset);
         }
+        if (file.size() > UnreadablePages.PAGE_BYTES) {
+          // If the last page is unreadable too, more than a sector has failed, so the node stops.
+          FileAccess.readBytes(file, file.size() - 1, new byte[1]);
+        }
       }
     }
     Quarantine.moveFile(path, path + " is not the group file of " + label);

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  */
 final class UnreadablePages {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnreadablePages.class);
-  private static final int PAGE_BYTES = 4096;
+  static final int PAGE_BYTES = 4096;
 
   private UnreadablePages() {}
 

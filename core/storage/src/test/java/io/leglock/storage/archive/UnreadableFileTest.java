@@ -10,6 +10,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.FileDamage;
+import io.leglock.storage.disk.Quarantine;
 import io.leglock.storage.log.CorruptLogException;
 import io.leglock.storage.memory.MemoryDisk;
 import java.io.IOException;
@@ -56,6 +57,23 @@ class UnreadableFileTest {
             .as("offset %d of %s", offset, name)
             .isEqualTo(GROUPS);
       }
+    }
+  }
+
+  @Test
+  void doesNotReplaceAFileWhileEveryReadFails() throws IOException {
+    MemoryDisk disk = new MemoryDisk();
+    try (ArchiveStore store = openStore(disk.getRoot())) {
+      try (FileArchive archive = openPartition(store)) {
+        appendGroups(archive, GROUPS);
+      }
+      Path file = disk.getRoot().resolve("shard-0.groups");
+      for (int offset = 0; offset < Files.size(file); offset += PAGE_BYTES) {
+        disk.markUnreadable(file, offset);
+      }
+
+      assertThatThrownBy(() -> openPartition(store)).hasMessageContaining("unreadable sector");
+      assertThat(Quarantine.listDirectories(disk.getRoot())).isEmpty();
     }
   }
 
