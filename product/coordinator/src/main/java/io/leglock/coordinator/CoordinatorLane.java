@@ -69,7 +69,7 @@ public final class CoordinatorLane implements Actor {
   public void updateConfiguration(Topology topology, AccessPolicy policy) {
     boolean hasNewCatalog = !topology.catalog().equals(context.topology.catalog());
     context.topology = topology;
-    context.policy = policy;
+    context.setPolicy(policy);
     clients.refreshGrants();
     if (hasNewCatalog) {
       clients.broadcastTopology();

@@ -1,6 +1,7 @@
 package io.leglock.coordinator;
 
 import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
@@ -8,6 +9,9 @@ import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.LongSupplier;
 
@@ -22,6 +26,12 @@ public final class LaneContext {
   private final Random random;
   private final Metrics metrics;
   private final LongSupplier unixTimeMs;
+
+  /**
+   * Each token that this lane has known at a change of the policy. A revoked one has no account.
+   */
+  private final Map<String, Grant> grantsByTokenName = new HashMap<>();
+
   Topology topology;
   AccessPolicy policy;
   long policyExpiryNs = Long.MAX_VALUE;
@@ -103,6 +113,25 @@ public final class LaneContext {
 
   public AccessPolicy getPolicy() {
     return policy;
+  }
+
+  void setPolicy(AccessPolicy next) {
+    policy
+        .grantsByTokenHash()
+        .forEach(
+            (hash, grant) ->
+                grantsByTokenName.put(
+                    grant.name(),
+                    next.grantsByTokenHash()
+                        .getOrDefault(hash, new Grant(grant.name(), List.of(), false))));
+    next.grantsByTokenHash().values().forEach(grant -> grantsByTokenName.put(grant.name(), grant));
+    policy = next;
+  }
+
+  /** Returns false for an unknown name, since a gateway can have a new token before this node. */
+  public boolean isRevoked(String tokenName, int account) {
+    Grant grant = grantsByTokenName.get(tokenName);
+    return grant != null && !grant.allowsAccount(account);
   }
 
   public long getNowNs() {

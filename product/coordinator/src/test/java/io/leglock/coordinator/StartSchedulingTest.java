@@ -3,6 +3,9 @@ package io.leglock.coordinator;
 import static io.leglock.coordinator.ScriptedShard.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
@@ -12,6 +15,7 @@ import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Vote;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Which groups start, wait or are refused when a resource is short. */
@@ -51,6 +55,21 @@ class StartSchedulingTest {
     submitGroups(3, 1);
     advanceWithHeartbeats(10);
     assertThat(takeStartedAccounts()).containsExactly(3, 2, 1);
+  }
+
+  @Test
+  void waitingGroupOfARevokedTokenNeverStarts() {
+    Grant grant = new Grant(ScriptedShard.SUBMITTER.tokenName(), List.of(AccountRange.ALL), false);
+    script.lane.setPolicy(new AccessPolicy(Map.of("hash", grant), List.of()));
+    setWindowLimit(1);
+    submitGroups(1, 1);
+
+    script.lane.setPolicy(new AccessPolicy(Map.of(), List.of()));
+    setWindowLimit(500);
+    advanceWithHeartbeats(10);
+
+    assertThat(takeStartedAccounts()).isEmpty();
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.FORBIDDEN);
   }
 
   @Test

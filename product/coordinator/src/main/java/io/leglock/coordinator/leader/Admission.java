@@ -14,6 +14,7 @@ import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Redirect;
@@ -168,7 +169,7 @@ final class Admission {
       return;
     }
     floodDetector.countRequest(submit.group().id().account());
-    Refusal refusal = findRefusal(submit.group(), submit.startDeadlineNs());
+    Refusal refusal = findRefusal(submit.group(), submit.submitter(), submit.startDeadlineNs());
     StartQueue queue = refusal == null ? scheduler.findQueue(submit.group()) : null;
     if (queue != null) {
       refusal = scheduler.requestEntry(queue);
@@ -208,7 +209,9 @@ final class Admission {
       return;
     }
     Refusal refusal =
-        shortage != null ? shortage : findRefusal(submission.group, submission.startDeadlineNs);
+        shortage != null
+            ? shortage
+            : findRefusal(submission.group, submission.submitter, submission.startDeadlineNs);
     if (refusal == null) {
       scheduler.acquireCapacity(proposeBegin(submission));
     } else {
@@ -279,12 +282,17 @@ final class Admission {
   }
 
   /** Returns the first failed check that no wait would pass. */
-  private @Nullable Refusal findRefusal(Group group, long startDeadlineNs) {
+  private @Nullable Refusal findRefusal(Group group, Submitter submitter, long startDeadlineNs) {
     Refusal dateRefusal = tradeDates.findRefusal(group.id());
     if (dateRefusal != null) {
       return dateRefusal;
     }
     int account = group.id().account();
+    if (lane.isRevoked(submitter.tokenName(), account)) {
+      return new Refusal(
+          ErrorCode.FORBIDDEN,
+          "token \"" + submitter.tokenName() + "\" is revoked, or does not cover the account");
+    }
     if (killSwitches.isHalted(account)) {
       return HALTED;
     }

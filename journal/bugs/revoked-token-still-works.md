@@ -1,0 +1,32 @@
+# Four cases in which a revoked token still had an effect
+
+A model that reviewed the documented limits listed them.
+
+## A waiting group started after the revocation: fixed
+
+- **Cause:** The leader checked the limits again when a group left its queue, but not the token. A gateway retries with
+  its own token.
+- **Fix:** Each lane remembers what became of every token name at a change of the policy, and `Admission` checks the
+  submitter's name just before BEGIN. An ID that has begun still gets its outcome.
+- **Rejected:** Refusing every unknown name. A gateway can have a new token before the leader does, and
+  `trySubmitOnBehalfOf` accepts any name. So a leader that has restarted since the revocation lets the group start
+  within its `timeoutMs`, as does one that has another token of that name.
+- **Cost:** One map lookup for each group.
+- **Test:** `StartSchedulingTest.waitingGroupOfARevokedTokenNeverStarts`.
+
+## A suspended machine keeps its lease: narrowed
+
+A process whose clock stood still cannot tell that from no time having passed, so no lease can exclude it. The check
+above now refuses a group that such a gateway passes to a current leader. A suspended leader, and reads, remain until
+the next poll or the lease's end, at most 2 s of running time. Closing that needs a quorum round for each request, which
+was not built.
+
+## A node without a lease tells whether an ID has an outcome: no fix
+
+That node cannot tell a revoked token from a valid one. A valid one must get a refusal for a new ID, and must not get one
+for an ID whose outcome the node stores. So the two answers differ for both tokens. Neither has the outcome.
+
+## A rollback undoes a revocation that only an unreachable venue saw: not fixed
+
+The nodes' state is then that of a cluster that never revoked the token and has one venue down. Refusing to serve would
+let one dead venue stop every restart. See [the config after a rollback](../config-rollback.md).
