@@ -10,7 +10,10 @@
 - **Fix:** each request has the arrival time of its last bytes, and its deadline is absolute from there to the leader. `ReadGate`
   samples the socket's unread byte count after each read, and every 25 ms during a backlog. A sample proves that later bytes
   arrived later (`ArrivalClock`). If the gateway did not read a congested socket for 250 ms, the sender's socket may hold equally
-  old requests, so the next 8 MiB keep the old time, unless the congestion ends for 100 ms. Open reads no longer stop the reading.
+  old requests, so the next 8 MiB keep the old time, until 100 ms after the congestion first ends.
+  Open reads no longer stop the reading.
+- **Failed attempt:** the first version waited for 100 ms without congestion. A model that tested it sent 40 KB every 70 ms, and
+  had new requests refused for 15 s after one pause.
 - **Limits:** a gateway cannot see time in the network or in a client's own queue. An event loop stall below 50 ms, formerly
   150 ms, can go unnoticed.
 - **Cost:** two `ioctl` calls for each read, and 40 instead of 10 timer runs a second on each event loop; neither was measured.

@@ -2,6 +2,7 @@ package io.leglock.runtime.tcp;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds from below the arrival time of a connection's unread bytes. A sample of the socket's
@@ -17,7 +18,7 @@ final class ArrivalClock {
 
   private static final long MIN_STALL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** After this long without congestion, the sender's socket counts as empty. */
+  /** This long after a stall's congestion first ends, the sender's socket counts as empty. */
   private static final long SENDER_DRAIN_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final int MAX_SAMPLE_COUNT = 256;
@@ -30,14 +31,15 @@ final class ArrivalClock {
 
   private long readPosition;
   private long lastReadNs;
-  private long lastCongestedNs;
+
+  /** When the socket was first uncongested after the latest stall, or null until then. */
+  private @Nullable Long uncongestedNs;
 
   /** The end of the bytes that the sender's socket may have held during the latest stall. */
   private long senderEndPosition;
 
   ArrivalClock(long nowNs) {
     lastReadNs = nowNs;
-    lastCongestedNs = nowNs;
   }
 
   /** Returns whether the caller must keep adding samples. */
@@ -55,12 +57,11 @@ final class ArrivalClock {
     while (!samples.isEmpty() && samples.element().position() <= readPosition) {
       arrivalNs = samples.remove().timeNs();
     }
-    if (byteCount + unreadBytes >= MIN_CONGESTED_BYTES) {
-      lastCongestedNs = nowNs;
-      if (Math.min(nowNs - arrivalNs, nowNs - lastReadNs) >= MIN_STALL_NS) {
-        senderEndPosition = readPosition + byteCount + unreadBytes + MAX_SEND_BUFFER_BYTES;
-        samples.clear();
-      }
+    if (byteCount + unreadBytes >= MIN_CONGESTED_BYTES
+        && Math.min(nowNs - arrivalNs, nowNs - lastReadNs) >= MIN_STALL_NS) {
+      senderEndPosition = readPosition + byteCount + unreadBytes + MAX_SEND_BUFFER_BYTES;
+      uncongestedNs = null;
+      samples.clear();
     }
     samples.addFirst(new Sample(readPosition, arrivalNs));
     readPosition += byteCount;
@@ -74,9 +75,9 @@ final class ArrivalClock {
    * @param isReading false under back pressure
    */
   void addSample(int unreadBytes, boolean isReading, long inputNs, long nowNs) {
-    if (unreadBytes >= MIN_CONGESTED_BYTES) {
-      lastCongestedNs = nowNs;
-    } else if (nowNs - lastCongestedNs >= SENDER_DRAIN_NS) {
+    if (uncongestedNs == null && isReading && unreadBytes < MIN_CONGESTED_BYTES) {
+      uncongestedNs = nowNs;
+    } else if (uncongestedNs != null && nowNs - uncongestedNs >= SENDER_DRAIN_NS) {
       senderEndPosition = 0;
     }
     long position = Math.max(readPosition + unreadBytes, senderEndPosition);

@@ -38,6 +38,16 @@ class ArrivalClockTest {
     assertThat(readArrivalMs(300, 0, 5_110)).isEqualTo(5_110);
   }
 
+  @Test
+  void burstsOnAnEmptySocketDoNotProlongAStall() {
+    addSample(0, false, 0);
+    for (long nowMs = 350; nowMs < 700; nowMs += 70) {
+      readArrivalMs(40_000, 0, nowMs);
+      addSample(0, true, nowMs);
+    }
+    assertThat(readArrivalMs(40_000, 0, 700)).isEqualTo(700);
+  }
+
   private void addSample(int unreadBytes, boolean isReading, long nowMs) {
     clock.addSample(unreadBytes, isReading, nowMs * NS_PER_MS, nowMs * NS_PER_MS);
   }
