@@ -10,5 +10,7 @@
   all numbers that it has used, rewinds the feed to before that message, and sends the fills as new messages with PossResend.
   A feed that fails for 30 s, as on a drained or cut-off node, now ends the session with a Logout instead of silence. A step is
   bounded in reports instead of groups, so large groups cannot overflow the output buffer.
+- **Failed attempt:** the first version kept the cursors beyond a rewind, so a second ResendRequest for a later range moved the
+  feed forward again. A model that tested the fix found that. A rewind now removes them.
 - **Cost:** some fills arrive twice, under the same ExecID.
 - **Test:** `DropCopyTest.reportsAgainTheFillsThatTheStoreHasEvicted`. The Logout after 30 s has no test.

@@ -29,8 +29,12 @@ final class CursorHistory {
     }
   }
 
-  /** Returns a cursor that precedes every fill of the messages from {@code sequence} on. */
-  String findCursor(int sequence) {
+  /**
+   * Returns a cursor that precedes every fill of the messages from {@code sequence} on, and removes
+   * the later ones, which lie beyond fills that the reader lacks.
+   */
+  String rewindCursor(int sequence) {
+    cursorsBySequence.tailMap(sequence, /* inclusive= */ false).clear();
     return Objects.requireNonNull(cursorsBySequence.floorEntry(sequence)).getValue();
   }
 }

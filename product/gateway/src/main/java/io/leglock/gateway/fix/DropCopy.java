@@ -86,9 +86,8 @@ final class DropCopy {
   }
 
   /** Reports again every fill of the messages from {@code lostSequence} on. */
-  void rewindFeed(int lostSequence, int nextSequence) {
-    cursor = history.findCursor(lostSequence);
-    history.addCursor(nextSequence, cursor);
+  void rewindFeed(int lostSequence) {
+    cursor = history.rewindCursor(lostSequence);
     unsentGroups.clear();
     pendingRead = null;
     isRepeating = true;

@@ -120,7 +120,7 @@ final class SessionOutput implements Responder {
       // The stored reports are skipped too, because their cursors lie beyond the lost fills.
       int newSequence = store.getNextSenderMsgSeqNum();
       store.clearMessages();
-      dropCopy.rewindFeed(gapStart, newSequence);
+      dropCopy.rewindFeed(gapStart);
       resend = null;
       addGapFill(messages, gapStart, newSequence, sessionRoute, now);
       writeMessages(messages);

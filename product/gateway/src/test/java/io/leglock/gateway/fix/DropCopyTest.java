@@ -29,7 +29,13 @@ class DropCopyTest extends FixGatewayFixture {
     }
 
     try (FixPeer peer = reopenSession("A", DROP_COPY_LOGON.formatted(2))) {
-      peer.runScript("> 35=2|34=3|7=502|16=0; < 35=4|34=502");
+      peer.sendText(
+          peer.formatMessage("35=2|34=3|7=502|16=9000")
+              + peer.formatMessage("35=2|34=4|7=9001|16=0"));
+      peer.expectMessage("35=4|34=502");
+      while (!peer.readMessage().contains("|35=4|34=9001|")) {
+        // Reports can precede the second gap fill.
+      }
       int firstIndex = execIds.indexOf(getField(peer.expectMessage("35=8"), 17));
       assertThat(firstIndex).isBetween(400, 500);
       for (String execId : execIds.subList(firstIndex + 1, firstIndex + 1_000)) {
