@@ -193,6 +193,19 @@ class MarketsFileTest {
         .isEqualTo("expected BRKa");
   }
 
+  /** Earlier releases stored every securityId in upper case. */
+  @Test
+  void securityIdMatchesInAnotherCaseUnlessAnInstrumentHasThatSpelling() {
+    String file = FILE.replace("ESH7,", "ESH7, securityId: BRKA,");
+    Markets one = readFile(file).createMarkets();
+    Markets both = readFile(file + "        securityId: BRKa\n").applyTo(one);
+    Leg leg = createLeg(one, "ESH7", "1", "6000");
+
+    assertThat(one.findMismatch(leg, InstrumentField.SECURITY_ID, "BRKa")).isNull();
+    assertThat(both.findMismatch(leg, InstrumentField.SECURITY_ID, "BRKa"))
+        .isEqualTo("expected BRKA");
+  }
+
   @Test
   void legsThatOnceSharedACurrencyReachTheirShard() {
     Markets next = readFile(FILE).applyTo(readFile(FILE.replace("hkd", "USD")).createMarkets());

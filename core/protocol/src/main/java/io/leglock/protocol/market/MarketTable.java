@@ -8,10 +8,12 @@ import io.leglock.protocol.validation.FieldChecks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -40,6 +42,9 @@ public final class MarketTable {
   /** Links the entries of one key: those that are not retired, then the others, newest first. */
   private final int[] nextIndexes;
 
+  /** The values of {@code securityId} that have a lower-case letter. */
+  private final Set<String> lowerCaseSecurityIds = new HashSet<>();
+
   private MarketTable(List<MarketEntry> entries, byte[] bytes) {
     FieldChecks.requireRange("the count of definitions", entries.size(), 0, MAX_ENTRY_COUNT);
     FieldChecks.requireRange("the size of the definitions in bytes", bytes.length, 0, MAX_BYTES);
@@ -47,6 +52,14 @@ public final class MarketTable {
     this.bytes = bytes;
     hash = Sha256.computeHex(bytes);
     nextIndexes = new int[entries.size()];
+    for (MarketEntry entry : entries) {
+      if (entry instanceof Instrument instrument) {
+        String id = instrument.contract().attributes().get(InstrumentField.SECURITY_ID);
+        if (id != null && !id.equals(toKey(id))) {
+          lowerCaseSecurityIds.add(id);
+        }
+      }
+    }
     for (boolean linksRetired : new boolean[] {true, false}) {
       for (int index = 0; index < entries.size(); index++) {
         MarketEntry entry = entries.get(index);
@@ -137,6 +150,10 @@ public final class MarketTable {
         .mapToObj(index -> entries.get(index).name())
         .distinct()
         .toList();
+  }
+
+  boolean hasLowerCaseSecurityId(String id) {
+    return lowerCaseSecurityIds.contains(id);
   }
 
   private int skipOtherNames(int firstIndex, String name) {

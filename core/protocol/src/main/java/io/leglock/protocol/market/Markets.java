@@ -386,11 +386,10 @@ public final class Markets {
     if (expected == null) {
       return "the instrument has no " + field.getFieldName();
     }
-    // Like a symbol, it may be all in lower case. Earlier releases stored it in upper case.
+    // Earlier releases stored it in upper case, so that matches any spelling which is not listed.
     if (field == InstrumentField.SECURITY_ID
-        && (storedLegs == null
-            ? value.equals(expected.toLowerCase(Locale.ROOT))
-            : value.equalsIgnoreCase(expected))) {
+        && MarketTable.toKey(value).equals(expected)
+        && (storedLegs != null || !getInstruments(leg.venue()).hasLowerCaseSecurityId(value))) {
       return null;
     }
     return value.length() <= InstrumentField.MAX_VALUE_LENGTH
