@@ -53,6 +53,7 @@ final class TradingRoutes {
 
   private final TokenQuota groupQuota = new TokenQuota("group requests", 8_192);
   private final TokenQuota feedQuota = new TokenQuota("feed reads", 8);
+  private final FeedReadQueue feedReads = FeedReadQueue.createForHeap();
   private final LeglockClient client;
   private final PolicySource policy;
   private final LeaseWaiter leaseWaiter;
@@ -211,9 +212,11 @@ final class TradingRoutes {
     return feedQuota.runRequest(
         request.grant,
         () ->
-            client
-                .readFeed(cursor, since, tradeDate)
-                .thenApplyAsync(batch -> encodeFeed(batch, isVisible), workers));
+            feedReads.runRead(
+                () ->
+                    client
+                        .readFeed(cursor, since, tradeDate)
+                        .thenApplyAsync(batch -> encodeFeed(batch, isVisible), workers)));
   }
 
   private CompletableFuture<ApiResponse> listHalts(ApiRequest request) {
