@@ -4,6 +4,7 @@ import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
@@ -28,6 +29,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +66,13 @@ public final class LeglockClient implements AutoCloseable {
 
   private final MarketCache marketCache =
       new MarketCache(this::getTopology, this::startClusterRequest);
+
+  private final FirstReleaseOutcomes firstReleaseOutcomes =
+      new FirstReleaseOutcomes(
+          shard -> readFeedPage(shard, 0, 0, TradeDates.NONE), this::getStatus);
+
+  /** 0 until it is first needed. It never changes in a cluster. */
+  private volatile int shardCount;
 
   private LeglockClient(HostSettings hostSettings, ClientSettings settings) {
     resultTimeoutNs = settings.resultTimeout().toNanos();
@@ -323,6 +332,31 @@ public final class LeglockClient implements AutoCloseable {
                 epochDay,
                 TradeDateStatus.State.DROPPED,
                 exported.getShardStatus(shard, epochDay).outcomeCount()));
+  }
+
+  /**
+   * Returns why {@code group} must not start, if it may repeat a CSV or FIX order whose trade date
+   * release 0.1.0 ignored. It serves those interfaces, and is not a stable API.
+   *
+   * @param probeTimeout how long to wait for a shard that is not known to have outcomes of 0.1.0
+   */
+  public CompletableFuture<Optional<String>> findFirstReleaseConflict(
+      Group group, Duration probeTimeout) {
+    if (group.id().epochDay() == TradeDates.NONE || Catalog.isNamed(group.id().account())) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    if (shardCount > 0) {
+      return firstReleaseOutcomes.findConflict(group, shardCount, probeTimeout);
+    }
+    // Without a topology, the submission reports the error.
+    return getTopology()
+        .orTimeout(ClientSettings.DEFAULT_START_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .thenCompose(
+            topology -> {
+              shardCount = topology.shards().size();
+              return findFirstReleaseConflict(group, probeTimeout);
+            })
+        .exceptionally(failure -> Optional.empty());
   }
 
   /** Sends a {@link RecoveryRequest}. It serves the operator commands, and is not a stable API. */

@@ -46,8 +46,10 @@ class UpgradeEndToEndTest {
   @Test
   void opensDirectoryOfFirstRelease() throws IOException {
     extractFixture("a92b405");
+
     assertOpensWhole();
     assertControlsHold();
+    assertDatedCsvDoesNotTradeAgain();
   }
 
   @ParameterizedTest
@@ -140,6 +142,27 @@ class UpgradeEndToEndTest {
     String newLedger = cluster.runCommand("ledger export");
     assertThat(countEvents(newLedger, "RESERVED")).isEqualTo(countEvents(oldLedger, "RESERVED"));
     return parseLines(newLedger);
+  }
+
+  /** Release 0.1.0 ignored a tradeDate column. */
+  private void assertDatedCsvDoesNotTradeAgain() throws IOException {
+    JsonNode outcome =
+        parseLines(readExpected("before-cursor.jsonl")).stream()
+            .filter(group -> group.get("id").asText().matches("[\\w-]+"))
+            .findFirst()
+            .orElseThrow();
+    StringBuilder csv =
+        new StringBuilder("tradeDate,id,account,venue,symbol,side,quantity,limitPrice");
+    for (JsonNode leg : outcome.get("legs")) {
+      csv.append(
+          "\n2027-01-08,%s,%s"
+              .formatted(outcome.get("id").asText(), outcome.get("account").asText()));
+      List.of("venue", "symbol", "side", "quantity", "limitPrice")
+          .forEach(field -> csv.append(',').append(leg.get(field).asText()));
+    }
+    cluster.assertCommandError(
+        "submit " + Files.writeString(root.resolve("dated.csv"), csv),
+        "release 0.1.0 has an outcome");
   }
 
   private void assertControlsHold() throws IOException {

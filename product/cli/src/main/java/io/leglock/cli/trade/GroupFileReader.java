@@ -25,8 +25,11 @@ final class GroupFileReader {
 
   private GroupFileReader() {}
 
-  /** A later error can invalidate a group that {@code consumer} already has. */
-  static void readGroups(
+  /**
+   * Returns whether the input is CSV. A later error can invalidate a group that {@code consumer}
+   * already has.
+   */
+  static boolean readGroups(
       InputStream source,
       List<String> ignoredColumns,
       Markets markets,
@@ -47,7 +50,9 @@ final class GroupFileReader {
       } else if (!prefix.isBlank()) {
         new CsvGroupReader(CsvHeader.findHeader(prefix, ignoredColumns), markets, consumer)
             .readRows(new InputStreamReader(in, StandardCharsets.UTF_8));
+        return true;
       }
+      return false;
     } catch (JsonProcessingException e) {
       JsonLocation location = e.getLocation();
       throw new InvalidGroupException(

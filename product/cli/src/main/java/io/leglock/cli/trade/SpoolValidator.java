@@ -11,8 +11,10 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.market.TradingStatus;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +32,7 @@ final class SpoolValidator {
   /** An unavailable shard delays the groups of the other shards by at most this. */
   private static final long PROBE_TIMEOUT_MS = 3_000;
 
-  private record Lookup(String cause, CompletableFuture<GroupResult> result) {}
+  private record Lookup(GroupId id, CompletableFuture<Optional<String>> error) {}
 
   private final Queue<Lookup> lookups = new ArrayDeque<>();
   private final LeglockClient client;
@@ -41,8 +43,12 @@ final class SpoolValidator {
     this.markets = markets;
   }
 
-  /** Throws an {@link InvalidGroupException} for the first such group. */
-  void validateGroups(GroupSpool spool) throws IOException {
+  /**
+   * Throws an {@link InvalidGroupException} for the first such group.
+   *
+   * @param hasCsvDates whether trade dates are from a column, which release 0.1.0 ignored
+   */
+  void validateGroups(GroupSpool spool, boolean hasCsvDates) throws IOException {
     // With one date or one account, the cluster rejects either every new group or none.
     CompletableFuture<Set<Integer>> closedEpochDays =
         spool.getTradeDateCount() > 1
@@ -58,13 +64,21 @@ final class SpoolValidator {
               ? "tradeDate " + group.id().tradeDate() + " is closed"
               : describeRetiredName(group);
       if (cause != null) {
-        lookups.add(new Lookup(cause, client.getStatus(group.id())));
-        if (lookups.size() == MAX_OPEN_LOOKUPS) {
-          requireKnownId(lookups.remove());
-        }
+        lookups.add(
+            new Lookup(
+                group.id(),
+                client.getStatus(group.id()).thenApply(result -> describeError(cause, result))));
+      } else if (hasCsvDates) {
+        lookups.add(
+            new Lookup(
+                group.id(),
+                client.findFirstReleaseConflict(group, Duration.ofMillis(PROBE_TIMEOUT_MS))));
+      }
+      if (lookups.size() == MAX_OPEN_LOOKUPS) {
+        requireNoError(lookups.remove());
       }
     }
-    lookups.forEach(this::requireKnownId);
+    lookups.forEach(this::requireNoError);
     spool.resetPosition();
   }
 
@@ -103,16 +117,23 @@ final class SpoolValidator {
     }
   }
 
-  private void requireKnownId(Lookup lookup) {
-    GroupResult result = lookup.result().join();
-    if (result.errorCode() == ErrorCode.NOT_FOUND) {
-      throw createError(result.id(), lookup.cause());
-    } else if (result.errorCode() != null) {
-      throw createError(
-          result.id(),
-          "%s, and an earlier submission may have traded (%s)"
-              .formatted(lookup.cause(), result.detail()));
+  private void requireNoError(Lookup lookup) {
+    Optional<String> error = lookup.error().join();
+    if (error.isPresent()) {
+      throw createError(lookup.id(), error.get());
     }
+  }
+
+  /** {@code cause} is no error if {@code status} shows that the ID is known. */
+  private static Optional<String> describeError(String cause, GroupResult status) {
+    if (status.errorCode() == null) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        status.errorCode() == ErrorCode.NOT_FOUND
+            ? cause
+            : "%s, and an earlier submission may have traded (%s)"
+                .formatted(cause, status.detail()));
   }
 
   private @Nullable String describeRetiredName(Group group) {

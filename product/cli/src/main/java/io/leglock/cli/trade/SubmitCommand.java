@@ -120,12 +120,13 @@ public final class SubmitCommand implements Callable<Integer> {
         && maxNetCost == null) {
       try (InputStream in =
           file.toString().equals("-") ? System.in : new FileInputStream(file.toFile())) {
-        GroupFileReader.readGroups(in, ignoredColumns, markets, spool::addGroup);
+        boolean isCsv = GroupFileReader.readGroups(in, ignoredColumns, markets, spool::addGroup);
         if (spool.getGroupCount() == 0) {
           throw new InvalidGroupException("the input has no group");
         }
-        if (client != null && (dryRun || spool.getGroupCount() > 1)) {
-          new SpoolValidator(client, markets).validateGroups(spool);
+        if (client != null && (dryRun || isCsv || spool.getGroupCount() > 1)) {
+          new SpoolValidator(client, markets)
+              .validateGroups(spool, isCsv && tradeDate.parseDate() == null);
         }
       } catch (InvalidGroupException e) {
         throw new InvalidGroupException(file + ": " + e.getMessage() + "; nothing was submitted");

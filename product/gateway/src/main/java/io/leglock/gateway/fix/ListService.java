@@ -54,6 +54,7 @@ final class ListService {
   private static final int INVALID_MESSAGE_PERMITS = 64;
 
   private static final Duration START_TIMEOUT = ClientSettings.DEFAULT_START_TIMEOUT;
+  private static final Duration PROBE_TIMEOUT = START_TIMEOUT.dividedBy(4);
   private static final Duration CLOCK_TOLERANCE = Duration.ofSeconds(1);
   private static final String OPEN_REQUEST_DETAIL =
       "the token has " + MAX_OPEN_REQUESTS + " open requests on this gateway";
@@ -150,9 +151,17 @@ final class ListService {
                     id,
                     1,
                     () ->
-                        isFresh
-                            ? client.trySubmitBefore(grant.name(), group, startDeadlineNs)
-                            : findOutcome(id, terms)))
+                        client
+                            .findFirstReleaseConflict(group, PROBE_TIMEOUT)
+                            .thenCompose(
+                                conflict -> {
+                                  if (conflict.isPresent()) {
+                                    return createError(id, ErrorCode.UNKNOWN, conflict.get());
+                                  }
+                                  return isFresh
+                                      ? client.trySubmitBefore(grant.name(), group, startDeadlineNs)
+                                      : findOutcome(id, terms);
+                                })))
         .thenCompose(
             result ->
                 grant.allowsAccount(id.account())
