@@ -53,11 +53,7 @@ final class GroupEvidence {
 
   /** Returns how the ledgers differ from the stored outcome, or null if they agree. */
   @Nullable String findDifference(Markets markets) {
-    boolean isPartial =
-        stored != null
-            && stored.outcome().isCommitted()
-            && (stored.mayLackLegs()
-                || !stored.group().listVenues().containsAll(listMissingVenues()));
+    boolean isPartial = stored != null && stored.outcome().isCommitted() && lacksLegs(stored);
     if (stored != null
         && !isPartial
         && listLockedVenues().isEmpty()
@@ -73,6 +69,14 @@ final class GroupEvidence {
             listLastEvents().stream()
                 .map(event -> event.event() + " at " + markets.formatVenue(event.venue()))
                 .toList());
+  }
+
+  /** A group that was rebuilt from restored executions is marked as partial even if it is whole. */
+  private boolean lacksLegs(FinalGroup group) {
+    int legCount = group.group().legs().size();
+    return legCount < Group.MIN_LEG_COUNT
+        || group.getSubmitter().toSubmittedLegIndex(legCount - 1) >= legCount
+        || !group.group().listVenues().containsAll(listMissingVenues());
   }
 
   List<Integer> listLockedVenues() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.participant.ledger.LedgerWriter;
+import io.leglock.participant.ledger.LockTerms;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
@@ -130,6 +131,25 @@ class ClusterRecoveryTest {
     cluster.recoverShards(null, 1);
     assertThat(cluster.findings)
         .containsExactly("basket: rebuilt as COMMITTED; unknown: submitter, maxNetCost, some legs");
+  }
+
+  @Test
+  void reconcilesARestoredExecutionUnlessItsLegIndexesShowALoss() {
+    List<Group> groups = List.of(ONE_VENUE_GROUP, createGroup("gap", 0, 1, 0));
+    for (int sequence = 0; sequence < groups.size(); sequence++) {
+      LockTerms terms = RecoveryFixture.createTerms(groups.get(sequence), 0);
+      cluster
+          .getLedger(0)
+          .appendTerms(
+              EntryType.RESTORED_EXECUTION,
+              0,
+              sequence,
+              new LockTerms(terms.order(), terms.fills(), List.of()));
+    }
+
+    cluster.recoverShards(null);
+
+    assertThat(cluster.listDifferences()).singleElement().asString().startsWith("gap:");
   }
 
   @Test
