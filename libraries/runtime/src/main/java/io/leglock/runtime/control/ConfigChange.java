@@ -18,7 +18,7 @@ public record ConfigChange(
    */
   static final String FILE_AUTHOR = "(cluster.yaml)";
 
-  static String computeHash(String previousHash, String content) {
+  public static String computeHash(String previousHash, String content) {
     return Sha256.computeHex((previousHash + "\n" + content).getBytes(StandardCharsets.UTF_8));
   }
 

@@ -46,11 +46,12 @@ final class ConfigMerge {
   private final Input base;
   private final ClusterConfig layout;
   private final Markets markets;
+  private final boolean isFileSuperseded;
 
   /**
    * Selects the newest tokens and limits, and the newest markets.
    *
-   * @param fileConfig has the addresses, and the tokens and limits if no input has newer ones
+   * @param fileConfig has the start-up settings, tokens and limits if no input has newer ones
    * @throws ClusterException if a market table is missing, or two inputs give an index two names
    */
   ConfigMerge(
@@ -91,6 +92,14 @@ final class ConfigMerge {
     }
     markets = loadMarkets(selected);
     layout = selected.stored().config();
+    // The nodes have answered at the file's addresses, so a later config must not move them.
+    isFileSuperseded =
+        selected.stored().containsFile(fileConfig)
+            && listNodeUrls(fileConfig).equals(listNodeUrls(layout));
+  }
+
+  private static List<String> listNodeUrls(ClusterConfig config) {
+    return config.coordinators().stream().map(config::getHttpUrl).toList();
   }
 
   Markets getMarkets() {
@@ -137,9 +146,10 @@ final class ConfigMerge {
   ConfigRecord createRecord(Instant time) {
     ClusterConfig policy = selectPolicy();
     ClusterConfig merged = layout.withTokens(policy.tokens()).withLimits(policy.limits());
-    if (fileConfig.coordinators().size() == merged.coordinators().size()
+    if (!isFileSuperseded
+        && fileConfig.coordinators().size() == merged.coordinators().size()
         && fileConfig.venues().size() == merged.venues().size()) {
-      merged = fileConfig.withReplicatedState(merged);
+      merged = raiseCounts(fileConfig.withReplicatedState(merged));
     }
     long revision =
         heads.stream()
@@ -152,6 +162,26 @@ final class ConfigMerge {
         "recovered: tokens and limits of revision %d, markets of revision %d"
             .formatted(policy.revision(), layout.revision()),
         time);
+  }
+
+  /** Stored groups can have every numbered symbol and account of {@link #layout}. */
+  private ClusterConfig raiseCounts(ClusterConfig config) {
+    return new ClusterConfig(
+        config.formatVersion(),
+        config.clusterId(),
+        config.revision(),
+        config.laneCount(),
+        config.lockTtlMs(),
+        Math.max(config.symbolCount(), layout.symbolCount()),
+        Math.max(config.accountCount(), layout.accountCount()),
+        config.faultControl(),
+        config.tls(),
+        config.coordinators(),
+        config.venues(),
+        config.shards(),
+        config.tokens(),
+        config.limits(),
+        config.markets());
   }
 
   /** The file proves nothing, but is the best guess at a revision that only a venue has. */

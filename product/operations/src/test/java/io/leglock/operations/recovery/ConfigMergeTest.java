@@ -85,6 +85,38 @@ class ConfigMergeTest {
   }
 
   @Test
+  void keepsTheSettingsThatWereCommittedAfterAnUneditedFile() {
+    ConfigRecord backup = commitLaterSettings("lockTtlMs: 50", "lockTtlMs: 70");
+
+    assertThat(mergeRecords(backup).createRecord(Instant.EPOCH).config())
+        .isEqualTo(backup.config().withRevision(3));
+  }
+
+  @Test
+  void keepsEveryAccountWithTheAddressesAtWhichTheNodesAnswer() {
+    ClusterConfig merged =
+        mergeRecords(commitLaterSettings("httpPort: 2", "httpPort: 3"))
+            .createRecord(Instant.EPOCH)
+            .config();
+
+    assertThat(merged.coordinators()).isEqualTo(FILE.coordinators());
+    assertThat(merged.accountCount()).isEqualTo(90);
+  }
+
+  private static ConfigRecord commitLaterSettings(String oldSetting, String newSetting) {
+    String text = YamlFiles.formatValue(FILE);
+    assertThat(text).contains(oldSetting);
+    String edited =
+        text.replace("accountCount: 10", "accountCount: 90").replace(oldSetting, newSetting);
+    ClusterConfig later =
+        YamlFiles.parseBytes(
+            "edited", edited.getBytes(StandardCharsets.UTF_8), ClusterConfig.class);
+    ConfigRecord imported =
+        commitConfig(ConfigRecord.ofFile(FILE), ConfigChange.computeHash("", text), FILE);
+    return commitConfig(imported, "later", later.withRevision(2));
+  }
+
+  @Test
   void needsNoMarketTableOfTheFileThatEmptyNodesCommitted() {
     ConfigRecord imported = addAccounts(ConfigRecord.ofFile(FILE), "old");
     tablesByHash.clear();
