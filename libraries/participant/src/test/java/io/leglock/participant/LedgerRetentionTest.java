@@ -56,7 +56,7 @@ class LedgerRetentionTest extends GroupScript {
             .toList();
     long recordBytes = countRecordBytes();
 
-    LedgerRetention.dropTradeDate(ledger, FIRST_DATE);
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {});
 
     assertThat(readEvents()).isEqualTo(expected).hasSize(2 * (2 * GROUPS_PER_DAY + 20));
     assertThat(countRecordBytes()).isLessThan(recordBytes * 3 / 4);
@@ -75,9 +75,9 @@ class LedgerRetentionTest extends GroupScript {
     tradeDays(2, /* undatedInterval= */ 0);
     List<Long> segments = new LogReader(directory, ledger.getLabel()).listSegments();
 
-    LedgerRetention.dropTradeDate(ledger, FIRST_DATE.plusDays(1));
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE.plusDays(1), () -> {});
     assertThat(readEvents()).hasSize(2 * GROUPS_PER_DAY);
-    LedgerRetention.dropTradeDate(ledger, FIRST_DATE);
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {});
 
     assertThat(readEvents()).isEmpty();
     assertThat(segments).hasSizeGreaterThan(5);
@@ -101,9 +101,26 @@ class LedgerRetentionTest extends GroupScript {
     int endFrameBytes = 16;
     Files.write(file, Arrays.copyOf(bytes, bytes.length - endFrameBytes));
 
-    LedgerRetention.dropTradeDate(ledger, FIRST_DATE);
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {});
 
     assertThat(reader.listSegments()).containsExactly(lastSegment - 1, lastSegment);
+  }
+
+  @Test
+  void noOtherDropHidesTheEventsDuringTheirExport() throws IOException {
+    tradeDays(1, /* undatedInterval= */ 0);
+    List<LedgerEvent> exported = new ArrayList<>();
+    LedgerRetention.Exporter exporter =
+        () -> {
+          assertThatThrownBy(() -> LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {}))
+              .hasMessageContaining("is in use");
+          exported.addAll(readEvents());
+        };
+
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE, exporter);
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE, exported::clear);
+
+    assertThat(exported).hasSize(2 * GROUPS_PER_DAY);
   }
 
   @Test
@@ -123,7 +140,7 @@ class LedgerRetentionTest extends GroupScript {
     tradeDays(2, /* undatedInterval= */ 0);
     Files.delete(directory.resolve("000000000000.log"));
 
-    assertThatThrownBy(() -> LedgerRetention.dropTradeDate(ledger, FIRST_DATE))
+    assertThatThrownBy(() -> LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {}))
         .isInstanceOf(IOException.class)
         .hasMessageEndingWith("000000000000.log is missing");
     List<LedgerEvent> events = new ArrayList<>();
@@ -141,7 +158,7 @@ class LedgerRetentionTest extends GroupScript {
       Files.setAttribute(path, "unix:uid", 12_345);
     }
 
-    LedgerRetention.dropTradeDate(ledger, FIRST_DATE);
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {});
 
     assertThat(listDataPaths())
         .contains(directory.resolve("dropped/" + FIRST_DATE))

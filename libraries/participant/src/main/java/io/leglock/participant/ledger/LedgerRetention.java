@@ -16,11 +16,23 @@ import java.util.Set;
 public final class LedgerRetention {
   private LedgerRetention() {}
 
-  /** Deletes the events of {@code tradeDate}, which every shard must have dropped. */
+  /** Saves the events that a drop is about to delete. */
+  public interface Exporter {
+    void exportEvents() throws IOException;
+  }
+
+  /**
+   * Deletes the events of {@code tradeDate}, which every shard must have dropped. It first runs
+   * {@code exporter}, unless an earlier drop of that date has already hidden them from readers.
+   */
   @SuppressWarnings("try") // The lock keeps a second drop out.
-  public static void dropTradeDate(StoredLedger ledger, LocalDate tradeDate) throws IOException {
+  public static void dropTradeDate(StoredLedger ledger, LocalDate tradeDate, Exporter exporter)
+      throws IOException {
     RetainedLog log = ledger.openLog();
     try (LockedDirectory lock = LockedDirectory.open(log.getDropDirectory(), new DiskFaults())) {
+      if (!log.listDroppedDates().contains(tradeDate)) {
+        exporter.exportEvents();
+      }
       // A drop must not make a missing segment look deleted.
       ledger.readEvents(event -> {});
       log.markDropped(tradeDate);

@@ -78,18 +78,19 @@ public final class LedgerCommand {
     }
     Markets markets = options.getDirectory().readMarkets();
     for (StoredLedger ledger : listLocalLedgers(options.getDirectory())) {
-      if (!ledger.readDroppedEpochDays().contains(TradeDates.toEpochDay(date))) {
-        String fileName = date + "." + ledger.getVenueName() + ".jsonl";
-        new ExportFile(outputDirectory.resolve(fileName), ledger.clusterId())
-            .writeFiles(
-                out ->
-                    LedgerExporter.exportLedgers(
-                        List.of(ledger),
-                        date,
-                        markets,
-                        new OutputStreamWriter(out, StandardCharsets.UTF_8)));
-      }
-      LedgerRetention.dropTradeDate(ledger, date);
+      String fileName = date + "." + ledger.getVenueName() + ".jsonl";
+      LedgerRetention.dropTradeDate(
+          ledger,
+          date,
+          () ->
+              new ExportFile(outputDirectory.resolve(fileName), ledger.clusterId())
+                  .writeFiles(
+                      out ->
+                          LedgerExporter.exportLedgers(
+                              List.of(ledger),
+                              date,
+                              markets,
+                              new OutputStreamWriter(out, StandardCharsets.UTF_8))));
     }
   }
 
