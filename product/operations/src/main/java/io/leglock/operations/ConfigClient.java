@@ -16,6 +16,7 @@ import io.leglock.runtime.control.ConfigStore;
 import io.leglock.runtime.control.ConfigVersion;
 import io.leglock.runtime.control.RecordFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -108,13 +109,32 @@ public final class ConfigClient {
     return committed;
   }
 
-  /** Brings this directory up to the cluster's revision, or warns if no node answers. */
+  /**
+   * Brings this directory up to the cluster's revision, or warns if no node answers.
+   *
+   * @throws ClusterException if a node has started with an edit, and this directory has none
+   */
   public void tryUpdateFiles() {
+    if (directory.readConfig().usesTls() && Files.notExists(directory.getCaFile())) {
+      warnOfOutdatedFile(new ClusterException(directory.getCaFile() + " is missing"));
+      return;
+    }
+    ConfigRecord current;
     try {
-      updateFiles(fetchRecord());
+      current = fetchRecord();
     } catch (ClusterException e) {
       warnOfOutdatedFile(e);
+      return;
     }
+    ClusterConfig file = directory.readConfig();
+    if (file.revision() == current.config().revision()
+        && !file.equals(current.config())
+        && current.containsFile(file)) {
+      throw new ClusterException(
+          "a node runs with settings that %s lacks: run `leglock cluster pull`, and add the edits of the other hosts"
+              .formatted(directory.configFile()));
+    }
+    updateFiles(current);
   }
 
   private void updateFiles(ConfigRecord committed) {

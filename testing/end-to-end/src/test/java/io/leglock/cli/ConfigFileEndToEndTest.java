@@ -45,9 +45,7 @@ class ConfigFileEndToEndTest {
 
   @Test
   void restartCommitsAnEditedSettingAndRenewalKeepsIt() throws IOException {
-    CliCluster operator = new CliCluster(root.resolve("operator"));
-    operator.directory.writeConfig(cluster.directory.readConfig());
-    Files.copy(cluster.directory.getAdminTokenFile(), operator.directory.getAdminTokenFile());
+    CliCluster operator = createOperator();
     cluster.runCommand("cluster down");
     editFile("accountCount: 3000", "accountCount: 5000");
     cluster.runCommand("cluster up");
@@ -59,6 +57,27 @@ class ConfigFileEndToEndTest {
     ClusterDirectory bundle =
         new ClusterDirectory(HostBundles.getBundlePath(operator.directory, "127.0.0.1"));
     assertThat(bundle.readConfig().accountCount()).isEqualTo(5_000);
+  }
+
+  @Test
+  void renewalRevertsNoUncommittedSettingAndCanEnableTls() throws IOException {
+    CliCluster operator = createOperator();
+    cluster.runCommand("cluster down");
+    editFile("- name: C0\n", "- name: C0\n  zone: east\n");
+    cluster.runCommand("cluster up");
+
+    operator.assertCommandError("cluster renew", "a node runs with settings that");
+
+    editFile("faultControl: false", "faultControl: false\ntls: true");
+    cluster.runCommand("cluster renew");
+    assertThat(cluster.directory.getCaFile()).exists();
+  }
+
+  private CliCluster createOperator() throws IOException {
+    CliCluster operator = new CliCluster(root.resolve("operator"));
+    operator.directory.writeConfig(cluster.directory.readConfig());
+    Files.copy(cluster.directory.getAdminTokenFile(), operator.directory.getAdminTokenFile());
+    return operator;
   }
 
   private void editFile(String text, String replacement) throws IOException {

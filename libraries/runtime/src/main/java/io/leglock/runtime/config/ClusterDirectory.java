@@ -61,14 +61,19 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
 
   /** Returns the fallback if that is newer, as it is once a revision has outdated an edit. */
   public ClusterConfig readConfig() {
-    requireConfig();
-    ClusterConfig file = readConfigFile(configFile);
+    ClusterConfig file = readEditedConfig();
     ClusterConfig fallback = findValidConfig(getFallbackConfigFile());
     return fallback != null
             && fallback.clusterId().equals(file.clusterId())
             && fallback.revision() > file.revision()
         ? fallback
         : file;
+  }
+
+  /** Returns the file, even if it is outdated. */
+  public ClusterConfig readEditedConfig() {
+    requireConfig();
+    return readConfigFile(configFile);
   }
 
   /** Like {@link #readConfig}, but warns and returns the last valid copy if the file is invalid. */
@@ -132,17 +137,15 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
           ClusterConfig fallback = findValidConfig(getFallbackConfigFile());
           Optional<String> warning = Optional.empty();
           if (file != null && config.revision() > file.revision()) {
-            // Nobody can apply a venue's file, which has no tokens.
             if (file.equals(fallback)
-                || file.tokens().isEmpty()
                 || file.withRevision(config.revision()).equals(config)
                 || isCommitted.test(file)) {
               AtomicFiles.writeText(configFile, YamlFiles.formatValue(config));
             } else {
               warning =
                   Optional.of(
-                      "%s has an edit of an earlier revision than %d, which is ignored: run `leglock cluster pull` and repeat the edit"
-                          .formatted(configFile, config.revision()));
+                      "%s has an edit of an earlier revision than %d, which is ignored: run `leglock cluster pull` or copy %s over it, and repeat the edit"
+                          .formatted(configFile, config.revision(), getFallbackConfigFile()));
             }
           }
           if (fallback == null || config.revision() > fallback.revision()) {

@@ -9,6 +9,7 @@ import io.leglock.runtime.config.FixedSettings;
 import io.leglock.runtime.config.MarketDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -78,13 +79,32 @@ final class ConfigFiles {
 
   /** Returns whether the file's settings may be committed as the successor of {@code stored}. */
   boolean isEditOf(ClusterConfig stored) {
-    // Only a command adds or drains a node, since that changes the tokens too.
+    // Each host may have edited only its own processes, and a new revision would outdate that.
     return fileConfig.revision() == stored.revision()
-        && listDrainedFlags(fileConfig).equals(listDrainedFlags(stored));
+        && fileConfig.listProcesses().equals(stored.listProcesses());
   }
 
-  private static List<Boolean> listDrainedFlags(ClusterConfig config) {
-    return config.coordinators().stream().map(ProcessConfig::drained).toList();
+  /**
+   * Throws if {@code selected} leaves the file's data directory for one that may be empty or old.
+   */
+  void validateDataDirectory(ClusterConfig selected) {
+    Path selectedPath = directory.getDataDirectory(selected.getProcess(self.name()));
+    for (ProcessConfig process : directory.readEditedConfig().listProcesses()) {
+      Path path = directory.getDataDirectory(process);
+      if (process.name().equals(self.name())
+          && !path.normalize().equals(selectedPath.normalize())
+          && Files.exists(RecordFile.ofDirectory(path).path())) {
+        throw new IllegalArgumentException(
+            "%s has its data in %s, but %s is ignored, and revision %d has the dataDirectory %s: run `leglock cluster pull` or copy %s over that file, and repeat the edit"
+                .formatted(
+                    self.name(),
+                    path,
+                    directory.configFile(),
+                    selected.revision(),
+                    selectedPath,
+                    directory.getFallbackConfigFile()));
+      }
+    }
   }
 
   private @Nullable ConfigRecord findUsableCopy(Map<String, ConfigRecord> copies, RecordFile file) {

@@ -68,6 +68,7 @@ public final class ConfigStore implements PolicySource {
     Map<String, ConfigRecord> copies = files.readCopies();
     ConfigRecord stored = files.selectRecord(copies);
     ClusterConfig merged = files.mergeFileSettings(stored.config());
+    files.validateDataDirectory(merged);
     ConfigStore store =
         new ConfigStore(stored.withConfig(merged), files::writeRecord, files.openMarketStore());
     if (!merged.equals(stored.config()) && files.isEditOf(stored.config())) {

@@ -11,6 +11,7 @@ import io.leglock.protocol.market.NamedAccount;
 import io.leglock.protocol.market.TradingStatus;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -124,6 +125,31 @@ class ConfigStoreTest {
   }
 
   @Test
+  void commitsNoEditOfAProcess() throws IOException {
+    String edited = NEXT_TEXT.replace("Count: 3000", "Count: 4000");
+
+    assertThat(openStore(edited).findUneditedConfig()).isPresent();
+    assertThat(openStore(edited.replace("7405", "7505")).findUneditedConfig()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"C0", "V00"})
+  void refusesToLeaveTheDataDirectoryOfAnOutdatedEdit(String name) throws IOException {
+    ConfigRecord current = ConfigStore.open(directory, "C0").getRecord();
+    ConfigRecord next =
+        current.createSuccessor(current.config().withRevision(7), "admin", "", Instant.EPOCH);
+    ClusterConfig edited =
+        parseConfig(NEXT_TEXT.replace(name + ", host", name + ", dataDirectory: nvme, host"));
+    boolean isVenue = name.equals("V00");
+    Files.writeString(
+        directory.configFile(), YamlFiles.formatValue(isVenue ? edited.withoutPolicy() : edited));
+    ConfigStore.open(directory, name).adoptIfNewer(isVenue ? next.withoutPolicy() : next);
+
+    assertThatThrownBy(() -> ConfigStore.open(directory, name))
+        .hasMessageContaining(name + " has its data in " + directory.root().resolve("nvme"));
+  }
+
+  @Test
   void treatsADamagedRecordAsMissingAndGivesTheFileNoLease() throws IOException {
     Path recordFile = directory.root().resolve("data/C0/config");
     Files.writeString(recordFile, Files.readString(recordFile).replace("A0008", "A0009"));
@@ -132,6 +158,18 @@ class ConfigStoreTest {
     ConfigStore store = openStore(TEXT);
     store.extendLease(Long.MAX_VALUE);
     assertThat(store.getVersion()).isEqualTo(new ConfigVersion(false, 5, ""));
+    assertThat(store.hasLease()).isFalse();
+  }
+
+  @Test
+  void givesTheFallbackNoLeaseIfTheRecordIsDamaged() throws IOException {
+    Files.writeString(directory.root().resolve("data/C0/config"), "damaged");
+    Files.delete(RecordFile.ofHost(directory).path());
+
+    ConfigStore store = openStore(TEXT);
+    store.extendLease(Long.MAX_VALUE);
+
+    assertThat(store.getVersion()).isEqualTo(new ConfigVersion(false, 6, ""));
     assertThat(store.hasLease()).isFalse();
   }
 
