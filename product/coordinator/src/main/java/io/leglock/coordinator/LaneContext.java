@@ -5,6 +5,7 @@ import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /**
  * What all shards on a lane share: its I/O, its configuration and the time of the current event.
@@ -37,6 +39,9 @@ public final class LaneContext {
   long policyExpiryNs = Long.MAX_VALUE;
   long nowNs;
   boolean shuttingDown;
+
+  /** A test replaces it to get collisions. */
+  ToLongFunction<GroupId> idHasher = GroupId::computeSeededHash;
 
   /** Messages between the shards of this lane, which its next poll delivers. */
   final ArrayDeque<ShardMessage> localMessages = new ArrayDeque<>();
@@ -79,6 +84,10 @@ public final class LaneContext {
 
   public int getRingSize() {
     return settings.computeRingSize(topology.shards().size());
+  }
+
+  public ToLongFunction<GroupId> getIdHasher() {
+    return idHasher;
   }
 
   public Network getNetwork() {

@@ -48,7 +48,7 @@ class GroupRowsTest {
 
   private static final int COLLIDING_GROUP_COUNT = 4;
 
-  private final ScriptedShard script = new ScriptedShard().electLeader();
+  private final ScriptedShard script = createLeaderWithUnkeyedHash();
 
   /** The groups that were submitted, by sequence number. */
   private final List<Group> groups = new ArrayList<>();
@@ -254,6 +254,12 @@ class GroupRowsTest {
                               Stream.concat(prefix.stream(), Stream.of(sequence)).toList()));
     }
     return orders;
+  }
+
+  private static ScriptedShard createLeaderWithUnkeyedHash() {
+    ScriptedShard shard = new ScriptedShard();
+    shard.lane.idHasher = GroupId::computeHash;
+    return shard.electLeader();
   }
 
   private static Group createCollidingGroup(int index) {

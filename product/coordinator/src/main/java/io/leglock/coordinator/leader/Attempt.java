@@ -104,9 +104,9 @@ final class Attempt {
     return new RowRing<>(ringSize, FIELD_BYTES, 56, 80);
   }
 
-  void setGroup(Group group, Encoded<Group> encodedGroup) {
+  void setGroup(Group group, Encoded<Group> encodedGroup, long idHash) {
     rows.setEncoded(row, GROUP, encodedGroup);
-    rows.setLong(row, ID_HASH, group.id().computeSeededHash());
+    rows.setLong(row, ID_HASH, idHash);
     setDeferredParticipant(-1);
     for (int index = 0; index < group.legs().size(); index++) {
       int venue = group.legs().get(index).venue();

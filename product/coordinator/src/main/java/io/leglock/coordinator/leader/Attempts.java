@@ -12,6 +12,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.GroupView;
 import io.leglock.protocol.table.RowRing;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +36,14 @@ final class Attempts {
   /** Has the latest attempt of each hash, whose row links to the earlier ones. */
   private final Long2LongHashMap sequenceByIdHash = new Long2LongHashMap(NO_SEQUENCE);
 
+  private final ToLongFunction<GroupId> idHasher;
   private long nextSequence;
 
   Attempts(ShardContext context, VenueLinks venueLinks) {
     this.rows = Attempt.createRing(context.lane().getRingSize());
     this.state = context.state();
     this.venueLinks = venueLinks;
+    this.idHasher = context.lane().getIdHasher();
     this.network = context.lane().getNetwork();
     this.nextSequence = state.getNextSequence();
   }
@@ -94,7 +97,7 @@ final class Attempts {
   }
 
   @Nullable Attempt findById(GroupId id) {
-    Attempt attempt = findAttempt(sequenceByIdHash.get(id.computeSeededHash()));
+    Attempt attempt = findAttempt(sequenceByIdHash.get(idHasher.applyAsLong(id)));
     while (attempt != null && !attempt.getId().equals(id)) {
       attempt = findAttempt(attempt.getCollidingSequence());
     }
@@ -126,7 +129,7 @@ final class Attempts {
 
   private Attempt addAttempt(long sequence, Group group, Encoded<Group> encodedGroup) {
     Attempt attempt = new Attempt(this, rows.addRow(sequence));
-    attempt.setGroup(group, encodedGroup);
+    attempt.setGroup(group, encodedGroup, idHasher.applyAsLong(group.id()));
     attempt.setCollidingSequence(sequenceByIdHash.put(attempt.getIdHash(), sequence));
     return attempt;
   }
