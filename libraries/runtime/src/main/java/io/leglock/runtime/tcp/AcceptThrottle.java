@@ -6,14 +6,32 @@ import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.util.AttributeKey;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Counts each socket as its listener accepts it, and slows the listener while evictions lag.
- * Otherwise batches are large, since {@link InputDelay} cannot see a wait in the accept queue.
+ * Counts each socket as its listener accepts it, and slows the listener while evictions lag. It
+ * also dates each socket, since {@link InputDelay} cannot see a wait in the accept queue.
  */
 final class AcceptThrottle extends ChannelInboundHandlerAdapter {
+  /** The earliest {@link System#nanoTime} at which an accepted socket may have had input. */
+  static final AttributeKey<Long> QUEUED_SINCE_NS = AttributeKey.valueOf("queuedSinceNs");
+
   private static final long PAUSE_MS = 50;
+
+  /** If nothing is accepted this long after a full batch, that batch emptied the queue. */
+  private static final long MAX_BATCH_GAP_NS = TimeUnit.MILLISECONDS.toNanos(3 * PAUSE_MS);
+
+  private final InputDelay inputDelay;
+  private int batchLimit;
+  private int acceptedCount;
+  private boolean wasBatchFull;
+  private long batchEndNs;
+  private long queuedSinceNs;
+
+  AcceptThrottle(InputDelay inputDelay) {
+    this.inputDelay = inputDelay;
+  }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
@@ -23,22 +41,33 @@ final class AcceptThrottle extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     ClientSocketBudget.PROCESS.countChannel((Channel) accepted);
+    if (acceptedCount++ == 0) {
+      long arrivalNs = inputDelay.estimateArrivalNs();
+      if (!wasBatchFull || arrivalNs - batchEndNs > MAX_BATCH_GAP_NS) {
+        queuedSinceNs = arrivalNs;
+      }
+    }
+    ((Channel) accepted).attr(QUEUED_SINCE_NS).set(queuedSinceNs);
     context.fireChannelRead(accepted);
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    wasBatchFull = acceptedCount >= batchLimit;
+    acceptedCount = 0;
+    batchEndNs = System.nanoTime();
     limitNextBatch(context);
     context.fireChannelReadComplete();
   }
 
   /** The listener never stops for good, since the excess may be other nodes' connections. */
-  private static void limitNextBatch(ChannelHandlerContext context) {
+  private void limitNextBatch(ChannelHandlerContext context) {
     ChannelConfig config = context.channel().config();
     int batchSize = ClientSocketBudget.PROCESS.getAcceptBatchSize();
+    batchLimit = Math.max(1, batchSize);
     config
         .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
-        .maxMessagesPerRead(Math.max(1, batchSize));
+        .maxMessagesPerRead(batchLimit);
     if (batchSize == 0) {
       config.setAutoRead(false);
       var unused =

@@ -44,6 +44,14 @@ public final class ReadGate extends ChannelDuplexHandler {
   }
 
   @Override
+  public void channelActive(ChannelHandlerContext context) {
+    long nowNs = System.nanoTime();
+    long queuedSinceNs = channel.attr(AcceptThrottle.QUEUED_SINCE_NS).get();
+    clock.addSample(countUnreadBytes(), /* isReading= */ true, queuedSinceNs, nowNs);
+    context.fireChannelActive();
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
     arrivalNs =

@@ -55,7 +55,7 @@ public final class TcpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(eventLoops)
             .channel(NioServerSocketChannel.class)
-            .handler(new AcceptThrottle())
+            .handler(new AcceptThrottle(inputDelay))
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
