@@ -27,7 +27,8 @@ class ConsensusMutantTest {
           "DurabilityTest",
           "FormerVoterTest",
           "SnapshotReplayTest",
-          "InvalidMessageTest");
+          "InvalidMessageTest",
+          "BootstrapTest");
 
   @TempDir Path outputDirectory;
 

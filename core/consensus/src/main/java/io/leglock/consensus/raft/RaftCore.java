@@ -262,13 +262,15 @@ final class RaftCore {
   }
 
   /**
-   * Starts an empty log with a committed membership of {@code voters}. No leader has its term 0, so
-   * the entry cannot match one of an earlier history.
+   * Starts an empty log with a committed membership of {@code voters}. Its term is 0, or above that
+   * of {@code tombstonePosition}, so the entry follows every tombstone and cannot match one of an
+   * earlier history.
    */
-  void bootstrap(List<Integer> voters) {
-    becomeFollower(1);
+  void bootstrap(List<Integer> voters, LogPosition tombstonePosition) {
+    int entryTerm = tombstonePosition.equals(LogPosition.ORIGIN) ? 0 : tombstonePosition.term() + 1;
+    becomeFollower(entryTerm + 1);
     long index = BOOTSTRAP_INDEX;
-    Entry entry = new Entry(0, index, null, new Membership(index, voters, List.of()));
+    Entry entry = new Entry(entryTerm, index, null, new Membership(index, voters, List.of()));
     addEntry(entry);
     commitUpTo(index);
     listener.onEntryAppended(entry);

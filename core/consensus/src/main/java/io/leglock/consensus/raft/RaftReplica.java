@@ -160,7 +160,7 @@ final class RaftReplica implements Replica {
   @Override
   public void bootstrapOnDesiredNodes() {
     if (core.getLeaderNode() < 0 && probe.permitsBootstrap(exchange.summarizeLog(), desiredNodes)) {
-      core.bootstrap(desiredNodes);
+      core.bootstrap(desiredNodes, probe.getLatestReplyPosition());
       context.metrics().countEvent("raft_bootstrapped");
     }
   }
@@ -452,6 +452,11 @@ final class RaftReplica implements Replica {
     probe.evaluateReplies(exchange.summarizeLog(), desiredNodes);
     if (wasProbing && !probe.isProbing()) {
       core.becomeFollower(Math.max(core.getTerm(), probe.getSeenTerm()));
+      LogSummary tombstone = exchange.getTombstone();
+      if (tombstone != null && probe.getLatestReplyPosition().isBefore(tombstone.position())) {
+        // The log has restarted in a recovery, so only an entry of a later term reaches the floor.
+        core.becomeFollower(tombstone.position().term() + 1);
+      }
       election.dropLeader(desiredNodes);
     }
   }

@@ -83,16 +83,51 @@ final class RestartProbe {
         && (isRecovered || !request.last().isBefore(floor));
   }
 
-  /** Returns whether all logs are empty, none is lost, and only undesired nodes are silent. */
+  /**
+   * Returns whether all logs are empty, none is lost, only undesired nodes are silent, and no
+   * election can start the shard.
+   */
   boolean permitsBootstrap(LogSummary own, List<Integer> desiredNodes) {
+    if (isLogLost()
+        || replies.values().stream().anyMatch(ProbeReply::isLogLost)
+        || !desiredNodes.contains(node)) {
+      return false;
+    }
     LogSummary latest = findLatest(own);
-    return latest.position().equals(LogPosition.ORIGIN)
-        && !isLogLost()
-        && replies.values().stream().noneMatch(ProbeReply::isLogLost)
-        && desiredNodes.contains(node)
-        && findSilentNodes(desiredNodes, selectCountedReplies(latest.committed(), desiredNodes))
+    if (!latest.position().equals(LogPosition.ORIGIN)) {
+      // Otherwise the voters that a tombstone names may still have a quorum, or the initial voters
+      // may elect a leader.
+      return latest
+              .committed()
+              .hasMajority(voter -> desiredNodes.contains(voter) && !own.hasVoter(voter))
+          && hasOnlyTombstones(own, desiredNodes);
+    }
+    return findSilentNodes(desiredNodes, selectCountedReplies(latest.committed(), desiredNodes))
             .isEmpty()
         && !findSilentNodes(latest.committed().voters(), replies).isEmpty();
+  }
+
+  /** Returns whether each desired node has an empty replica, and no member reports a log. */
+  private boolean hasOnlyTombstones(LogSummary own, List<Integer> desiredNodes) {
+    for (Map.Entry<Integer, ProbeReply> reply : replies.entrySet()) {
+      LogSummary summary = reply.getValue().summary();
+      boolean hasEntries = !summary.position().equals(LogPosition.ORIGIN);
+      boolean isMember =
+          summary.committed().contains(reply.getKey())
+              || summary.effective().contains(reply.getKey());
+      if (desiredNodes.contains(reply.getKey())
+          ? hasEntries || summary.equals(LogSummary.EMPTY)
+          : hasEntries && isMember) {
+        return false;
+      }
+    }
+    return own.position().equals(LogPosition.ORIGIN)
+        && findSilentNodes(desiredNodes, replies).isEmpty();
+  }
+
+  /** Returns the most advanced position that another node has reported. */
+  LogPosition getLatestReplyPosition() {
+    return findLatest(LogSummary.EMPTY).position();
   }
 
   /** Adds {@code sender} to the next probe, since it may belong to a membership unknown here. */

@@ -2,10 +2,16 @@ package io.leglock.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.consensus.log.LogPosition;
+import io.leglock.consensus.log.LogSummary;
+import io.leglock.consensus.log.Membership;
+import io.leglock.consensus.log.ShardLog;
+import io.leglock.storage.log.MemoryLog;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All running nodes have empty disks, and an initial node is gone. */
 class BootstrapTest {
@@ -68,6 +74,58 @@ class BootstrapTest {
     startNodes(NODES, NODES);
 
     assertNoBootstrapOn(NODES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void startsAboveTheTombstonesOfFormerVoters(int requestCount) {
+    List<Integer> nodes = List.of(3, 4, 5);
+    startWithTombstones(nodes, nodes);
+    cluster.assertNoProgress();
+
+    bootstrapOn(nodes.subList(0, requestCount));
+    cluster.awaitConvergence();
+
+    nodes.forEach(node -> cluster.getNode(node).kill());
+    startNodes(nodes, nodes);
+    cluster.awaitConvergence();
+    cluster.setDesiredNodes(0, List.of(0, 4, 5));
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void tombstoneWhoseVotersMayHaveLogsPreventsABootstrap() {
+    startWithTombstones(List.of(3, 4, 5), List.of(3));
+
+    assertNoBootstrapOn(List.of(3));
+  }
+
+  @Test
+  void formerVoterJoinsALogThatRestartedBehindItsTombstone() {
+    startNodes(List.of(0, 1, 2), List.of(0, 1, 2));
+    cluster.awaitConvergence();
+    writeTombstone(3, cluster.getStatus(0).term(), List.of(0, 1, 2));
+
+    startNodes(List.of(0, 1, 3), List.of(3));
+
+    cluster.awaitConvergence();
+  }
+
+  private void startWithTombstones(List<Integer> voters, List<Integer> desiredNodes) {
+    List<Integer> formerVoters = List.of(0, 1, 2);
+    formerVoters.forEach(node -> writeTombstone(node, 7, voters));
+    startNodes(desiredNodes, formerVoters);
+    startNodes(desiredNodes, desiredNodes);
+  }
+
+  private void writeTombstone(int node, int term, List<Integer> voters) {
+    MemoryLog log = cluster.getNode(node).getDisk().log();
+    Membership membership = new Membership(100, voters, List.of());
+    new ShardLog(log, 0)
+        .writeTombstone(
+            new LogSummary(term, new LogPosition(term, 1_000_000_000), membership, membership));
+    log.flush();
+    log.completeSync();
   }
 
   private void startNodes(List<Integer> desiredNodes, List<Integer> runningNodes) {
