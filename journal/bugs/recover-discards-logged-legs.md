@@ -11,4 +11,6 @@
   legs.
 - **Cost:** `RecoveryReply` changed. If a rolled-back log has only the BEGIN and a ledger is lost, no input has the
   fills of that leg: the outcome stays partial, without the logged terms, and is reported.
-- **Test:** `ClusterRecoveryTest`.
+- **Test:** `ClusterRecoveryTest`. `RecoveryServiceTest.keepsAnOutcomeThatWasNotRebuilt` took a `REASON_LOST` abort with
+  a submitter for a logged outcome. No shard logs that reason, and a rebuilt abort now keeps its submitter, so a better
+  ledger must still be able to commit it. The test covers every other abort code instead.

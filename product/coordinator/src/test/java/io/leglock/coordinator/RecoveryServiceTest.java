@@ -38,6 +38,8 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What clients see of a shard that has been recovered. */
 class RecoveryServiceTest {
@@ -100,13 +102,12 @@ class RecoveryServiceTest {
     assertThat(resubmitGroup(GROUP)).isEqualTo(WHOLE_GROUP.outcome());
   }
 
-  @Test
-  void keepsAnOutcomeThatWasNotRebuilt() {
+  /** Only a recovery gives REASON_LOST, so such an abort is rebuilt even if it has a submitter. */
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "REASON_LOST")
+  void keepsAnOutcomeThatWasNotRebuilt(AbortCode code) {
     FinalGroup original =
-        createStoredGroup(
-            GROUP,
-            Outcome.ofAbort(AbortReason.of(AbortCode.LEADER_CHANGED)),
-            ScriptedShard.SUBMITTER);
+        createStoredGroup(GROUP, Outcome.ofAbort(AbortReason.of(code)), ScriptedShard.SUBMITTER);
     recoverShard(original);
     recoverShard(WHOLE_GROUP);
 
