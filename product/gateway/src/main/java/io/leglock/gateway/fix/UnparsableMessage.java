@@ -1,7 +1,10 @@
 package io.leglock.gateway.fix;
 
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quickfix.FieldType;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.MessageUtils;
@@ -31,6 +34,8 @@ final class UnparsableMessage extends Heartbeat {
     OrigSendingTime.FIELD
   };
 
+  private static final Pattern FIELD = Pattern.compile("\001(\\d{1,9})=([^\001]*)");
+
   final String reason;
 
   private UnparsableMessage(String reason) {
@@ -50,11 +55,8 @@ final class UnparsableMessage extends Heartbeat {
     if (!text.split("\001", 4)[2].startsWith("35=") && !text.contains("\00143=Y\001")) {
       return null;
     }
-    // The parser quotes the whole message, which may have a Password(554).
     Message substitute =
-        new UnparsableMessage(
-            "the message cannot be parsed: "
-                + String.valueOf(error.getMessage()).replaceFirst("(?s)( in )?8=FIX.*", ""));
+        new UnparsableMessage("the message cannot be parsed: " + describeError(text, error));
     for (int tag : HEADER_TAGS) {
       String value = MessageUtils.getStringField(text, tag);
       if (value != null) {
@@ -63,5 +65,18 @@ final class UnparsableMessage extends Heartbeat {
     }
     substitute.getTrailer().setString(CheckSum.FIELD, "000");
     return substitute;
+  }
+
+  private static String describeError(String text, InvalidMessage error) {
+    // The parser does not name the tag of an invalid count.
+    for (Matcher field = FIELD.matcher(text); field.find(); ) {
+      int tag = Integer.parseInt(field.group(1));
+      if (FixEngines.getDictionary().getFieldType(tag) == FieldType.NUMINGROUP
+          && !field.group(2).matches("\\d{1,9}")) {
+        return FixFields.describeField(tag, field.group(2), "expected an integer");
+      }
+    }
+    // It quotes the whole message, which may have a Password(554).
+    return String.valueOf(error.getMessage()).replaceFirst("(?s)( in )?8=FIX.*", "");
   }
 }

@@ -74,7 +74,7 @@ class FixSessionTest extends FixGatewayFixture {
   @ParameterizedTest
   @CsvSource({
     "355=text, 354",
-    "453=1.0|448=a, 1.0",
+    "453=1.0|448=a, NoPartyIDs(453) is 1.0",
     "354=7|355=Zurich|20010=-500, EncodedText(355) extends over tag 20010",
     "354=17|355=Zurich|20010=-500, EncodedText(355) extends over tag 20010",
     "354=7|355=Zurich, ''",
