@@ -6,6 +6,7 @@
 - **Cause:** Both took the union of the switches of all shards.
 - **Fix:** A switch counts as on only if every shard that reports has it. Otherwise `cluster status` and the operator
   page show an error that names the other shards, and HTTP answers `"halted": false` with `unhaltedShards`.
+- **Failed attempt:** The first version listed stopped shards as able to trade, which `RepairEndToEndTest` caught.
 - **Cost and limits:** A status that is read during a change can show the error once. A shard with no reachable replica
   has its own error, and is not listed.
 - **Test:** `DiagnosisTest.namesTheShardsThatMissedAKillSwitch` and `TradingRoutesTest.namesTheShardsThatMissedAHalt`.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,12 @@ public record HaltReport(@Nullable String account, List<Integer> unhaltedShards)
         .sorted(Comparator.comparingLong(ShardStatus::appliedIndex))
         .forEach(
             replica -> accountsByShard.put(replica.shard(), Set.copyOf(replica.haltedAccounts())));
+    // A stopped shard trades nothing, whatever its switches are.
+    Set<Integer> runningShards = new TreeSet<>(accountsByShard.keySet());
+    replicas.stream()
+        .filter(replica -> replica.stop() != null)
+        .map(ShardStatus::shard)
+        .forEach(runningShards::remove);
     return accountsByShard.values().stream()
         .flatMap(Set::stream)
         .distinct()
@@ -32,7 +39,7 @@ public record HaltReport(@Nullable String account, List<Integer> unhaltedShards)
             account ->
                 new HaltReport(
                     account == LeglockClient.ALL_ACCOUNTS ? null : markets.formatAccount(account),
-                    accountsByShard.keySet().stream()
+                    runningShards.stream()
                         .filter(
                             shard ->
                                 !accountsByShard.getOrDefault(shard, Set.of()).contains(account))
