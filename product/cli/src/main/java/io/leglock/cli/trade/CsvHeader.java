@@ -120,17 +120,19 @@ record CsvHeader(char separator, int lineNumber, List<String> names, List<CsvCol
   }
 
   /**
-   * Returns whether a row has a side, or else two numbers among about as many values as a leg has.
+   * Returns whether a row has most values of a leg, with a side and a number or two adjacent
+   * numbers.
    */
   static boolean resemblesLeg(List<String> cells) {
     List<String> values =
         cells.stream().map(CsvHeader::removeQuotes).filter(cell -> !cell.isEmpty()).toList();
-    return (cells.size() >= TextFields.LEG_FIELD_COUNT
-            && values.stream()
-                .anyMatch(
-                    value -> TextFields.findSide(value) != null || value.matches("[sS]\\d{4}")))
-        || (values.size() >= REQUIRED_COLUMNS.size() - 1
-            && values.stream().filter(value -> value.matches("-?\\d[\\d.,]*")).count() >= 2);
+    List<Boolean> isNumber = values.stream().map(value -> value.matches("-?\\d[\\d.,]*")).toList();
+    boolean hasSide =
+        values.stream()
+            .anyMatch(value -> TextFields.findSide(value) != null || value.matches("[sS]\\d{4}"));
+    return values.size() >= REQUIRED_COLUMNS.size()
+        ? hasSide || Collections.indexOfSubList(isNumber, List.of(true, true)) >= 0
+        : hasSide && isNumber.contains(true) && values.size() >= TextFields.LEG_FIELD_COUNT;
   }
 
   private static boolean isLeg(List<String> cells) {

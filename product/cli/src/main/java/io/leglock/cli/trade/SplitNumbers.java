@@ -16,7 +16,12 @@ final class SplitNumbers {
   private static final Set<CsvColumn> NUMERIC_COLUMNS =
       EnumSet.of(
           CsvColumn.QUANTITY, CsvColumn.LIMIT_PRICE, CsvColumn.MAX_NET_COST, CsvColumn.TIMEOUT_MS);
-  private static final Pattern NUMBER = Pattern.compile("[-+]?[\\d.][\\d.,'\\heE+-]*");
+
+  /** Includes amounts that no column accepts, such as $90.25, because a note would hide them. */
+  private static final Pattern NUMBER =
+      Pattern.compile(
+          "([A-Z]{3}|[A-Z]{1,2}(?=\\$))?[^\\p{L}\\d#]*\\d[\\d.,'/\\h]*+([eE][-+]?\\d+)?[^\\p{L}\\d]*(\\p{L}{3}|[ckmpKM])?");
+
   private static final Pattern GROUPED_NUMBER =
       Pattern.compile("[-+]?[1-9]\\d{0,2},\\d{3}(?:\\.(\\d{0,20}?)0*)?");
   private static final Pattern DECIMAL_COMMA = Pattern.compile("[-+]?\\d[\\d'\\h]*,\\d+");

@@ -45,6 +45,9 @@ class CsvAmbiguityTest {
           """
       quantity,limitPrice,note         | 1,500,100.25
       quantity,limitPrice,note         | 1,500.00,100.25
+      quantity,limitPrice,note         | 1,500,$90.25
+      quantity,limitPrice,note         | 1,500,100.25 USD
+      quantity,limitPrice,note         | 1,500,(0.25)
       quantity,limitPrice,note         | 10,6,035.00
       quantity,limitPrice,note         | 10,1 035,25
       quantity,limitPrice,note,comment | 1,500,100.25,hedge
@@ -108,6 +111,12 @@ class CsvAmbiguityTest {
   void rejectsSpreadsheetErrorAsId(String id) {
     assertError(HEADER + ROWS + id + BUY_ROW.substring(1), "line 4: id is \"" + id);
     assertError(id + BUY_ROW.substring(1) + HEADER + ROWS, "line 1 is a leg");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Date,08.01.2027,Groups,1,Legs,2,", "Strategy,Short,,,,,"})
+  void skipsTitleWithNumbersOrASide(String title) throws IOException {
+    assertThat(readLegs(title + "\n" + HEADER + ROWS)).hasSize(2);
   }
 
   @Test
