@@ -61,7 +61,12 @@ function describeShard(shard, configuredNames, replicas, coordinators) {
   };
 }
 
-function describeVenue(process, displayName, recentCounts, failingVenues) {
+function describeVenue(process, displayName, recentCounts, {failingVenues, overdueLocks}) {
+  // The metric counts a restored lock from the restart, but the time at which it became overdue is stored.
+  const venueTimeMs = 1000 * getValue(process.samples, "clock_timestamp_seconds");
+  const overdueAgesMs = overdueLocks
+    .filter((lock) => lock.venue === displayName && lock.state === "IN_DOUBT")
+    .map((lock) => venueTimeMs - Date.parse(lock.overdueAt));
   const messageRate = getRate(process.samples, "session_messages");
   return {
     ...process,
@@ -74,7 +79,7 @@ function describeVenue(process, displayName, recentCounts, failingVenues) {
     lockedLots: getValue(process.samples, "locked_lots"),
     locksInDoubt: getValue(process.samples, "locks_in_doubt"),
     overdueLocks: getValue(process.samples, "overdue_locks"),
-    oldestInDoubtMs: getValue(process.samples, "oldest_in_doubt_ms"),
+    oldestInDoubtMs: Math.max(getValue(process.samples, "oldest_in_doubt_ms"), ...overdueAgesMs),
   };
 }
 
@@ -117,7 +122,7 @@ export function buildModel(response, previousResponse) {
   const recentCounts = coordinators.flatMap(({status}) => status?.recentCounts ?? []);
   const venues = processes
     .filter(({role}) => role === "venue")
-    .map((process) => describeVenue(process, response.venueNames[process.name], recentCounts, response.diagnosis.failingVenues))
+    .map((process) => describeVenue(process, response.venueNames[process.name], recentCounts, response.diagnosis))
     .sort(compareVenues);
   const replicas = coordinators.flatMap((process) => process.status?.shards.map((shard) => ({...shard, process})) ?? []);
   const replicasByShard = Map.groupBy(replicas, ({shard}) => shard);
@@ -131,7 +136,7 @@ export function buildModel(response, previousResponse) {
     alerts: listAlerts(processes, shards, response.diagnosis),
     reasons: ["aborted", "refused"].flatMap(listReasons).filter(({total}) => total > 0).sort((left, right) => right.total - left.total),
     openGroups: shards.every((shard) => shard.leaderName) ? sumValues(shards, (shard) => shard.openGroups) : null,
-    locksInDoubt: sumValues(venues, (venue) => venue.locksInDoubt),
+    locksInDoubt: venues.every((venue) => venue.status) ? sumValues(venues, (venue) => venue.locksInDoubt) : null,
     rates: previousResponse && {
       committed: getRate(samples, "groups_committed"),
       aborted: getRate(samples, "groups_aborted"),

@@ -6,7 +6,7 @@ const REFRESH_INTERVAL_MS = 1000;
 const STALE_TIMEOUT_MS = 1300;
 const REFRESH_TIMEOUT_MS = 5000;
 const LOOKUP_TIMEOUT_MS = 15_000;
-const HALT_HISTORY_MAX_AGE_MS = 20_000;
+const HALT_PLACEHOLDER = "waiting for every shard to answer";
 const MAX_PROBLEM_VENUES = 8;
 const TOKEN_KEY = "leglock-token";
 const MAX_LOCK_ROWS = 200;
@@ -26,7 +26,8 @@ async function fetchJson(path, timeoutMs) {
     headers: {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`},
     signal: AbortSignal.timeout(timeoutMs),
   });
-  const body = await response.json();
+  // A quantity can have more digits than a double.
+  const body = JSON.parse(await response.text(), (key, value, context) => (key === "quantity" ? (context?.source ?? value) : value));
   if (!response.ok) throw Object.assign(new Error(body.detail), {status: response.status, code: body.code});
   return body;
 }
@@ -83,7 +84,7 @@ function renderReasons(reasons) {
   setContent("reasons", createTable([
     ["Result", (row) => createBadge(row.result === "aborted" ? "warning" : "error", row.result)],
     ["Reason", (row) => row.key],
-    ["Groups/s", (row) => formatNumber(row.rate, 1), "numeric"],
+    ["Attempts/s", (row) => formatNumber(row.rate, 1), "numeric"],
     ["Total", (row) => formatNumber(row.total), "numeric"],
   ], reasons, "No reachable node has aborted or refused a group."));
 }
@@ -138,10 +139,11 @@ function createLookupButton({account, groupId, tradeDate}) {
 async function renderHalts({allAccountsHalted, haltedAccounts, partialHalts}) {
   const unhaltedShardsByAccount = new Map(partialHalts.map((halt) => [halt.account ?? null, halt.unhaltedShards]));
   const accounts = [...(allAccountsHalted ? [null] : []), ...unhaltedShardsByAccount.keys(), ...haltedAccounts];
-  const request = {key: JSON.stringify([accounts, partialHalts]), timeMs: performance.now()};
-  const isUnchanged = request.key === haltRequest?.key;
-  if (isUnchanged && request.timeMs - haltRequest.timeMs < HALT_HISTORY_MAX_AGE_MS) return;
-  haltRequest = request;
+  const key = JSON.stringify([accounts, partialHalts]);
+  const isUnchanged = key === haltRequest?.key;
+  if (isUnchanged && haltRequest.isPending) return;
+  if (!isUnchanged) haltRequest = {key};
+  const request = haltRequest;
   getElement("halts").hidden = accounts.length === 0;
   if (accounts.length === 0) return;
   const renderRows = (changes, placeholder) => {
@@ -149,16 +151,27 @@ async function renderHalts({allAccountsHalted, haltedAccounts, partialHalts}) {
     const lastChanges = new Map(changes.map((change) => [change.account, change]));
     setContent("halted-accounts", createTable([
       ["Account", (row) => createBadge("warning", row.account ?? "all accounts")],
-      ["Shards", (row) => (unhaltedShardsByAccount.has(row.account)
-        ? createElement("span", "error", `not halted: ${unhaltedShardsByAccount.get(row.account).join(", ")}`) : "all")],
       ["Set by", (row) => (row.halted ? row.author : placeholder)],
       ["Set at", (row) => (row.halted ? formatTime(row.changedAt) : "–")],
+      ["Shards", (row) => (unhaltedShardsByAccount.has(row.account)
+        ? createElement("span", "error", `not halted: ${unhaltedShardsByAccount.get(row.account).join(", ")}`) : "all")],
     ], accounts.map((account) => lastChanges.get(account) ?? {account}), ""));
   };
-  if (!isUnchanged) renderRows([], "waiting for every shard to answer");
-  // After a failure the rows stay as they are until the next request.
-  const history = await fetchJson("v1/kill-switch/history", LOOKUP_TIMEOUT_MS).catch(() => null);
-  if (history) renderRows(history.changes, "not recorded");
+  if (!isUnchanged) renderRows([], HALT_PLACEHOLDER);
+  request.isPending = true;
+  try {
+    // A switch that was lifted and set again between two refreshes differs only in its haltId.
+    const haltsJson = JSON.stringify((await fetchJson("v1/kill-switch", LOOKUP_TIMEOUT_MS)).halts);
+    if (haltsJson === request.haltsJson) return;
+    request.haltsJson = null;
+    renderRows([], HALT_PLACEHOLDER);
+    renderRows((await fetchJson("v1/kill-switch/history", LOOKUP_TIMEOUT_MS)).changes, "not recorded");
+    request.haltsJson = haltsJson;
+  } catch {
+    // The rows stay as they are, and the next refresh asks again.
+  } finally {
+    request.isPending = false;
+  }
 }
 
 function renderOverdueLocks(overdueLocks) {
