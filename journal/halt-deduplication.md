@@ -13,4 +13,5 @@ A late `ON` or `ON_WITH_ID` also restored a lifted halt.
 | Replicated call IDs | Chosen. It needs log command 18 and snapshot version 5, but no new message field. |
 
 A shard keeps 10,000 calls. Three cases still halt again, which is the safe direction: a duplicate of an evicted call, a
-request without a call ID, and a late first delivery to a shard after its call failed. A resent HTTP `PUT` is a distinct call.
+request without a call ID, and a late first delivery to a shard after its call failed. A resent HTTP `PUT` is a distinct call,
+unless it has [an idempotency key](bugs/delayed-put-restores-halt.md).

@@ -23,7 +23,6 @@ import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
 import io.leglock.transport.TlsSettings;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -231,22 +230,21 @@ public final class LeglockClient implements AutoCloseable {
 
   /** For gateways: the history names {@code tokenName} as the author. */
   public CompletableFuture<Halt> haltTradingOnBehalfOf(String tokenName, int account) {
-    // Call IDs are above all halt IDs, which identify the duplicates of ON_WITH_ID.
-    long callId = new SecureRandom().nextLong(1L << 62, Long.MAX_VALUE);
-    return sendHaltRequest(HaltRequest.Action.ON, new Halt(account, callId), 0, tokenName)
-        .thenCompose(
-            halts -> {
-              Halt halt = halts.findLatest(account).orElse(null);
-              if (halt == null) {
-                // Another caller lifted the halt between two attempts of this call.
-                return haltTradingOnBehalfOf(tokenName, account);
-              }
-              // Once every shard has this ID, each gives a later halt a higher one.
-              return halts.isOnEveryShard(halt)
-                  ? CompletableFuture.completedFuture(halt)
-                  : sendHaltRequest(HaltRequest.Action.ON_WITH_ID, halt, 0, tokenName)
-                      .thenApply(unused -> halt);
-            });
+    return haltTradingOnBehalfOf(tokenName, account, null);
+  }
+
+  /**
+   * For gateways: the calls of {@code tokenName} with one {@code idempotencyKey} make one halt.
+   * Once the switch is off again, they fail with CONFLICT.
+   */
+  public CompletableFuture<Halt> haltTradingOnBehalfOf(
+      String tokenName, int account, @Nullable String idempotencyKey) {
+    return new HaltCall(
+            tokenName,
+            account,
+            idempotencyKey,
+            (action, halt) -> sendHaltRequest(action, halt, 0, tokenName))
+        .sendRequests();
   }
 
   /** Reads who changed which kill switch, oldest first. It needs an admin token. */

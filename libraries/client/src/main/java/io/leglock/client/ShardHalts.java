@@ -34,8 +34,22 @@ record ShardHalts(List<ClientReply> replies) {
     return listLatest().stream().filter(halt -> halt.account() == account).findFirst();
   }
 
-  boolean isOnEveryShard(Halt halt) {
-    return replies.stream().allMatch(reply -> ((HaltReply) reply).halts().contains(halt));
+  long getMaxAssignedHaltId() {
+    return replies.stream()
+        .mapToLong(reply -> ((HaltReply) reply).assignedHaltId())
+        .max()
+        .orElseThrow();
+  }
+
+  boolean isAssignedByEveryShard(long haltId) {
+    return replies.stream().allMatch(reply -> ((HaltReply) reply).assignedHaltId() == haltId);
+  }
+
+  boolean isHaltedOnEveryShard(int account) {
+    return replies.stream()
+        .allMatch(
+            reply ->
+                ((HaltReply) reply).halts().stream().anyMatch(halt -> halt.account() == account));
   }
 
   /** Lists each change once, however many shards and retries logged it. */

@@ -168,7 +168,8 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
       return new HaltReply(
           requestId,
           unhaltedShards.contains(halt.shard()) ? List.of() : List.of(new Halt(account, HALT_ID)),
-          List.of());
+          List.of(),
+          HALT_ID);
     }
     if (request instanceof StatusQuery query && groups.containsKey(query.id())) {
       FinalGroup finalGroup = finalGroups.get(query.id());

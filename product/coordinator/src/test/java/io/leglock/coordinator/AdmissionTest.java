@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Halt;
@@ -17,6 +18,7 @@ import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Throttled;
 import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -168,7 +170,7 @@ class AdmissionTest {
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT, ErrorCode.HALTED);
     script.commitLog();
     assertThat(script.takeMessages(CLIENT))
-        .containsExactly(new HaltReply(2, List.of(new Halt(1, 1)), List.of()));
+        .containsExactly(new HaltReply(2, List.of(new Halt(1, 1)), List.of(), 1));
 
     script.electLeader();
     script.shard.setHalted(script.createRequester(), earlierOff);
@@ -218,6 +220,31 @@ class AdmissionTest {
   }
 
   @Test
+  void eachCallKeepsAHaltIdThatNoOtherShardAssigns() {
+    ScriptedShard script = new ScriptedShard();
+    Topology single = script.lane.topology;
+    script.lane.topology =
+        new Topology(
+            1,
+            single.catalog(),
+            1,
+            List.of(),
+            List.of(),
+            Collections.nCopies(3, single.shards().get(0)));
+    for (int term = 0; term < 2; term++) {
+      script.electLeader();
+      for (long callId : List.of(HALT_CALL_ID, HALT_CALL_ID + 1)) {
+        script.shard.setHalted(
+            script.createRequester(), createHaltRequest(HaltRequest.Action.ON, callId));
+      }
+      script.commitLog();
+      assertThat(script.takeMessages(CLIENT))
+          .map(reply -> ((HaltReply) reply).assignedHaltId())
+          .containsExactly(1L, 4L);
+    }
+  }
+
+  @Test
   void duplicateOnDoesNotRestoreALiftedHalt() {
     ScriptedShard script = new ScriptedShard().electLeader();
     HaltRequest on = createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID);
@@ -240,6 +267,7 @@ class AdmissionTest {
     script.shard.setHalted(script.createRequester(), request);
     script.commitLog();
     assertThat(script.takeMessages(CLIENT))
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("assignedHaltId")
         .containsOnly(new HaltReply(request.requestId(), List.of(expectedHalts), List.of()));
   }
 
@@ -251,7 +279,7 @@ class AdmissionTest {
         new HaltRequest(1, 0, HaltRequest.Action.ON, new Halt(1, 0), 0, ""));
     script.commitLog();
     assertThat(script.takeMessages(CLIENT))
-        .containsExactly(new HaltReply(1, List.of(new Halt(1, 1)), List.of()));
+        .containsExactly(new HaltReply(1, List.of(new Halt(1, 1)), List.of(), 1));
 
     script.electLeader();
     script.submitGroup(createGroup(1, "a"));

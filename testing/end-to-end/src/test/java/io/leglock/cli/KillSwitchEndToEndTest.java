@@ -8,6 +8,7 @@ import io.leglock.client.ClientSettings;
 import io.leglock.client.LeglockClient;
 import io.leglock.operations.AdminClient;
 import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.message.client.Halt;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.fault.FaultRequest;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -95,6 +97,27 @@ class KillSwitchEndToEndTest {
   }
 
   @Test
+  void resentPutWithAnIdempotencyKeyDoesNotRestoreALiftedHalt() throws IOException {
+    String put = formatRequest("PUT", PATH, "").replaceFirst("\r\n", "\r\nIdempotency-Key: a\r\n");
+    long haltId = putHalt(put);
+    assertThat(putHalt(put)).isEqualTo(haltId);
+    assertThat(exchangeText(formatDelete(haltId))).startsWith("HTTP/1.1 200");
+    assertThat(exchangeText(put)).contains("CONFLICT", "stays off");
+    assertThat(exchangeText(formatRequest("GET", PATH, ""))).contains("{\"halts\":[]}");
+  }
+
+  @Test
+  void concurrentHaltsGetDistinctIds() {
+    try (LeglockClient client =
+        cluster.directory.connectClient(
+            cluster.directory.readConfig(), cluster.directory.readAdminToken())) {
+      List<CompletableFuture<Halt>> halts =
+          Stream.generate(() -> client.haltTrading(LeglockClient.ALL_ACCOUNTS)).limit(30).toList();
+      assertThat(halts).map(CompletableFuture::join).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
   void resentDeleteDoesNotUndoALaterOn() throws IOException {
     String delete = formatDelete(putHalt());
     assertThat(exchangeText(delete)).startsWith("HTTP/1.1 200");
@@ -164,7 +187,11 @@ class KillSwitchEndToEndTest {
   }
 
   private static long putHalt() throws IOException {
-    String response = exchangeText(formatRequest("PUT", PATH, ""));
+    return putHalt(formatRequest("PUT", PATH, ""));
+  }
+
+  private static long putHalt(String request) throws IOException {
+    String response = exchangeText(request);
     assertThat(response).startsWith("HTTP/1.1 200");
     return CliCluster.JSON
         .readTree(response.substring(response.indexOf('{')))

@@ -1,6 +1,7 @@
 package io.leglock.runtime.http;
 
 import io.leglock.protocol.access.Grant;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Optional;
@@ -10,16 +11,24 @@ public final class ApiRequest {
   public final Grant grant;
   public final String token;
   public final QueryStringDecoder uri;
+  public final HttpHeaders headers;
   public final byte[] body;
 
   /** The earliest {@link System#nanoTime} at which the request may have reached this host. */
   public final long arrivalNs;
 
-  ApiRequest(Grant grant, String token, QueryStringDecoder uri, byte[] body, long arrivalNs) {
+  ApiRequest(
+      Grant grant,
+      String token,
+      QueryStringDecoder uri,
+      HttpHeaders headers,
+      byte[] body,
+      long arrivalNs) {
     this.arrivalNs = arrivalNs;
     this.grant = grant;
     this.token = token;
     this.uri = uri;
+    this.headers = headers;
     this.body = body;
   }
 

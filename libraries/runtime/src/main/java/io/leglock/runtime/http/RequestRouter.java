@@ -5,7 +5,9 @@ import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.metrics.Metrics;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -20,9 +22,15 @@ final class RequestRouter {
   private static final String BEARER_PREFIX = "Bearer ";
 
   /** A route with the caller who may use it. */
-  record Match(Route route, Grant grant, String token, QueryStringDecoder uri) {
+  record Match(
+      Route route, Grant grant, String token, QueryStringDecoder uri, HttpHeaders headers) {
     static Match ofError(ApiResponse response) {
-      return new Match(Route.ofConstant("", response), ANONYMOUS, "", new QueryStringDecoder(""));
+      return new Match(
+          Route.ofConstant("", response),
+          ANONYMOUS,
+          "",
+          new QueryStringDecoder(""),
+          EmptyHttpHeaders.INSTANCE);
     }
 
     /** Starts the handler. The result always completes normally. */
@@ -30,7 +38,9 @@ final class RequestRouter {
       CompletableFuture<ApiResponse> response;
       try {
         response =
-            route.handler().handleRequest(new ApiRequest(grant, token, uri, body, arrivalNs));
+            route
+                .handler()
+                .handleRequest(new ApiRequest(grant, token, uri, headers, body, arrivalNs));
       } catch (RuntimeException e) {
         response = CompletableFuture.failedFuture(e);
       }
@@ -57,7 +67,7 @@ final class RequestRouter {
       for (Route route : routes) {
         if (route.method().equals(method) && route.matchesPath(uri.path())) {
           String token = readToken(request);
-          return new Match(route, authorizeToken(token, route), token, uri);
+          return new Match(route, authorizeToken(token, route), token, uri, request.headers());
         }
       }
       return Match.ofError(describeMismatch(method, uri.path()));
@@ -80,7 +90,11 @@ final class RequestRouter {
     }
     try {
       return new Match(
-          match.route(), authorizeToken(match.token(), match.route()), match.token(), match.uri());
+          match.route(),
+          authorizeToken(match.token(), match.route()),
+          match.token(),
+          match.uri(),
+          match.headers());
     } catch (ProblemException problem) {
       return Match.ofError(problem.toResponse());
     }

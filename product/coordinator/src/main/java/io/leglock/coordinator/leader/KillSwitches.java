@@ -18,6 +18,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * it lifts, so a delayed or retried one cannot undo a later "on". A duplicate "on" changes nothing.
  */
 final class KillSwitches {
+  private final int shard;
   private final LaneContext lane;
   private final ShardState state;
   private final CommandLog log;
@@ -35,10 +36,11 @@ final class KillSwitches {
   }
 
   KillSwitches(ShardContext context, CommandLog log) {
+    this.shard = context.shard();
     this.lane = context.lane();
     this.state = context.state();
     this.log = log;
-    calls = new HaltCalls(state.listHaltCalls());
+    calls = state.copyHaltCalls();
     lastHaltId = state.getLastHaltId();
     long lastHaltNs = state.timestampLastHalt(lane.getNowNs());
     for (Halt halt : state.listHalts()) {
@@ -58,9 +60,13 @@ final class KillSwitches {
     }
     int account = request.halt().account();
     ActiveHalt active = haltByAccount.get(account);
+    long assignedHaltId =
+        request.action() == HaltRequest.Action.ON ? addHaltOnce(request, computeNextHaltId()) : 0;
     switch (request.action()) {
-      case READ, READ_HISTORY -> {}
-      case ON, ON_WITH_ID -> addHaltOnce(request, active == null ? 0 : active.haltId());
+      case READ, READ_HISTORY, ON -> {}
+      case ON_WITH_ID ->
+          addHaltOnce(
+              request, Math.max(request.halt().haltId(), active == null ? 0 : active.haltId()));
       case OFF_BY_ID, OFF_BY_TIME -> {
         if (active != null && !active.isLiftedBy(request)) {
           requester.sendError(
@@ -84,25 +90,32 @@ final class KillSwitches {
                     state.listHalts(),
                     request.action() == HaltRequest.Action.READ_HISTORY
                         ? state.getHaltHistory().listChanges()
-                        : List.of())));
+                        : List.of(),
+                    assignedHaltId)));
   }
 
-  private void addHaltOnce(HaltRequest request, long activeHaltId) {
+  /** No two shards assign the same ID, so the highest that a call gets is that of no other call. */
+  private long computeNextHaltId() {
+    return lastHaltId + 1 + Math.floorMod(shard - lastHaltId, lane.getTopology().shards().size());
+  }
+
+  /** Returns {@code haltId}, or for a duplicate the ID that its first attempt got. */
+  private long addHaltOnce(HaltRequest request, long haltId) {
     Halt call = request.halt();
-    boolean hasId = call.haltId() != 0;
-    if (hasId && !calls.addCall(call)) {
-      return;
+    Long firstHaltId = calls.findHaltId(call);
+    if (firstHaltId != null) {
+      return firstHaltId;
     }
+    addHalt(call.account(), haltId);
     if (request.action() == HaltRequest.Action.ON) {
-      addHalt(call.account(), lastHaltId + 1);
       log.append(new Command.RecordHaltChange(call.account(), true, request.author()));
-    } else {
-      addHalt(call.account(), Math.max(call.haltId(), activeHaltId));
     }
-    if (hasId) {
+    if (call.haltId() != 0) {
+      calls.addCall(call, haltId);
       // This is last, so that no prefix of the log has the call without its halt.
       log.append(new Command.RecordHaltCall(call));
     }
+    return haltId;
   }
 
   private void addHalt(int account, long haltId) {

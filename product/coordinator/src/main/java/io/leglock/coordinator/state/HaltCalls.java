@@ -1,33 +1,52 @@
 package io.leglock.coordinator.state;
 
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.client.Halt;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The {@code halt} fields of a shard's most recent "on" requests, which identify their duplicates.
- * It is bounded, because each snapshot holds it. A duplicate of an evicted call halts again.
+ * The {@code halt} fields of a shard's most recent "on" requests, which identify their duplicates,
+ * each with the halt ID that it got. It is bounded, because each snapshot holds it. A duplicate of
+ * an evicted call halts again.
  */
-public final class HaltCalls {
+public final class HaltCalls implements Encodable {
   private static final int MAX_CALL_COUNT = 10_000;
 
-  private final Set<Halt> calls = new LinkedHashSet<>();
+  private final Map<Halt, Long> haltIdByCall = new LinkedHashMap<>();
 
-  public HaltCalls(List<Halt> calls) {
-    this.calls.addAll(calls);
+  /** Returns null unless {@code call} is a duplicate. */
+  public @Nullable Long findHaltId(Halt call) {
+    return haltIdByCall.get(call);
   }
 
-  /** Returns false if {@code call} is a duplicate. */
-  public boolean addCall(Halt call) {
-    boolean isNew = calls.add(call);
-    if (calls.size() > MAX_CALL_COUNT) {
-      calls.remove(calls.iterator().next());
+  public void addCall(Halt call, long haltId) {
+    haltIdByCall.putIfAbsent(call, haltId);
+    if (haltIdByCall.size() > MAX_CALL_COUNT) {
+      haltIdByCall.remove(haltIdByCall.keySet().iterator().next());
     }
-    return isNew;
   }
 
-  List<Halt> listCalls() {
-    return List.copyOf(calls);
+  HaltCalls copyCalls() {
+    HaltCalls copy = new HaltCalls();
+    copy.haltIdByCall.putAll(haltIdByCall);
+    return copy;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.writeInt(haltIdByCall.size());
+    haltIdByCall.forEach((call, haltId) -> out.write(call).writeLong(haltId));
+  }
+
+  static HaltCalls decode(Decoder in, int snapshotVersion) {
+    HaltCalls calls = new HaltCalls();
+    for (int count = snapshotVersion >= 5 ? in.readInt() : 0; count > 0; count--) {
+      calls.addCall(Halt.decode(in), snapshotVersion >= 6 ? in.readLong() : 0);
+    }
+    return calls;
   }
 }

@@ -47,7 +47,7 @@ public final class ShardState {
   /** The leader begins no group beyond this. */
   public static final int MAX_OPEN_GROUPS = 32_768;
 
-  private static final FormatVersion SNAPSHOT_FORMAT = new FormatVersion("shard snapshot", 2, 5);
+  private static final FormatVersion SNAPSHOT_FORMAT = new FormatVersion("shard snapshot", 2, 6);
 
   private final ShardArchive archive;
   private final Metrics metrics;
@@ -57,7 +57,7 @@ public final class ShardState {
   private final SortedMap<Integer, Halt> haltByAccount = new TreeMap<>();
   private long lastHaltId;
   private HaltHistory haltHistory = new HaltHistory();
-  private HaltCalls haltCalls = new HaltCalls(List.of());
+  private HaltCalls haltCalls = new HaltCalls();
   private @Nullable Long lastHaltNs;
   private long[] replayEndByVenue = new long[0];
   private long nextSequence;
@@ -466,12 +466,14 @@ public final class ShardState {
     return haltHistory;
   }
 
+  /** The halt of {@code call} directly precedes it in the log. */
   void recordHaltCall(Halt call) {
-    haltCalls.addCall(call);
+    Halt halt = haltByAccount.get(call.account());
+    haltCalls.addCall(call, halt == null ? 0 : halt.haltId());
   }
 
-  public List<Halt> listHaltCalls() {
-    return haltCalls.listCalls();
+  public HaltCalls copyHaltCalls() {
+    return haltCalls.copyCalls();
   }
 
   public long getLastHaltId() {
@@ -502,10 +504,7 @@ public final class ShardState {
     out.writeInt(replayEndByVenue.length);
     Arrays.stream(replayEndByVenue).forEach(out::writeLong);
     out.writeNullable(stop).write(venueBounds).write(gaps).write(haltHistory);
-    return out.writeLong(feedOffset)
-        .write(completedGroups)
-        .writeList(listHaltCalls())
-        .toByteArray();
+    return out.writeLong(feedOffset).write(completedGroups).write(haltCalls).toByteArray();
   }
 
   /** Returns the size that each partition needs before {@code snapshot} is restored. */
@@ -552,6 +551,6 @@ public final class ShardState {
     haltHistory = version >= 3 ? HaltHistory.decode(in) : new HaltHistory();
     feedOffset = version >= 4 ? in.readLong() : 0;
     completedGroups = version >= 4 ? CompletedGroups.decode(in) : new CompletedGroups();
-    haltCalls = new HaltCalls(version >= 5 ? in.readList(Halt::decode) : List.of());
+    haltCalls = HaltCalls.decode(in, version);
   }
 }

@@ -63,7 +63,7 @@ class ShardStateTest {
         new Command.DecideCommit(0, FILLS),
         new Command.JoinBallot(0, new Ballot(1, 1, -5), Verdict.COMMIT),
         new Command.SetHalted(ShardState.ALL_ACCOUNTS, true, 3),
-        new Command.RecordHaltCall(new Halt(1, Long.MAX_VALUE)),
+        new Command.RecordHaltCall(new Halt(ShardState.ALL_ACCOUNTS, Long.MAX_VALUE)),
         new Command.RecordHaltChange(ShardState.ALL_ACCOUNTS, true, "risk"));
     byte[] snapshot = state.encodeSnapshot();
     Command outcome = new Command.RecordOutcome(0, null);
@@ -77,7 +77,9 @@ class ShardStateTest {
         .hasSize(1)
         .isEqualTo(state.getHaltHistory().listChanges());
     assertThat(restored.listHalts()).containsExactly(new Halt(ShardState.ALL_ACCOUNTS, 3));
-    assertThat(restored.listHaltCalls()).containsExactly(new Halt(1, Long.MAX_VALUE));
+    assertThat(
+            restored.copyHaltCalls().findHaltId(new Halt(ShardState.ALL_ACCOUNTS, Long.MAX_VALUE)))
+        .isEqualTo(3);
     assertThat(restored.getLastHaltId()).isEqualTo(3);
     assertThat(restored.encodeSnapshot()).isEqualTo(state.encodeSnapshot());
   }

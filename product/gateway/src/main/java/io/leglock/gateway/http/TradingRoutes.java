@@ -237,7 +237,10 @@ final class TradingRoutes {
   private CompletableFuture<ApiResponse> haltTrading(ApiRequest request) {
     request.validateParameters("account");
     return client
-        .haltTradingOnBehalfOf(request.grant.name(), parseSwitchAccount(request))
+        .haltTradingOnBehalfOf(
+            request.grant.name(),
+            parseSwitchAccount(request),
+            request.headers.get("Idempotency-Key"))
         .thenApply(halt -> ApiResponse.ofJson(out -> writeHalt(out, halt, true)));
   }
 

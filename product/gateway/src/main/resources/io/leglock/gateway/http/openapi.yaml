@@ -94,7 +94,12 @@ paths:
     put:
       operationId: haltTrading
       summary: Refuse new groups while open ones finish (admin token)
-      parameters: [{$ref: "#/components/parameters/OptionalAccount"}]
+      parameters:
+        - {$ref: "#/components/parameters/OptionalAccount"}
+        - name: Idempotency-Key
+          in: header
+          description: The requests of one token with the same key make one halt.
+          schema: {type: string}
       responses:
         "200": {$ref: "#/components/responses/KillSwitch"}
         default: {$ref: "#/components/responses/Problem"}

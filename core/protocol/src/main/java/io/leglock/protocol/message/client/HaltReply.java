@@ -8,9 +8,15 @@ import java.util.List;
 /**
  * The request is durable and applied, after which {@code halts} are the shard's switches that are
  * on.
+ *
+ * @param assignedHaltId the ID that this shard gave the call of an {@code ON} request, and else 0
  */
-public record HaltReply(long requestId, List<Halt> halts, List<HaltChange> history)
+public record HaltReply(
+    long requestId, List<Halt> halts, List<HaltChange> history, long assignedHaltId)
     implements ClientReply {
+  public HaltReply(long requestId, List<Halt> halts, List<HaltChange> history) {
+    this(requestId, halts, history, /* assignedHaltId= */ 0);
+  }
 
   @Override
   public MessageType getType() {
@@ -19,10 +25,11 @@ public record HaltReply(long requestId, List<Halt> halts, List<HaltChange> histo
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).writeList(halts).writeList(history);
+    out.writeLong(requestId).writeList(halts).writeList(history).writeLong(assignedHaltId);
   }
 
   public static HaltReply decode(Decoder in) {
-    return new HaltReply(in.readLong(), in.readList(Halt::decode), in.readList(HaltChange::decode));
+    return new HaltReply(
+        in.readLong(), in.readList(Halt::decode), in.readList(HaltChange::decode), in.readLong());
   }
 }
