@@ -77,7 +77,7 @@ final class ClusterCommand {
     if (isNewCluster) {
       Provisioner.provisionLocal(directory, size.createLocalSpec());
     }
-    try (LocalCluster cluster = LocalCluster.openDetached(directory)) {
+    try (LocalCluster cluster = openForStart(directory)) {
       ClusterConfig config = cluster.getConfig();
       size.requireMatch(config, isNewCluster);
       if (selection.selectsAll()) {
@@ -88,6 +88,7 @@ final class ClusterCommand {
             config.listProcesses().stream()
                 .map(directory::getDataDirectory)
                 .noneMatch(Files::exists);
+        cluster.requireNoForeignProcess(names);
         names.forEach(cluster::start);
         cluster.awaitListening(names);
         System.err.println("Listening: " + String.join(", ", names));
@@ -135,7 +136,7 @@ final class ClusterCommand {
       name = "restart",
       description = "Restarts this machine's coordinator nodes one at a time, without an outage.")
   void restartCluster(@Mixin OperatorOptions options, @Mixin ProcessSelection selection) {
-    try (LocalCluster cluster = LocalCluster.openDetached(options.getDirectory())) {
+    try (LocalCluster cluster = openForStart(options.getDirectory())) {
       List<String> names =
           selection.selectNames(
               cluster.getConfig(),
@@ -187,6 +188,12 @@ final class ClusterCommand {
     System.err.printf(
         "Copy %s to each HOST, and restart its processes.%n",
         HostBundles.getBundlePath(directory, "HOST"));
+  }
+
+  /** Throws if {@code cluster.yaml} is invalid, since no process would start with it. */
+  private static LocalCluster openForStart(ClusterDirectory directory) {
+    directory.readConfig();
+    return LocalCluster.openDetached(directory);
   }
 
   private static void startAllProcesses(LocalCluster cluster) {

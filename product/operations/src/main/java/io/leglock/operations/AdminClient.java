@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads and changes the state of processes over HTTP, from any host. It is thread-safe. */
 public final class AdminClient {
   private static final int MAX_CONCURRENT_REQUESTS = 64;
-  private static final Set<Integer> TOKEN_ERROR_STATUSES = Set.of(401, 403);
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final ClusterDirectory directory;
@@ -63,18 +61,24 @@ public final class AdminClient {
    */
   public ClusterHealth fetchHealth(List<ProcessConfig> processes) {
     AtomicReference<@Nullable String> tokenError = new AtomicReference<>();
-    Map<String, ProcessReport> reports =
-        callConcurrently(processes, name -> fetchReport(name, tokenError::set));
-    if (directory.callerToken() != null
-        && tokenError.get() != null
-        && reports.entrySet().stream()
+    ClusterHealth health = fetchHealth(processes, tokenError::set);
+    if (tokenError.get() != null
+        && health.reports().entrySet().stream()
             .noneMatch(
                 entry ->
                     config.getProcess(entry.getKey()).isCoordinator()
                         && entry.getValue().status() != null)) {
-      throw new ClusterException("LEGLOCK_TOKEN is rejected: " + tokenError.get());
+      String source =
+          directory.callerToken() == null ? "the token in " + directory : "LEGLOCK_TOKEN";
+      throw new ClusterException(source + " is rejected: " + tokenError.get());
     }
-    return ClusterHealth.assessReports(config, reports);
+    return health;
+  }
+
+  /** A node that rejects the token counts as unreachable. */
+  ClusterHealth fetchHealth(List<ProcessConfig> processes, Consumer<String> onTokenError) {
+    return ClusterHealth.assessReports(
+        config, callConcurrently(processes, name -> fetchReport(name, onTokenError)));
   }
 
   /** Returns the node index of each shard's leader, or -1 where no reachable node leads. */
@@ -158,7 +162,7 @@ public final class AdminClient {
       return new ProcessReport(status.waitReason(), status);
     } catch (IOException e) {
       if (e instanceof HttpStatusException error
-          && TOKEN_ERROR_STATUSES.contains(error.getStatusCode())
+          && error.isTokenError()
           && config.getProcess(name).isCoordinator()) {
         onTokenError.accept(error.getDetail());
       }

@@ -69,6 +69,7 @@ public final class ClusterOperator {
    * venue's host has no token with which to read the shards, and waits only for its venues.
    */
   public void restartProcesses(LocalCluster cluster, List<String> names) {
+    cluster.requireNoForeignProcess(names);
     boolean awaitsShards =
         cluster.getAdminClient().hasToken()
             || names.stream()
@@ -81,7 +82,11 @@ public final class ClusterOperator {
       progress.accept("Restarting " + name + ".");
       cluster.stop(name);
       cluster.start(name);
-      cluster.awaitReady(List.of(name));
+      if (cluster.getConfig().getProcess(name).drained()) {
+        cluster.awaitListening(List.of(name));
+      } else {
+        cluster.awaitReady(List.of(name));
+      }
     }
     if (awaitsShards) {
       awaitShards(ShardHealth.State.HEALTHY);

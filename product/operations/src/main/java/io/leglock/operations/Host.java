@@ -27,6 +27,10 @@ public record Host(String name, @Nullable String zone, Set<Role> roles, int venu
 
   public Host {
     ProcessConfig.validateHost(name);
+    if (name.endsWith(".")) {
+      throw new IllegalArgumentException(
+          "host \"" + name + "\" ends with a dot, which a TLS certificate cannot name: remove it");
+    }
     name = name.toLowerCase(Locale.ROOT);
     zone = zone == null ? null : zone.toLowerCase(Locale.ROOT);
   }

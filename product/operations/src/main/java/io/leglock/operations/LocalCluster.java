@@ -46,7 +46,7 @@ public final class LocalCluster implements AutoCloseable {
   private LocalCluster(ClusterDirectory directory, boolean ownsProcesses) {
     this.directory = directory;
     this.ownsProcesses = ownsProcesses;
-    config = directory.readConfig();
+    config = directory.readConfigOrFallback();
     watchdog = new Watchdog();
   }
 
@@ -106,6 +106,17 @@ public final class LocalCluster implements AutoCloseable {
     awaitReady(names);
   }
 
+  /** Throws if another directory, host or supervisor runs one of the processes. */
+  public void requireNoForeignProcess(Collection<String> names) {
+    for (String name : names) {
+      if (isHttpPortOpen(name) && !isRunning(name) && getAdminClient().isListening(name)) {
+        throw new ClusterException(
+            "%s already runs at %s, but was not started from %s: run the command where it was, or use its supervisor"
+                .formatted(name, config.getHttpUrl(config.getProcess(name)), directory));
+      }
+    }
+  }
+
   /** Starts a process unless it runs. It does not wait for readiness. */
   public void start(String name) {
     getProcess(name).start(ownsProcesses ? watchdog : null);
@@ -131,7 +142,7 @@ public final class LocalCluster implements AutoCloseable {
   private void requireNoStoppedShard(Collection<String> names) {
     List<ProcessConfig> nodes =
         names.stream().map(config::getProcess).filter(ProcessConfig::isCoordinator).toList();
-    ClusterHealth health = getAdminClient().fetchHealth(nodes);
+    ClusterHealth health = getAdminClient().fetchHealth(nodes, tokenError -> {});
     String problem = health.findConfigRollback();
     problem = problem != null ? problem : health.findShardBelow(ShardHealth.State.WAITING);
     if (problem != null) {

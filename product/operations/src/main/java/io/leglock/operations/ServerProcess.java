@@ -8,6 +8,7 @@ import io.leglock.server.ServerMain;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -189,7 +190,7 @@ public final class ServerProcess {
 
   /** A stale PID file may name an unrelated process, so the command line must match too. */
   private boolean runsThisServer(ProcessHandle handle) {
-    List<String> arguments = handle.info().arguments().map(List::of).orElse(List.of());
+    List<String> arguments = readArguments(handle);
     int index = arguments.size() - 2;
     try {
       return index >= 0
@@ -198,6 +199,17 @@ public final class ServerProcess {
           && Files.isSameFile(Path.of(arguments.get(index)).resolveSibling(""), directory.root());
     } catch (IOException e) {
       return false;
+    }
+  }
+
+  /** On Linux, the JDK reads only the first 4 KiB of a command line. */
+  private static List<String> readArguments(ProcessHandle handle) {
+    try {
+      byte[] bytes = Files.readAllBytes(Path.of("/proc/" + handle.pid() + "/cmdline"));
+      return List.of(
+          new String(bytes, Charset.forName(System.getProperty("native.encoding"))).split("\0"));
+    } catch (IOException e) {
+      return handle.info().arguments().map(List::of).orElse(List.of());
     }
   }
 

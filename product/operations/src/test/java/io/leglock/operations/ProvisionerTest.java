@@ -37,6 +37,8 @@ class ProvisionerTest {
         .hasMessageContaining("line 2: host alpha appears more than once");
     assertThatThrownBy(() -> readHosts("../alpha"))
         .hasMessageContaining("line 1: host \"../alpha\"");
+    assertThatThrownBy(() -> readHosts("alpha.test."))
+        .hasMessageContaining("host \"alpha.test.\" ends with a dot");
     assertThatThrownBy(() -> readHosts("Hostname\nalpha")).hasMessageContaining("header");
     assertThatThrownBy(() -> readHosts("# none")).hasMessageContaining("lists no host");
   }

@@ -156,8 +156,10 @@ final class CoordinatorServer implements Server {
   }
 
   private Optional<String> findTokenError() {
+    if (context.configStore.getConfig().getProcess(context.self.name()).drained()) {
+      return Optional.of("HTTP and FIX cannot trade, because the node is drained");
+    }
     return context.configStore.getPolicy().isAdmin(serviceToken)
-            || context.configStore.getConfig().getProcess(context.self.name()).drained()
         ? Optional.empty()
         : Optional.of(
             "HTTP and FIX cannot trade, because service.token is revoked or unknown: copy the current hosts/HOST to this host, and restart the node");

@@ -6,6 +6,8 @@ import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.market.Manifest;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.control.ConfigRecord;
+import io.leglock.runtime.control.RecordFile;
 import io.leglock.transport.AuthorityFiles;
 import io.leglock.transport.TlsSettings;
 import java.io.IOException;
@@ -169,7 +171,7 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
 
   /** Reads the markets from this host's files. A venue's host has only its own instruments. */
   public Markets readMarkets() {
-    ClusterConfig config = readConfig();
+    ClusterConfig config = readNewestVenueConfig();
     List<MarketDirectory> directories = new ArrayList<>(List.of(getMarketDirectory()));
     config
         .listProcesses()
@@ -185,6 +187,17 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
               + " is missing or damaged: start a process on this host, which fetches it");
     }
     return Markets.of(config.toCatalog(), tables);
+  }
+
+  /** A copy of {@code hosts/HOST} can be older than the names in a ledger on this host. */
+  private ClusterConfig readNewestVenueConfig() {
+    ClusterConfig file = readConfigOrFallback();
+    return file.venues().stream()
+        .map(venue -> RecordFile.ofDirectory(getDataDirectory(venue)))
+        .filter(stored -> Files.isReadable(stored.path()))
+        .flatMap(stored -> stored.findValidRecord(file.clusterId()).stream())
+        .map(ConfigRecord::config)
+        .reduce(file, (newest, other) -> other.revision() > newest.revision() ? other : newest);
   }
 
   /** Returns a client of the cluster without waiting for a connection. */

@@ -150,6 +150,18 @@ class ConfigStoreTest {
   }
 
   @Test
+  void commandsReadTheMarketsOfAVenueThatIsAheadOfTheFile() {
+    ConfigStore store = ConfigStore.open(directory, "V00");
+    MarketTable accounts = MarketTable.of(List.of(new NamedAccount("desk", TradingStatus.ACTIVE)));
+    store.getMarketStore().addTable(accounts);
+    adoptMarkets(store, accounts.getHash());
+
+    directory.writeConfig(parseConfig(TEXT));
+
+    assertThat(directory.readMarkets().getAccounts().getHash()).isEqualTo(accounts.getHash());
+  }
+
+  @Test
   void treatsADamagedRecordAsMissingAndGivesTheFileNoLease() throws IOException {
     Path recordFile = directory.root().resolve("data/C0/config");
     Files.writeString(recordFile, Files.readString(recordFile).replace("A0008", "A0009"));

@@ -84,9 +84,15 @@ public final class LedgerExporter {
   }
 
   private void writeLine(LedgerEvent event, IndexedLeg leg) throws IOException {
+    int account = event.order().id().account();
+    if (account - Catalog.FIRST_NAMED_INDEX >= markets.getAccounts().listEntries().size()) {
+      throw new IOException(
+          "account index %d has no name in this host's config: start the venue, which fetches it"
+              .formatted(account));
+    }
     json.writeStartObject();
     json.writeStringField("venue", markets.formatVenue(event.venue()));
-    json.writeStringField("account", markets.formatAccount(event.order().id().account()));
+    json.writeStringField("account", markets.formatAccount(account));
     json.writeStringField("groupId", event.order().id().text());
     if (event.order().id().epochDay() != TradeDates.NONE) {
       json.writeStringField("tradeDate", TradeDates.formatEpochDay(event.order().id().epochDay()));
