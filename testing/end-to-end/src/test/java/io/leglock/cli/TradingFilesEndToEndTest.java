@@ -61,6 +61,14 @@ class TradingFilesEndToEndTest {
                 .lines())
         .map(line -> line.contains("replayed"))
         .containsExactly(false, true);
+
+    // The legs shared a currency under earlier markets, so only a lookup can reject them.
+    Files.writeString(markets, Files.readString(MARKETS).replaceAll("(VOO.*)USD", "$1EUR"));
+    cluster.runCommand("markets apply " + markets);
+    String rows = createRows("dollars", "", "SPY") + createRows("mixed", "", "VOO");
+    Files.writeString(
+        file, HEADER.replace("\n", ",maxNetCost\n") + rows.replace("\n", ".00,9000\n"));
+    cluster.assertCommandError(SUBMIT + file, "maxNetCost needs one currency");
   }
 
   @Test

@@ -62,7 +62,7 @@ final class SpoolValidator {
       String cause =
           closedEpochDays.join().contains(group.id().epochDay())
               ? "tradeDate " + group.id().tradeDate() + " is closed"
-              : describeRetiredName(group);
+              : findMarketError(group);
       if (cause != null) {
         lookups.add(
             new Lookup(
@@ -136,7 +136,7 @@ final class SpoolValidator {
                 .formatted(cause, status.detail()));
   }
 
-  private @Nullable String describeRetiredName(Group group) {
+  private @Nullable String findMarketError(Group group) {
     if (markets.getAccountStatus(group.id().account()) == TradingStatus.RETIRED) {
       return "the account is retired";
     }
@@ -154,7 +154,7 @@ final class SpoolValidator {
         }
       }
     }
-    return null;
+    return markets.findCurrencyError(group);
   }
 
   private InvalidGroupException createError(GroupId id, String cause) {
