@@ -12,4 +12,6 @@
   are not restored, so `recover` treats the ledger as incomplete. Restored events have the time of the repair.
 - **Failed attempt.** The new segment first had a watermark at the end of the range, and then a copy of the next checkpoint.
   Both raised the start of a later repair, which missed executions. It now records only the end of the range.
+- **Regression.** A model that tested the repair showed that it lost the executions of a date which the shards had dropped and
+  the ledger had not, so `ledger drop` exported 14 of 2,000. The repair now refuses that case, and the file must be restored by hand.
 - **Tests.** `SegmentRepairTest`.

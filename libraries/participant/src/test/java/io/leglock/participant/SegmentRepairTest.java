@@ -1,6 +1,7 @@
 package io.leglock.participant;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.participant.ledger.SegmentRepair;
@@ -81,6 +82,15 @@ class SegmentRepairTest extends GroupScript {
   }
 
   @Test
+  void keepsASegmentThatMayHoldADateWhichOnlyTheShardsHaveDropped() throws IOException {
+    damageSegment(0, 900);
+    venue.droppedEpochDays = List.of(20_826);
+    assertThatThrownBy(() -> tryRepairSegment(0)).hasMessageContaining("2027-01-08");
+    assertThatThrownBy(() -> ledger.readEvents(event -> {}))
+        .hasMessageContaining("000000000000.log");
+  }
+
+  @Test
   void leavesTheSegmentThatTheVenueWrites() throws IOException {
     long lastSegment = Collections.max(ledger.listSegments());
     damageSegment(lastSegment, 0);
@@ -131,7 +141,7 @@ class SegmentRepairTest extends GroupScript {
                   GROUP_COUNT,
                   0,
                   listExecutions(start, end),
-                  List.of());
+                  venue.droppedEpochDays);
             },
             1);
   }

@@ -1,6 +1,7 @@
 package io.leglock.participant.ledger;
 
 import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
@@ -11,8 +12,8 @@ import io.leglock.storage.log.MemoryLog;
 import io.leglock.storage.log.RetainedLog;
 import io.leglock.storage.log.SegmentRewriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,6 @@ public final class SegmentRepair {
   private final long[] endSequences;
   private final Map<GroupKey, LedgerEvent> unfinishedLocks = new LinkedHashMap<>();
   private final Map<GroupKey, Execution> lostExecutions = new LinkedHashMap<>();
-  private final Map<Integer, List<Integer>> droppedEpochDaysByShard = new HashMap<>();
 
   public SegmentRepair(StoredLedger ledger, long segment, int shardCount) throws IOException {
     this.ledger = ledger;
@@ -134,9 +134,20 @@ public final class SegmentRepair {
           lostExecutions.put(new GroupKey(shard, execution.sequence()), execution);
         }
       }
-      droppedEpochDaysByShard.put(shard, page.droppedEpochDays());
+      requireDroppedInLedger(page.droppedEpochDays());
       endPosition = Math.min(endPosition, page.endPosition());
       position = page.nextPosition();
+    }
+  }
+
+  /** No shard replays a dropped date, so the damaged segment may have its only executions. */
+  private void requireDroppedInLedger(List<Integer> epochDays) throws IOException {
+    List<Integer> retainedEpochDays = new ArrayList<>(epochDays);
+    retainedEpochDays.removeAll(ledger.readDroppedEpochDays());
+    if (!retainedEpochDays.isEmpty()) {
+      throw new IOException(
+          "the shards have dropped tradeDate %s, which the ledger retains: restore the segment from a copy"
+              .formatted(TradeDates.formatEpochDay(retainedEpochDays.get(0))));
     }
   }
 
@@ -183,10 +194,6 @@ public final class SegmentRepair {
     EntryType type = lock.event() == LockEvent.IN_DOUBT ? EntryType.EXPIRED : EntryType.RELEASED;
     if (execution != null) {
       type = EntryType.EXECUTED;
-    } else if (droppedEpochDaysByShard
-        .getOrDefault(lock.shard(), List.of())
-        .contains(lock.order().id().epochDay())) {
-      type = EntryType.TOMBSTONE;
     }
     LockTerms terms =
         new LockTerms(
