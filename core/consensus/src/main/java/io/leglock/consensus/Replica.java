@@ -51,8 +51,12 @@ public interface Replica {
    */
   Health getHealth(int node);
 
-  /** Starts a transfer, which either ends this leadership or is abandoned within 300 ms. */
+  /** Starts a transfer, which ends this leadership or is abandoned after 200 ms to 2 s. */
   void transferLeadership(int node);
+
+  default boolean isTransferringLeadership() {
+    return false;
+  }
 
   /** Ends this replica's leadership, if it has one, so that a new term begins. */
   void resignLeadership();

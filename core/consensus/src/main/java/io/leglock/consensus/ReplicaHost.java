@@ -3,6 +3,7 @@ package io.leglock.consensus;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.cluster.ShardPlacement;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ public interface ReplicaHost extends Actor {
    * machine may be waiting for data that other replicas can apply only after their probes.
    */
   void deferOpening(int shard, ShardPlacement placement);
+
+  /** Returns the latest voters of {@code shard} that its open or deferred replica knows of. */
+  Set<Integer> listKnownVoters(int shard);
 
   /**
    * Restores or creates the replica of {@code shard}. It first calls the machine on a later poll.

@@ -58,6 +58,19 @@ public interface ReplicatedStateMachine {
     return true;
   }
 
+  /**
+   * Returns whether the desired nodes may be taken as current. A sole voter asks only them whether
+   * it has been removed, so its probe does not end before this is true.
+   */
+  default boolean hasCurrentPlacement() {
+    return true;
+  }
+
+  /** Returns whether this machine transfers its leadership itself when its node is undesired. */
+  default boolean performsHandover() {
+    return false;
+  }
+
   /** While this is false the replica does not campaign. It still votes and applies. */
   boolean canLead();
 

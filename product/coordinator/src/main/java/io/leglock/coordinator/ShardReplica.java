@@ -57,6 +57,9 @@ final class ShardReplica implements ReplicatedStateMachine {
   private static final long OPENING_STEP_NS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long DAMAGED_TERM_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** After this a sole voter leads without a config lease, so that the venues' locks end. */
+  private static final long CONFIG_LEASE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+
   private final int index;
   private final LaneContext lane;
   private final ShardArchive archive;
@@ -66,6 +69,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   private final PeerArchives peerArchives = new PeerArchives();
   private final Consumer<LeaderNotice> noticeBroadcaster;
   private final ReplicaHost host;
+  private final long createdNs;
 
   /** Null until the archive is open and has all outcomes of the stored snapshot. */
   private @Nullable Replica replica;
@@ -95,6 +99,7 @@ final class ShardReplica implements ReplicatedStateMachine {
     this.feedPages = new FeedPages(state, archive);
     this.noticeBroadcaster = noticeBroadcaster;
     this.host = host;
+    this.createdNs = lane.nowNs;
     publishStopGauges();
     continueOpening();
     if (replica == null) {
@@ -143,8 +148,9 @@ final class ShardReplica implements ReplicatedStateMachine {
 
   void submitGroup(Requester requester, Submit submit) {
     FinalGroup archived = findArchived(submit.group().id());
-    if (archived == null && leader != null) {
-      leader.submitGroup(requester, submit);
+    ShardLeader localLeader = getServingLeader();
+    if (archived == null && localLeader != null) {
+      localLeader.submitGroup(requester, submit);
     } else if (archived == null) {
       boolean hasOutcome = !caughtUp && hasOutcome(submit.group().id());
       requester.sendReply(
@@ -249,10 +255,16 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   private @Nullable ShardLeader getLeaderOrRedirect(Requester requester) {
-    if (leader == null) {
+    ShardLeader localLeader = getServingLeader();
+    if (localLeader == null) {
       requester.sendReply(new Redirect(requester.requestId(), index, getRemoteLeaderNode()));
     }
-    return leader;
+    return localLeader;
+  }
+
+  /** A leader that retires because of its archive only finishes its groups. */
+  private @Nullable ShardLeader getServingLeader() {
+    return leader == null || leader.isRetiring() ? null : leader;
   }
 
   private int getRemoteLeaderNode() {
@@ -341,7 +353,8 @@ final class ShardReplica implements ReplicatedStateMachine {
     if (status.appliedIndex() > Replica.EMPTY_LOG_INDEX) {
       archive.markJoined();
     }
-    archiveTransfer.setSourceNodes(lane.topology.shards().get(index).nodes(), status.votingNodes());
+    archiveTransfer.setSourceNodes(
+        lane.topology.shards().get(index).nodes(), host.listKnownVoters(index));
     archiveTransfer.requestPageIfDue();
     localStop = status.stop() != null ? status.stop() : archiveTransfer.findStop();
     if (hasDivergedArchive()) {
@@ -349,8 +362,8 @@ final class ShardReplica implements ReplicatedStateMachine {
     }
     updateStop();
     boolean isIntact = archive.isIntact();
-    if (!isIntact) {
-      closeLeader();
+    if (!isIntact && leader != null) {
+      leader.retire();
     }
     if (replica != null) {
       maintainLeadership(replica, isWarmingUp, isIntact);
@@ -448,6 +461,16 @@ final class ShardReplica implements ReplicatedStateMachine {
   @Override
   public boolean isPastColdStart() {
     return !isColdStart;
+  }
+
+  @Override
+  public boolean hasCurrentPlacement() {
+    return lane.nowNs < lane.policyExpiryNs || lane.nowNs - createdNs >= CONFIG_LEASE_TIMEOUT_NS;
+  }
+
+  @Override
+  public boolean performsHandover() {
+    return leader != null;
   }
 
   @Override

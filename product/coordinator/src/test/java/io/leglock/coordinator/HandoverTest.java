@@ -6,18 +6,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.consensus.Health;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.message.client.Redirect;
+import io.leglock.storage.archive.ArchiveStore;
+import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.archive.ShardArchive;
+import java.lang.reflect.Proxy;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Node 0 leads a shard that prefers node 1 and then node 2. */
 class HandoverTest {
   private static final Health SLOW = new Health(5_000);
 
-  private final ScriptedShard script = new ScriptedShard().electLeader();
+  private boolean isIntact = true;
+  private final ShardArchive archive =
+      new ShardArchive(ArchiveStore.createInMemory(), 0, this::addDamageSwitch);
+  private ScriptedShard script = createLeader(new ScriptedShard(archive));
 
-  @BeforeEach
-  void preferOtherNodes() {
+  private static ScriptedShard createLeader(ScriptedShard script) {
+    script.electLeader();
     Topology current = script.lane.topology;
     List<Integer> nodes = List.of(1, 2, 0);
     script.lane.topology =
@@ -29,6 +36,7 @@ class HandoverTest {
             current.venues(),
             List.of(new ShardPlacement(nodes, nodes)));
     script.caughtUpNodes = List.of(1, 2);
+    return script;
   }
 
   @Test
@@ -106,6 +114,100 @@ class HandoverTest {
     script.healthByNode[2] = SLOW;
     runFor(1_100);
     assertThat(script.transferTargets).containsExactly(2);
+  }
+
+  @Test
+  void handoverToThePreferredNodeWaitsWhileVotesArrive() {
+    script = createLeader(new ScriptedShard(archive, 1_000));
+    runFor(2_900);
+    script.answerLogons();
+    for (String id : List.of("a", "b", "c")) {
+      script.submitGroup(createGroup(1, id));
+    }
+    for (int sequence = 0; sequence < 3; sequence++) {
+      runFor(sequence == 0 ? 300 : 250);
+      assertThat(script.transferTargets).isEmpty();
+      script.receiveYesVote(0, sequence);
+      script.receiveYesVote(1, sequence);
+    }
+    runFor(20);
+
+    assertThat(script.transferTargets).containsExactly(1);
+  }
+
+  @Test
+  void stoppingLeaderAdmitsNoGroupWhileASlowVoteIsOpen() {
+    script = createLeader(new ScriptedShard(archive, 1_000));
+    script.submitGroup(createGroup(1, "a"));
+    script.lane.shuttingDown = true;
+    runFor(800);
+    script.receiveYesVote(0, 0);
+    script.receiveYesVote(1, 0);
+    runFor(20);
+
+    assertThat(script.transferTargets).containsExactly(1);
+    assertThat(getEventCount("leadership_handover_abandoned")).isZero();
+  }
+
+  @Test
+  void abandonedHandoverStartsNoTransfer() {
+    runFor(2_990);
+    for (int step = 0; step < 50; step++) {
+      script.shard.runMaintenance(/* isWarmingUp= */ false);
+      script.advanceTime(10);
+    }
+    assertThat(getEventCount("leadership_handover_abandoned")).isOne();
+    script.commitLog();
+
+    assertThat(script.transferTargets).isEmpty();
+  }
+
+  @Test
+  void leaderWithADamagedArchiveDecidesItsGroupsAndHandsOver() {
+    beginGroupAndDamageArchive();
+    script.receiveYesVote(0, 0);
+    script.receiveYesVote(1, 0);
+    runFor(10);
+
+    assertThat(script.transferTargets).containsExactly(1);
+    assertThat(script.hasResigned).isFalse();
+  }
+
+  @Test
+  void leaderWithADamagedArchiveAndNoSuccessorResignsAfterItsGroups() {
+    script.caughtUpNodes = List.of();
+    beginGroupAndDamageArchive();
+    assertThat(script.hasResigned).isFalse();
+    script.shard.readStatus(script.createRequester(), createGroup(1, "b").id());
+    assertThat(script.takeConfirmedReplies()).singleElement().isInstanceOf(Redirect.class);
+
+    script.receiveYesVote(0, 0);
+    script.receiveYesVote(1, 0);
+    runFor(20);
+    assertThat(script.hasResigned).isTrue();
+  }
+
+  private void beginGroupAndDamageArchive() {
+    script.submitGroup(createGroup(1, "a"));
+    script.commitLog();
+    isIntact = false;
+    runFor(20);
+    assertThat(script.transferTargets).isEmpty();
+  }
+
+  private long getEventCount(String event) {
+    return script.lane.getMetrics().getCounter("events", "event", event).get();
+  }
+
+  private OutcomeArchive addDamageSwitch(OutcomeArchive partition) {
+    return (OutcomeArchive)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {OutcomeArchive.class},
+            (proxy, method, arguments) ->
+                method.getName().equals("isIntact")
+                    ? (Object) isIntact
+                    : method.invoke(partition, arguments));
   }
 
   private void runFor(int durationMs) {

@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 
 /** One shard whose log commits, whose clock advances and whose venues answer only when told to. */
 final class ScriptedShard implements ReplicaHost, Replica {
@@ -80,6 +81,10 @@ final class ScriptedShard implements ReplicaHost, Replica {
   }
 
   ScriptedShard(ShardArchive archive, AccountLimits... limits) {
+    this(archive, 50, limits);
+  }
+
+  ScriptedShard(ShardArchive archive, int lockTtlMs, AccountLimits... limits) {
     List<Integer> nodes = List.of(0, 1, 2);
     Topology topology =
         new Topology(
@@ -94,7 +99,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
             Address.ofCoordinator(0, 0),
             topology,
             new AccessPolicy(Map.of(), List.of(limits)),
-            new ShardSettings(50, 4, ConsensusSettings.DEFAULT),
+            new ShardSettings(lockTtlMs, 4, ConsensusSettings.DEFAULT),
             this::recordMessage,
             log,
             new Random(1),
@@ -304,6 +309,11 @@ final class ScriptedShard implements ReplicaHost, Replica {
   @Override
   public byte[] findStoredSnapshot(int shard) {
     return null;
+  }
+
+  @Override
+  public Set<Integer> listKnownVoters(int shard) {
+    return Set.of(0, 1, 2);
   }
 
   @Override

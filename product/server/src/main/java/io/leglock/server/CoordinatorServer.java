@@ -42,11 +42,15 @@ final class CoordinatorServer implements Server {
   private static final long HANDOVER_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long HANDOVER_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** Keeps a stop within the 10 s after which {@code cluster down} kills the process. */
+  private static final int MAX_DRAIN_MS = 6_000;
+
   private static final long LOOKUP_TIMEOUT_MS = 1_000;
 
   private final ServerContext context;
   private final int node;
   private final String serviceToken;
+  private final int maxDrainMs;
 
   /** The counts of shards and lanes never change. */
   private final Topology initialTopology;
@@ -61,6 +65,7 @@ final class CoordinatorServer implements Server {
     serviceToken = context.readServiceToken();
     ClusterConfig config = context.configStore.getConfig();
     initialTopology = config.toTopology();
+    maxDrainMs = Math.min(config.lockTtlMs(), MAX_DRAIN_MS);
     context.openRecoveryMarkers();
     ArchiveStore store = context.openArchiveStore();
     store.reportRunCount(context.metrics.getGauge("max_index_runs"));
@@ -197,6 +202,9 @@ final class CoordinatorServer implements Server {
     // The successor may need this node's vote, so stepping down is not enough.
     Set<Integer> pendingShards = new HashSet<>();
     long startNs = System.nanoTime();
+    long drainEndNs = startNs + TimeUnit.MILLISECONDS.toNanos(maxDrainMs);
+    long lastDrainingNs = startNs;
+    Map<Integer, Integer> firstTermsByShard = new HashMap<>();
     do {
       LockSupport.parkNanos(HANDOVER_POLL_INTERVAL_NS);
       for (ShardStatus status : listShardStatuses()) {
@@ -204,11 +212,16 @@ final class CoordinatorServer implements Server {
             && status.votingNodes().size() > 1
             && status.stop() == null) {
           pendingShards.add(status.shard());
+          // In a stop of all nodes, a leadership that returns must not prolong the wait.
+          if (firstTermsByShard.computeIfAbsent(status.shard(), shard -> status.term())
+              == status.term()) {
+            lastDrainingNs = Math.min(System.nanoTime(), drainEndNs);
+          }
         } else if (status.leaderNode() >= 0) {
           pendingShards.remove(status.shard());
         }
       }
-    } while (!pendingShards.isEmpty() && System.nanoTime() - startNs < HANDOVER_TIMEOUT_NS);
+    } while (!pendingShards.isEmpty() && System.nanoTime() - lastDrainingNs < HANDOVER_TIMEOUT_NS);
   }
 
   private CompletableFuture<Boolean> mayHaveOutcome(GroupId id) {

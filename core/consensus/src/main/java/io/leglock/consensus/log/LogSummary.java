@@ -3,6 +3,8 @@ package io.leglock.consensus.log;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,12 @@ public record LogSummary(int term, LogPosition position, Membership committed, M
   /** Returns whether {@code node} votes in the committed or the effective membership. */
   public boolean hasVoter(int node) {
     return committed.voters().contains(node) || effective.voters().contains(node);
+  }
+
+  public Set<Integer> listVoters() {
+    Set<Integer> voters = new TreeSet<>(committed.voters());
+    voters.addAll(effective.voters());
+    return voters;
   }
 
   /**

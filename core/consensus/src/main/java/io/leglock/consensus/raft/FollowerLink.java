@@ -27,6 +27,8 @@ final class FollowerLink {
   private static final int MAX_APPEND_BYTES = 256 << 10;
   private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
   private static final int RESPONSIVE_TICKS = 4;
+  private static final int LAG_ROUND_TICKS = 40;
+  private static final int MIN_BOUNDED_LAG_ROUNDS = 2;
 
   /** An append replaces a tick's heartbeat only if it is this recent, which bounds a silence. */
   private static final long RECENT_APPEND_NS = 10_000_000;
@@ -55,6 +57,9 @@ final class FollowerLink {
   private boolean isConnected;
   private boolean isStreaming;
   private boolean hasAcceptedSinceTick;
+  private long lagTargetIndex = Long.MAX_VALUE;
+  private long lagTargetTick;
+  private int boundedLagRoundCount;
 
   /** Creates a link whose first append carries the last of {@code entries}. */
   FollowerLink(
@@ -79,6 +84,14 @@ final class FollowerLink {
 
   boolean isResponsive() {
     return isConnected && getSilentTicks() <= RESPONSIVE_TICKS;
+  }
+
+  /**
+   * Returns whether, in each of the last rounds of one second, this follower synced what was
+   * committed at the round's start (thesis 4.2.1).
+   */
+  boolean hasBoundedLag() {
+    return boundedLagRoundCount >= MIN_BOUNDED_LAG_ROUNDS;
   }
 
   /** Returns the index after which this follower may still need entries. */
@@ -146,6 +159,12 @@ final class FollowerLink {
       sendHeartbeat();
     }
     hasAcceptedSinceTick = false;
+    if (context.clock().getTick() >= lagTargetTick) {
+      boolean hasReachedTarget = core.getMatchIndex(node) >= lagTargetIndex;
+      boundedLagRoundCount = hasReachedTarget ? boundedLagRoundCount + 1 : 0;
+      lagTargetIndex = Math.max(core.getCommitIndex(), core.getEffectiveMembership().index());
+      lagTargetTick = context.clock().getTick() + LAG_ROUND_TICKS;
+    }
   }
 
   void sendHeartbeat() {

@@ -17,6 +17,7 @@ final class Leadership {
   private static final int MAX_UNCOMMITTED_COUNT = 1024;
   private static final int STEP_DOWN_MARGIN_TICKS = 2;
   private static final long TRANSFER_TIMEOUT_NS = 200_000_000;
+  private static final long REQUIRED_TRANSFER_TIMEOUT_NS = 2_000_000_000;
 
   private final ConsensusContext context;
   private final RaftCore core;
@@ -32,7 +33,7 @@ final class Leadership {
   private long recentCommitIndex;
   private long readyIndex;
   private int transferNode = -1;
-  private long transferDeadlineNs;
+  private long transferStartNs;
   private boolean isTimeoutNowSent;
 
   /** Starts a leadership whose first entry is the last of {@code entries}. */
@@ -117,7 +118,7 @@ final class Leadership {
   void startTransfer(int node) {
     if (transferNode < 0 && canTransfer(node)) {
       transferNode = node;
-      transferDeadlineNs = context.clock().getNowNs() + TRANSFER_TIMEOUT_NS;
+      transferStartNs = context.clock().getNowNs();
       isTimeoutNowSent = false;
       context.metrics().countEvent("raft_transfer_started");
     }
@@ -144,7 +145,12 @@ final class Leadership {
     }
   }
 
-  void onTick(List<Integer> desiredNodes) {
+  boolean isTransferring() {
+    return transferNode >= 0;
+  }
+
+  /** With {@code isHandoverDelegated}, the state machine transfers an undesired leadership. */
+  void onTick(List<Integer> desiredNodes, boolean isHandoverDelegated) {
     links.forEach(FollowerLink::onTick);
     if (log.isBacklogged()) {
       // This leader refuses proposals until its disk recovers, so a follower takes over.
@@ -153,14 +159,23 @@ final class Leadership {
       // It was elected to commit its own removal (thesis 4.2.2).
       core.getEffectiveMembership().voters().forEach(this::startTransfer);
     } else if (canAppend() && core.canChangeMembership()) {
-      changeMembership(desiredNodes);
+      changeMembership(desiredNodes, isHandoverDelegated);
     }
-    if (transferNode >= 0 && context.clock().getNowNs() >= transferDeadlineNs) {
+    if (transferNode >= 0 && hasTransferTimedOut(desiredNodes)) {
       transferNode = -1;
       context.metrics().countEvent("raft_transfer_abandoned");
     }
     readyIndex = recentCommitIndex;
     recentCommitIndex = Math.max(termStartIndex, core.getCommitIndex());
+  }
+
+  /** An undesired leader has no alternative, so it waits for the syncs of a slow target. */
+  private boolean hasTransferTimedOut(List<Integer> desiredNodes) {
+    FollowerLink link = findLink(transferNode);
+    boolean isRequired =
+        !desiredNodes.contains(context.getNode()) && link != null && link.isResponsive();
+    return context.clock().getNowNs() - transferStartNs
+        >= (isRequired ? REQUIRED_TRANSFER_TIMEOUT_NS : TRANSFER_TIMEOUT_NS);
   }
 
   /** Returns whether a majority answered within the timeout. Learners do not count. */
@@ -194,7 +209,7 @@ final class Leadership {
     return unneededIndex;
   }
 
-  private void changeMembership(List<Integer> desiredNodes) {
+  private void changeMembership(List<Integer> desiredNodes, boolean isHandoverDelegated) {
     Membership current = core.getEffectiveMembership();
     if (current.learners().isEmpty()
         && current.voters().size() == desiredNodes.size()
@@ -206,13 +221,14 @@ final class Leadership {
             current,
             desiredNodes,
             context.getNode(),
-            this::isReady,
+            this::isKeepingUp,
             node -> core.getMatchIndex(node) >= current.index(),
             entries.getLastIndex() + 1);
     if (next != null) {
       context.metrics().countEvent("raft_membership_step");
       core.changeMembership(next);
-    } else if (!desiredNodes.contains(context.getNode())
+    } else if (!isHandoverDelegated
+        && !desiredNodes.contains(context.getNode())
         && current.voters().size() > desiredNodes.size()) {
       desiredNodes.forEach(this::startTransfer);
     }
@@ -223,6 +239,12 @@ final class Leadership {
     FollowerLink link = findLink(node);
     return node == context.getNode()
         || (link != null && link.isResponsive() && core.getMatchIndex(node) >= readyIndex);
+  }
+
+  /** Under load, a follower with a slow disk or link is never ready, but does not fall behind. */
+  private boolean isKeepingUp(int node) {
+    FollowerLink link = findLink(node);
+    return isReady(node) || (link != null && link.isResponsive() && link.hasBoundedLag());
   }
 
   private boolean isAnnounced() {

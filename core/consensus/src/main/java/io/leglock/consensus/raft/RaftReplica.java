@@ -7,6 +7,7 @@ import io.leglock.consensus.log.Entry;
 import io.leglock.consensus.log.EntryBuffer;
 import io.leglock.consensus.log.LogPosition;
 import io.leglock.consensus.log.LogSummary;
+import io.leglock.consensus.log.Membership;
 import io.leglock.consensus.log.ShardLog;
 import io.leglock.consensus.log.StoredShard;
 import io.leglock.consensus.raft.PeerMessage.Append;
@@ -46,6 +47,10 @@ final class RaftReplica implements Replica {
   private List<Integer> desiredNodes;
   private @Nullable Leadership leadership;
   private @Nullable SnapshotTransfer incomingSnapshot;
+
+  /** That of the last snapshot received, which outlasts the sender's leadership. */
+  private @Nullable Membership offeredMembership;
+
   private boolean isStopped;
   private boolean isRemoved;
 
@@ -146,6 +151,12 @@ final class RaftReplica implements Replica {
   }
 
   @Override
+  public boolean isTransferringLeadership() {
+    Leadership current = getLeadership();
+    return current != null && current.isTransferring();
+  }
+
+  @Override
   public void resignLeadership() {
     if (core.isLeader()) {
       election.dropLeader(desiredNodes);
@@ -197,6 +208,13 @@ final class RaftReplica implements Replica {
     if (current != null) {
       current.sendEntries();
     }
+  }
+
+  Set<Integer> listKnownVoters() {
+    LogSummary own = exchange.summarizeLog();
+    return offeredMembership != null && offeredMembership.index() > own.effective().index()
+        ? Set.copyOf(offeredMembership.voters())
+        : own.listVoters();
   }
 
   int getShard() {
@@ -254,7 +272,7 @@ final class RaftReplica implements Replica {
         unneededIndex - context.settings().retainedEntryCount(), appliedIndex, maxRetainedBytes);
     if (current != null && current.hasQuorumContact()) {
       election.onLeaderContact();
-      current.onTick(desiredNodes);
+      current.onTick(desiredNodes, machine.performsHandover());
     } else if (current != null) {
       context.metrics().countEvent("raft_quorum_lost");
       election.dropLeader(desiredNodes);
@@ -342,6 +360,7 @@ final class RaftReplica implements Replica {
       // If the log has the snapshot's last entry, this commits it and no install is needed.
       core.acceptCommit(transfer.image().position());
       incomingSnapshot = transfer;
+      offeredMembership = transfer.image().membership();
     }
   }
 
@@ -448,6 +467,9 @@ final class RaftReplica implements Replica {
   }
 
   private void evaluateProbe() {
+    if (isWaitingForPlacement()) {
+      return;
+    }
     boolean wasProbing = probe.isProbing();
     probe.evaluateReplies(exchange.summarizeLog(), desiredNodes);
     if (wasProbing && !probe.isProbing()) {
@@ -461,6 +483,13 @@ final class RaftReplica implements Replica {
     }
   }
 
+  /** On the old disk of a former sole voter, neither the log nor the config names a successor. */
+  private boolean isWaitingForPlacement() {
+    return probe.isProbing()
+        && !machine.hasCurrentPlacement()
+        && exchange.summarizeLog().listVoters().equals(Set.of(context.getNode()));
+  }
+
   private @Nullable String findDataLoss() {
     if (leaderConflict != null || probe.isRecovered() || core.getLeaderNode() >= 0) {
       return leaderConflict;
@@ -471,7 +500,9 @@ final class RaftReplica implements Replica {
   }
 
   private @Nullable String findWaitReason() {
-    if (probe.isProbing()) {
+    if (isWaitingForPlacement()) {
+      return WaitReasons.CONFIRMING_PLACEMENT;
+    } else if (probe.isProbing()) {
       return WaitReasons.describeProbe(
           probe.findMissingNodes(exchange.summarizeLog(), desiredNodes));
     } else if (!core.isVoter(context.getNode())) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,14 @@ public final class RaftReplicaHost implements ReplicaHost {
     summariesOfOpeningShards.put(
         shard,
         closedShards.getOrDefault(shard, new StoredShard()).summarizeLog(placement.initialNodes()));
+  }
+
+  @Override
+  public Set<Integer> listKnownVoters(int shard) {
+    RaftReplica replica = replicasByShard.get(shard);
+    return replica != null
+        ? replica.listKnownVoters()
+        : summariesOfOpeningShards.getOrDefault(shard, LogSummary.EMPTY).listVoters();
   }
 
   @Override

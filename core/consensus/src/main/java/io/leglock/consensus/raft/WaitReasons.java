@@ -8,6 +8,8 @@ import java.util.stream.Collectors;
 /** The texts of {@code ShardStatus.waitReason}. */
 final class WaitReasons {
   static final String CATCHING_UP = "catching up with the leader; no action is needed";
+  static final String CONFIRMING_PLACEMENT =
+      "confirming that the shard has not moved to another node; no action is needed";
   static final String NOT_A_VOTER =
       "not a voter; the leader adds or removes this replica as the placement says, so no action is needed while the shard has a leader";
 

@@ -21,6 +21,9 @@ final class CheckedMachine implements ReplicatedStateMachine {
   private int preparingCount = -1;
   private long preparedNs;
   private boolean isPastColdStart;
+  boolean hasCurrentPlacement = true;
+  boolean performsHandover;
+  boolean canInstallSnapshot = true;
 
   /** {@code durableCounts} models the files that a snapshot refers to, by shard. */
   CheckedMachine(SimulatedCluster cluster, int shard, int[] durableCounts) {
@@ -95,7 +98,7 @@ final class CheckedMachine implements ReplicatedStateMachine {
       preparingCount = count;
       preparedNs = cluster.getNowNs() + cluster.drawDelayNs(300);
     }
-    return syncFiles(count, preparedNs);
+    return canInstallSnapshot && syncFiles(count, preparedNs);
   }
 
   @Override
@@ -128,6 +131,16 @@ final class CheckedMachine implements ReplicatedStateMachine {
   public boolean onPeerProgress(byte[] progress) {
     maxPeerCount = Math.max(maxPeerCount, new Decoder(progress).readInt());
     return true;
+  }
+
+  @Override
+  public boolean hasCurrentPlacement() {
+    return hasCurrentPlacement;
+  }
+
+  @Override
+  public boolean performsHandover() {
+    return performsHandover;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.leglock.consensus.Replica;
 import io.leglock.consensus.log.Entry;
 import io.leglock.consensus.log.Membership;
 import io.leglock.consensus.log.ShardLog;
+import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.storage.log.MemoryLog;
 import java.util.List;
@@ -81,6 +82,73 @@ class MembershipChangeTest {
 
     cluster.setLoadedShardCount(1);
     cluster.awaitConvergence();
+  }
+
+  @Test
+  void slowNodeReplacesADeadOneUnderLoad() {
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    cluster.getNode(nodes.get(2)).kill();
+    cluster.getNode(3).setExtraSyncMs(200);
+
+    moveShard(List.of(nodes.get(0), nodes.get(1), 3));
+  }
+
+  @Test
+  void soleVoterMovesToASlowNode() {
+    moveShard(List.of(0));
+    cluster.getNode(3).setExtraSyncMs(300);
+
+    moveShard(List.of(3));
+  }
+
+  @Test
+  void undesiredLeaderLeavesTheTransferToAMachineThatPerformsIt() {
+    moveShard(List.of(0));
+    SimulatedNode.Member leader = cluster.getNode(0).getMember(0);
+    leader.machine().performsHandover = true;
+    cluster.setDesiredNodes(0, List.of(3));
+    cluster.runFor(3000);
+    assertThat(cluster.getStatus(0).votingNodes()).containsExactly(0, 3);
+    assertThat(leader.machine().isLeader()).isTrue();
+
+    leader.replica().transferLeadership(3);
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void newReplicaKnowsTheVotersOfASnapshotWhoseSenderIsDown() {
+    moveShard(List.of(3));
+    cluster.runFor(1000);
+    cluster.setDesiredNodes(0, List.of(4));
+    cluster.runUntil("a replica", () -> cluster.getNode(4).getMember(0) != null);
+    cluster.getNode(4).getMember(0).machine().canInstallSnapshot = false;
+    cluster.runFor(1000);
+    cluster.getNode(3).kill();
+    cluster.runFor(1000);
+
+    assertThat(cluster.getNode(4).listKnownVoters()).containsExactly(3);
+  }
+
+  @Test
+  void formerSoleVoterOnAnOldDiskDoesNotLeadBeforeItHasThePlacement() {
+    moveShard(List.of(0));
+    cluster.runFor(100);
+    SimulatedNode former = cluster.getNode(0);
+    SimulatedNode.Disk oldDisk = former.getDisk().copy();
+    List<ShardPlacement> oldPlacements = cluster.copyPlacements();
+    moveShard(List.of(3));
+    former.kill();
+    former.replaceDisk(oldDisk);
+    former.useStalePlacements(oldPlacements, 1000);
+    former.start();
+    CheckedMachine machine = former.getMember(0).machine();
+    machine.hasCurrentPlacement = false;
+    int leadershipCount = cluster.getHistory(0).getLeadershipCount();
+    cluster.runFor(1001);
+    machine.hasCurrentPlacement = true;
+
+    cluster.awaitConvergence();
+    assertThat(cluster.getHistory(0).getLeadershipCount()).isEqualTo(leadershipCount);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.leglock.storage.log.MemoryLog;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -34,6 +35,7 @@ public final class SimulatedNode {
   private long diskStalledUntilNs;
   private long pollNs;
   private boolean isSyncing;
+  private long extraSyncNs;
 
   SimulatedNode(SimulatedCluster cluster, int node) {
     this.cluster = cluster;
@@ -108,6 +110,14 @@ public final class SimulatedNode {
 
   public void pause(long durationMs) {
     pausedUntilNs = cluster.getNowNs() + durationMs * SimulatedCluster.NS_PER_MS;
+  }
+
+  void setExtraSyncMs(long durationMs) {
+    extraSyncNs = durationMs * SimulatedCluster.NS_PER_MS;
+  }
+
+  Set<Integer> listKnownVoters() {
+    return host.listKnownVoters(0);
   }
 
   public void stallDisk(long durationMs) {
@@ -204,7 +214,9 @@ public final class SimulatedNode {
     int writeCount = disk.log().getPendingWriteCount();
     if (!isSyncing && writeCount > 0) {
       isSyncing = true;
-      long syncEndNs = Math.max(diskStalledUntilNs, cluster.getNowNs() + cluster.drawSyncDelayNs());
+      long syncEndNs =
+          Math.max(
+              diskStalledUntilNs, cluster.getNowNs() + extraSyncNs + cluster.drawSyncDelayNs());
 
       scheduleInProcess(
           syncEndNs,

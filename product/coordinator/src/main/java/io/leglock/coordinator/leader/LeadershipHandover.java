@@ -9,12 +9,13 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Moves a leadership to the shard's preferred node, or off a node that is slow or stopping. A new
- * leader aborts undecided groups, so admission is suspended until there are none.
+ * Moves a leadership to the shard's preferred node, or off a node that is slow, damaged or
+ * stopping. A new leader aborts undecided groups, so admission is suspended until there are none.
  *
  * <pre>
  * LEADING -> DRAINING -> TRANSFERRING -> leadership ends
  * DRAINING | TRANSFERRING -> LEADING, on timeout
+ * DRAINING | TRANSFERRING -> resignation, on timeout or without a successor, after {@link #retire}
  * </pre>
  */
 final class LeadershipHandover {
@@ -45,6 +46,9 @@ final class LeadershipHandover {
   private long successorSinceNs;
   private long lastHealthyNs;
   private long stepDeadlineNs;
+  private long undecidedCount;
+  private int stepNumber;
+  private boolean isRetiring;
 
   LeadershipHandover(
       ShardContext context,
@@ -66,7 +70,7 @@ final class LeadershipHandover {
     if (step != Step.LEADING) {
       return;
     }
-    List<Integer> nodes = lane.getTopology().shards().get(context.shard()).nodes();
+    List<Integer> nodes = listDesiredNodes();
     Health ownHealth = getHealth(lane.getNode());
     List<Integer> fitNodes =
         nodes.stream()
@@ -77,13 +81,35 @@ final class LeadershipHandover {
         || !fitNodes.stream().map(this::getHealth).allMatch(ownHealth::isMuchWorseThan)) {
       lastHealthyNs = lane.getNowNs();
     }
-    if (lane.isShuttingDown() || !nodes.contains(lane.getNode())) {
+    if (mustLeave()) {
       startHandover(findSuccessor(nodes));
     } else if (lane.getNowNs() - lastHealthyNs >= MIN_SLOW_NS) {
       startHandover(findSuccessor(fitNodes));
     } else {
       checkPreferredNodes(nodes, ownHealth);
     }
+  }
+
+  /** Ends this leadership once its begun groups are decided, even if it has no successor. */
+  void retire() {
+    if (!isRetiring) {
+      isRetiring = true;
+      if (step != Step.TRANSFERRING) {
+        enterStep(Step.DRAINING);
+      }
+    }
+  }
+
+  boolean isRetiring() {
+    return isRetiring;
+  }
+
+  private boolean mustLeave() {
+    return isRetiring || lane.isShuttingDown() || !listDesiredNodes().contains(lane.getNode());
+  }
+
+  private List<Integer> listDesiredNodes() {
+    return lane.getTopology().shards().get(context.shard()).nodes();
   }
 
   private void checkPreferredNodes(List<Integer> nodes, Health ownHealth) {
@@ -127,30 +153,69 @@ final class LeadershipHandover {
   }
 
   void poll() {
-    if (step == Step.DRAINING && isDrained()) {
-      lane.getMetrics().countEvent("leadership_handover");
-      enterStep(Step.TRANSFERRING);
-      int targetNode = successor;
-      log.runAfterApply(() -> context.replica().transferLeadership(targetNode));
-    } else if (isInProgress() && lane.getNowNs() >= stepDeadlineNs) {
-      lane.getMetrics().countEvent("leadership_handover_abandoned");
-      enterStep(Step.LEADING);
-      successorSinceNs = lane.getNowNs();
-      lastHealthyNs = lane.getNowNs();
-      announcer.run();
+    if (step == Step.DRAINING) {
+      continueDrain();
+    }
+    if (!isInProgress()
+        || lane.getNowNs() < stepDeadlineNs
+        || context.replica().isTransferringLeadership()) {
+      return;
+    }
+    if (isRetiring) {
+      context.replica().resignLeadership();
+      return;
+    }
+    lane.getMetrics().countEvent("leadership_handover_abandoned");
+    enterStep(Step.LEADING);
+    successorSinceNs = lane.getNowNs();
+    lastHealthyNs = lane.getNowNs();
+    announcer.run();
+  }
+
+  /** Each decision extends the drain, so slow votes finish and a silent venue ends it early. */
+  private void continueDrain() {
+    long previousCount = undecidedCount;
+    undecidedCount = countUndecidedGroups();
+    if (undecidedCount == 0) {
+      startTransfer();
+    } else if (undecidedCount < previousCount) {
+      stepDeadlineNs = Math.max(stepDeadlineNs, lane.getNowNs() + STEP_TIMEOUT_NS);
     }
   }
 
-  private boolean isDrained() {
+  private void startTransfer() {
+    lane.getMetrics().countEvent("leadership_handover");
+    enterStep(Step.TRANSFERRING);
+    int transferStepNumber = stepNumber;
+    log.runAfterApply(
+        () -> {
+          if (stepNumber != transferStepNumber) {
+            return;
+          }
+          int targetNode = mustLeave() ? findSuccessor(listDesiredNodes()) : successor;
+          if (targetNode >= 0) {
+            context.replica().transferLeadership(targetNode);
+          } else {
+            stepDeadlineNs = lane.getNowNs();
+          }
+        });
+  }
+
+  private long countUndecidedGroups() {
     return attempts
         .streamAttempts()
-        .noneMatch(
-            attempt -> attempt.getProposal() == Proposal.BEGIN && !attempt.hasFlag(Flag.INHERITED));
+        .filter(
+            attempt -> attempt.getProposal() == Proposal.BEGIN && !attempt.hasFlag(Flag.INHERITED))
+        .count();
   }
 
   private void enterStep(Step nextStep) {
     step = nextStep;
-    stepDeadlineNs = lane.getNowNs() + STEP_TIMEOUT_NS;
+    stepNumber++;
+    undecidedCount = 0;
+    // A leader that must leave would retry at once, so it waits until every vote has timed out.
+    long voteNs = step == Step.DRAINING && mustLeave() ? lane.getSettings().getLeaseNs() : 0;
+    stepDeadlineNs = lane.getNowNs() + voteNs + STEP_TIMEOUT_NS;
     admission.setSuspended(isInProgress());
   }
 }

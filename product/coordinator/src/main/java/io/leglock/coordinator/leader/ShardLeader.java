@@ -342,6 +342,15 @@ public final class ShardLeader implements GroupListener {
     metrics.setGauges(attempts.size(), log.getDelayNs(), context.state().getKillSwitchCount());
   }
 
+  /** Admits no more groups, decides those that have begun, and ends this leadership. */
+  public void retire() {
+    handover.retire();
+  }
+
+  public boolean isRetiring() {
+    return handover.isRetiring();
+  }
+
   public int getTerm() {
     return term;
   }

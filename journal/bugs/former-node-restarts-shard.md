@@ -1,0 +1,12 @@
+# Restoring a former host stopped a shard of one replica
+
+- **Found by:** a model that tested storage.
+- **Symptom:** The restored node elected itself, added the real replica as a learner, and both stopped.
+- **Cause:** By its old log and its old config it was the only voter, so its probe needed no reply.
+- **Fix:** A sole voter's probe ends only once the node holds a config lease. With the current placement it asks the
+  real replica, and learns of its removal. After 5 s without a lease it leads anyway, because locks must end while the
+  config's nodes are down. The Spin model has no shard of one voter.
+- **Cost:** A shard of one replica starts up to 5 s later. A restored former node that learns no current config in those
+  5 s can still stop the shard, until both nodes are restarted.
+- **Test:** `MembershipChangeTest.formerSoleVoterOnAnOldDiskDoesNotLeadBeforeItHasThePlacement`,
+  `OpeningReplicaTest.soleVoterLeadsOnceItsConfigIsConfirmed`.
