@@ -21,7 +21,7 @@ commit protocol that can grow. The sizes are computed from the encodings.
 | `ReplayPage` | Fills, history, dates | 512 KiB and one group, and 3 bytes for each of at most 36,525 dropped dates |
 | A leader's log entry | Fills, load | 256 KiB and one command |
 | A Raft append | Entries | 256 KiB and one entry |
-| A shard snapshot | Open groups, halts, dates | 32 MiB of fills and one vote; 32,768 rows of about 200 bytes; 10,000 halt calls and changes; the two rows below |
+| A shard snapshot | Open groups, halts, dates | 32 MiB of fills and one vote; 32,768 rows of about 200 bytes and 256 of fills; 10,000 halt calls and changes; the two rows below |
 | `HaltReply`, `ShardControls` | Accounts | About 10 bytes for each halted account, and 10,000 changes |
 | `TradeDateReply`, a probe's progress | Dates | About 20 bytes for each of at most 36,525 dates |
 | `Logon` | Open groups | 4,096 unsettled and 32,768 undecided sequence numbers |

@@ -86,6 +86,23 @@ class VoteValidationTest {
             sizes -> assertThat(sizes.getSum()).isBetween(16L << 20, 33L << 20));
   }
 
+  @Test
+  void commitsASmallGroupWhileStrandedGroupsHoldAllBytesForFills() {
+    int groupCount = 100;
+    for (int sequence = 0; sequence < groupCount; sequence++) {
+      beginGroup(createSweep(sequence, MAX_FILL_COUNT));
+      voteOnSweep(sequence, MAX_FILL_COUNT);
+    }
+    assertThat(script.lane.getMetrics().getCounter("events", "event", "vote_over_capacity"))
+        .hasPositiveValue();
+
+    beginGroup(ScriptedShard.createGroup(0, "small"));
+    script.receiveYesVote(0, groupCount);
+    script.receiveYesVote(1, groupCount);
+    script.commitLog();
+    assertThat(script.takeVenueMessages(0)).containsExactly(new Confirm(0, groupCount));
+  }
+
   private static Group createSweep(int sequence, int lots) {
     Group group = ScriptedShard.createGroup(0, "sweep-" + sequence);
     Leg leg = new Leg(0, 1, Side.BUY, lots, 10_000);

@@ -39,7 +39,9 @@ final class Attempt {
     ACKNOWLEDGED,
     RESERVE_REPEATED,
     /** One refusal was ignored as the answer to the repeated RESERVE. */
-    REFUSAL_IGNORED
+    REFUSAL_IGNORED,
+    /** The venue has sent PREPARE or ACCEPT, so it no longer obeys CONFIRM. */
+    RUNS_BALLOTS
   }
 
   /** A fact about the group. */
@@ -244,6 +246,10 @@ final class Attempt {
   /** Adds a vote's fills, which are encoded one after another. */
   void addFills(Encoded<Fill> fills) {
     rows.appendEncoded(row, FILLS, fills);
+  }
+
+  int getFillBytes() {
+    return rows.getEncoded(row, FILLS).getLength();
   }
 
   List<Fill> listFills() {

@@ -27,6 +27,9 @@ final class Attempts {
   /** A snapshot holds every open group, and must fit in one frame. */
   private static final long MAX_OVERFLOW_BYTES = 32L << 20;
 
+  /** Any group may have this much, even while groups of a dead venue hold all other bytes. */
+  private static final int GUARANTEED_FILL_BYTES = 256;
+
   final RowRing<Attempt.Extras> rows;
   final ShardState state;
   final VenueLinks venueLinks;
@@ -119,8 +122,9 @@ final class Attempts {
     return rows.streamRows().mapToObj(row -> new Attempt(this, row));
   }
 
-  boolean hasCapacityForFills() {
-    return rows.getOverflowStringBytes() + state.getOverflowBytes() < MAX_OVERFLOW_BYTES;
+  boolean hasCapacityForFills(int groupFillBytes) {
+    return groupFillBytes <= GUARANTEED_FILL_BYTES
+        || rows.getOverflowStringBytes() + state.getOverflowBytes() < MAX_OVERFLOW_BYTES;
   }
 
   int size() {

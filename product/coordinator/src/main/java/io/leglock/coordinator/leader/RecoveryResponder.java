@@ -7,9 +7,13 @@ import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.Forgotten;
+import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.commit.IntentReport;
+import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.paxos.Ballot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +26,7 @@ final class RecoveryResponder {
   private final Voting voting;
   private final Settlement settlement;
   private final RollbackDetector rollbackDetector;
+  private final RequestCopies copies = new RequestCopies();
 
   RecoveryResponder(
       ShardContext context,
@@ -43,19 +48,31 @@ final class RecoveryResponder {
       // The inquiry crossed the decision. Repeating that would add load when queues are longest.
       return;
     }
-    sendAppliedState(link, route, sequence, /* isBallot= */ false);
+    if (isFirstCopy(link, route, new Inquiry(context.shard(), sequence))) {
+      sendAppliedState(link, route, sequence, /* isBallot= */ false);
+    }
   }
 
   /** Handles PREPARE, where {@code value} is null, and ACCEPT. */
   void onBallot(
       VenueLink link, Address route, long sequence, Ballot ballot, @Nullable Verdict value) {
+    GroupMessage request =
+        value == null
+            ? new Prepare(context.shard(), sequence, ballot)
+            : new Accept(context.shard(), sequence, ballot, value);
+    if (!isFirstCopy(link, route, request)) {
+      return;
+    }
     Runnable replySender = () -> sendAppliedState(link, route, sequence, /* isBallot= */ true);
     Attempt attempt = attempts.findBySequence(sequence);
+    int participant = attempt == null ? -1 : attempt.findParticipant(link.getVenue());
+    if (attempt != null && participant >= 0) {
+      settlement.onBallot(attempt, participant);
+    }
     if (attempt == null || !changesState(attempt.getOpenGroup(), ballot, value)) {
       replySender.run();
       return;
     }
-    int participant = attempt.findParticipant(link.getVenue());
     boolean canDecide =
         attempt.getOpenGroup().getPhase() != OpenGroup.Phase.BEGUN
             || rollbackDetector.canAbort(attempt);
@@ -71,6 +88,9 @@ final class RecoveryResponder {
 
   /** Logs the outcome of a one-venue group from its first report, and answers with the outcome. */
   void onIntentReport(VenueLink link, Address route, IntentReport report) {
+    if (!isFirstCopy(link, route, report)) {
+      return;
+    }
     Runnable replySender =
         () -> sendAppliedState(link, route, report.sequence(), /* isBallot= */ false);
     Attempt attempt = attempts.findBySequence(report.sequence());
@@ -83,6 +103,10 @@ final class RecoveryResponder {
       settlement.proposeOutcome(attempt, 0, !report.hasAbortIntent());
       log.runAfterApply(replySender);
     }
+  }
+
+  private boolean isFirstCopy(VenueLink link, Address route, GroupMessage request) {
+    return copies.tryAddRequest(link.getVenue(), route, request, context.lane().getNowNs());
   }
 
   /** A probe, a retransmission or a preempted ballot changes nothing, and needs no log entry. */

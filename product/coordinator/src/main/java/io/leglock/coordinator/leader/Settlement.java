@@ -26,6 +26,11 @@ import java.util.concurrent.TimeUnit;
 final class Settlement {
   private static final long RESEND_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /**
+   * A venue that runs ballots gets CONFIRM only so that it repeats a lost report of its outcome.
+   */
+  private static final long OUTCOME_QUERY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+
   /** Younger groups hold back the watermarks, so that a logon normally lists none as unsettled. */
   private static final long MIN_UNSETTLED_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -34,6 +39,7 @@ final class Settlement {
   private final CommandLog log;
   private final Attempts attempts;
   private final TimeoutQueue resends;
+  private final TimeoutQueue outcomeQueries;
 
   Settlement(ShardContext context, CommandLog log, Attempts attempts) {
     this.shard = context.shard();
@@ -41,6 +47,7 @@ final class Settlement {
     this.log = log;
     this.attempts = attempts;
     this.resends = new TimeoutQueue(RESEND_INTERVAL_NS, this::resendCommit);
+    this.outcomeQueries = new TimeoutQueue(OUTCOME_QUERY_INTERVAL_NS, this::queryOutcome);
   }
 
   /** Confirms a group whose COMMIT decision this leader proposed and has now applied. */
@@ -59,9 +66,16 @@ final class Settlement {
     attempt.setProposal(hasOutcome ? Proposal.OUTCOME : Proposal.COMMIT);
     for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
       VenueLink link = attempt.getLink(participant);
-      sendCommit(attempt.getOpenGroup(), link, link.getRoute());
+      sendCommit(attempt.getOpenGroup(), link, link.getAddress());
     }
     resends.startTimer(attempt.getSequence(), lane.getNowNs());
+  }
+
+  void onBallot(Attempt attempt, int participant) {
+    if (attempt.getMask(Mark.RUNS_BALLOTS) == 0) {
+      outcomeQueries.startTimer(attempt.getSequence(), lane.getNowNs());
+    }
+    attempt.setMark(Mark.RUNS_BALLOTS, participant, true);
   }
 
   /** Logs the first outcome that a venue reports, and closes the group after the last. */
@@ -145,20 +159,37 @@ final class Settlement {
 
   void poll() {
     resends.expireTimers(lane.getNowNs());
+    outcomeQueries.expireTimers(lane.getNowNs());
   }
 
   private void resendCommit(long sequence) {
     Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt == null) {
-      return;
+    if (attempt != null) {
+      boolean hasOutcome = attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED;
+      resendToParticipants(
+          attempt, hasOutcome ? attempt.getFullMask() : ~attempt.getMask(Mark.RUNS_BALLOTS));
+      resends.startTimer(sequence, lane.getNowNs());
     }
+  }
+
+  private void queryOutcome(long sequence) {
+    Attempt attempt = attempts.findBySequence(sequence);
+    if (attempt != null) {
+      if (attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMIT_DECIDED) {
+        resendToParticipants(attempt, attempt.getMask(Mark.RUNS_BALLOTS));
+      }
+      outcomeQueries.startTimer(sequence, lane.getNowNs());
+    }
+  }
+
+  private void resendToParticipants(Attempt attempt, int participantMask) {
+    int receiverMask = participantMask & ~attempt.getMask(Mark.ACKNOWLEDGED);
     for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
       VenueLink link = attempt.getLink(participant);
-      if (!attempt.hasMark(Mark.ACKNOWLEDGED, participant) && link.isReadyForResend()) {
+      if ((receiverMask & (1 << participant)) != 0 && link.isReadyForResend()) {
         lane.getMetrics().countEvent("commit_resent");
-        sendCommit(attempt.getOpenGroup(), link, link.getRoute());
+        sendCommit(attempt.getOpenGroup(), link, link.getAddress());
       }
     }
-    resends.startTimer(sequence, lane.getNowNs());
   }
 }

@@ -97,18 +97,18 @@ final class Voting {
       abortIfUndecided(attempt, fillError);
       return;
     }
-    if (!attempts.hasCapacityForFills()) {
-      lane.getMetrics().countEvent("vote_over_capacity");
-      abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.VENUE_REFUSED, participant));
-      return;
-    }
-    attempt.setMark(Mark.VOTED_YES, participant, true);
     outcomeBytes.clear();
     for (Fill fill : fills) {
       // The units are logged, so no replica reads its own markets to store an outcome.
       Units units = lane.getPolicy().markets().getUnits(group.legs().get(fill.legIndex()));
       outcomeBytes.write(fill.withUnits(units));
     }
+    if (!attempts.hasCapacityForFills(attempt.getFillBytes() + outcomeBytes.getLength())) {
+      lane.getMetrics().countEvent("vote_over_capacity");
+      abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.VENUE_REFUSED, participant));
+      return;
+    }
+    attempt.setMark(Mark.VOTED_YES, participant, true);
     attempt.addFills(outcomeBytes.toEncoded());
     if (attempt.hasMarkForAll(Mark.VOTED_YES)) {
       decideCommit(attempt, group);

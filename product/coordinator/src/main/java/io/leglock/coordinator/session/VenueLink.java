@@ -20,7 +20,7 @@ import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.metrics.Metrics;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -35,12 +35,12 @@ public final class VenueLink {
   private static final double USABLE_SHARE = 0.98;
 
   private static final int MAX_BACKLOG_MESSAGES = 8_192;
-  private static final long RELAY_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long UNREAD_INPUT_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long UNREACHABLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
   private static final long NOT_AWAITING = Long.MAX_VALUE;
 
-  private record QueuedMessage(Address route, GroupMessage message) {}
+  /** One step of recovery. With a long lease, {@link #silent} comes too late to choose a route. */
+  private static final long DIRECT_ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final LaneContext lane;
   private final int shard;
@@ -50,7 +50,11 @@ public final class VenueLink {
   private final SessionBudget budget = new SessionBudget();
   private final AnswerTimes answerTimes;
   private final StartRateLimit rateLimit;
-  private final LinkedHashSet<QueuedMessage> backlog = new LinkedHashSet<>();
+  private final VenueRelays relays = new VenueRelays();
+
+  /** The messages that wait for budget, each with the route of its request. */
+  private final LinkedHashMap<GroupMessage, Address> backlog = new LinkedHashMap<>();
+
   private long epoch;
   private int sessionCount;
   private long capacity;
@@ -63,15 +67,12 @@ public final class VenueLink {
   private boolean usedSinceLogon;
   private long awaitingSinceNs = NOT_AWAITING;
   private long overdueSinceNs = NOT_AWAITING;
-  private Address relay;
-  private long relayDeadlineNs;
 
   VenueLink(LaneContext lane, int shard, int term, int venue) {
     this.lane = lane;
     this.shard = shard;
     this.term = term;
     this.venue = Address.ofVenue(venue);
-    this.relay = this.venue;
     this.silenceTimeoutNs = 2 * lane.getSettings().getLeaseNs();
     this.answerTimes = new AnswerTimes(lane.getSettings().getLeaseNs());
     this.rateLimit =
@@ -142,9 +143,9 @@ public final class VenueLink {
   public void sendBudgeted(GroupMessage message) {
     budget.cancelSetAside(1);
     if (backlog.isEmpty() && hasBudget()) {
-      transmit(getRoute(), message);
+      transmit(venue, message);
     } else {
-      sendPaced(getRoute(), message);
+      sendPaced(venue, message);
     }
     if (message instanceof Reserve) {
       answerTimes.onReserveSent(lane.getNowNs());
@@ -153,12 +154,13 @@ public final class VenueLink {
   }
 
   /**
-   * Sends any other message through {@code route} when the budget allows. A message that does not
-   * fit the backlog is dropped, because the venue or the leader repeats the exchange.
+   * Sends any other message when the budget allows: through {@code route}, or through a relay while
+   * the venue does not answer directly. A message that does not fit the backlog is dropped, because
+   * the venue or the leader repeats the exchange.
    */
   public void sendPaced(Address route, GroupMessage message) {
     if (backlog.size() < MAX_BACKLOG_MESSAGES) {
-      backlog.add(new QueuedMessage(route, message));
+      backlog.put(message, route);
     }
     drainBacklog();
   }
@@ -177,20 +179,18 @@ public final class VenueLink {
 
   /** {@link #shouldRepeatReserve} must just have returned true. */
   public void repeatReserve(Reserve reserve) {
-    transmit(getRoute(), reserve);
+    transmit(venue, reserve);
   }
 
-  /** Returns the venue, or the replica that reaches it while this node does not. */
-  public Address getRoute() {
-    return silent && hasRelay() ? relay : venue;
+  public Address getAddress() {
+    return venue;
   }
 
   /** Updates health and budget from any message of the venue that arrived through {@code route}. */
   public void onMessage(Address route, ShardMessage message) {
     long nowNs = lane.getNowNs();
     if (route.role() == Address.Role.COORDINATOR) {
-      relay = route;
-      relayDeadlineNs = nowNs + RELAY_TIMEOUT_NS;
+      relays.onMessage(route, message instanceof LogonReply, nowNs);
     } else if (message instanceof Vote || message instanceof LogonReply) {
       // Only these prove that both directions work.
       awaitingSinceNs = NOT_AWAITING;
@@ -236,6 +236,14 @@ public final class VenueLink {
         && budget.getUsage(lane.getNowNs()) == 0;
   }
 
+  /**
+   * Returns whether to send logons at the highest rate. Only their answers show that a late link
+   * has recovered, free the budget of messages that need no answer, and show which route works.
+   */
+  boolean needsProbe() {
+    return isLateFor(0) || !backlog.isEmpty() || hasRelay();
+  }
+
   void sendLogon(Watermarks watermarks, List<Integer> replicaNodes) {
     Logon logon =
         new Logon(
@@ -248,8 +256,8 @@ public final class VenueLink {
             replicaNodes,
             lane.getNowNs());
     sendThrough(venue, logon);
-    if (!getRoute().equals(venue)) {
-      sendThrough(relay, logon);
+    if (needsRelay()) {
+      relays.listRelays(lane.getNowNs()).forEach(relay -> sendThrough(relay, logon));
     }
     usedSinceLogon = false;
     answerTimes.onSent(lane.getNowNs());
@@ -286,10 +294,10 @@ public final class VenueLink {
 
   private void drainBacklog() {
     while (!backlog.isEmpty() && hasBudget()) {
-      QueuedMessage oldest = backlog.iterator().next();
-      backlog.remove(oldest);
-      if (!isPastLease(oldest.message())) {
-        transmit(oldest.route(), oldest.message());
+      GroupMessage oldest = backlog.keySet().iterator().next();
+      Address route = Objects.requireNonNull(backlog.remove(oldest));
+      if (!isPastLease(oldest)) {
+        transmit(route, oldest);
       }
     }
   }
@@ -310,14 +318,19 @@ public final class VenueLink {
   }
 
   private boolean hasRelay() {
-    return lane.getNowNs() < relayDeadlineNs;
+    return relays.findRelay(lane.getNowNs()) != null;
+  }
+
+  private boolean needsRelay() {
+    return silent || lane.getNowNs() - awaitingSinceNs > DIRECT_ANSWER_TIMEOUT_NS;
   }
 
   private void transmit(Address route, GroupMessage message) {
     nextSession = nextSession + 1 < sessionCount ? nextSession + 1 : 0;
     budget.onSent(message.sequence());
     usedSinceLogon = true;
-    sendThrough(route, new SessionMessage(term, nextSession, message));
+    Address relay = needsRelay() ? relays.findRelay(lane.getNowNs()) : null;
+    sendThrough(relay != null ? relay : route, new SessionMessage(term, nextSession, message));
   }
 
   /** Sends session administration, which the throttle does not count, or a counted envelope. */

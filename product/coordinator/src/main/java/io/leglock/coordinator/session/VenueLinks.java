@@ -70,20 +70,19 @@ public final class VenueLinks {
    */
   public long poll(long logDelayNs, Consumer<Watermarks> openGroupSource) {
     long nowNs = context.lane().getNowNs();
-    boolean hasLateLink = false;
+    boolean needsProbe = false;
     addLinks(context.lane().getTopology().catalog().venueCount());
     for (VenueLink link : links) {
       link.poll(logDelayNs);
-      hasLateLink |= link.isLateFor(0);
+      needsProbe |= link.needsProbe();
     }
     if (nowNs >= nextHeartbeatNs) {
       // Aligned, so that the logons of a lane's shards share their writes.
       nextHeartbeatNs = (nowNs / heartbeatIntervalNs + 1) * heartbeatIntervalNs;
       boolean includeIdleLinks = heartbeatCount++ % HEARTBEATS_PER_IDLE_LOGON == 0;
-      sendLogons(openGroupSource, link -> includeIdleLinks || !link.isIdle());
-    } else if (hasLateLink && nowNs >= nextProbeNs) {
-      // A late link takes no group, so only a heartbeat can show that it has recovered.
-      sendLogons(openGroupSource, link -> link.isLateFor(0));
+      sendLogons(openGroupSource, link -> includeIdleLinks || !link.isIdle() || link.needsProbe());
+    } else if (needsProbe && nowNs >= nextProbeNs) {
+      sendLogons(openGroupSource, VenueLink::needsProbe);
     }
     return nextHeartbeatNs;
   }
