@@ -7,4 +7,4 @@
 - **Failed attempt.** Measuring from each sender's first message hid the wait behind other senders: 135 of 2,120 locks were still late.
 - **Cost.** One clock read for each message. A message that arrives during a long batch counts as older than it is.
 - **What remains.** A venue on one thread with an `EngineDecorator`, such as the simulator, still gets no delay.
-- **Test.** `InputDelayMeterTest` covers the meter, but not its use in `VenueHost`.
+- **Tests.** `InputDelayMeterTest`, `VenueHostTest`.

@@ -14,4 +14,4 @@
   Both raised the start of a later repair, which missed executions. It now records only the end of the range.
 - **Regression.** A model that tested the repair showed that it lost the executions of a date which the shards had dropped and
   the ledger had not, so `ledger drop` exported 14 of 2,000. The repair now refuses that case, and the file must be restored by hand.
-- **Tests.** `SegmentRepairTest`.
+- **Tests.** `SegmentRepairTest`, `VenueHostTest`.

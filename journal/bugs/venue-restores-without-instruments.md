@@ -6,4 +6,4 @@
 - **Rejected fix.** Waiting for the table would keep a venue from answering its peers while the nodes are down.
 - **Fix.** `VenueHost` keeps a copy of the last table that the books received, and opens them with it if the current one is missing.
 - **Cost.** One more synced write of the table at each start and change.
-- **Test.** `StoredInstrumentsTest` covers the copy, but not its use in `VenueHost`.
+- **Tests.** `StoredInstrumentsTest`, `VenueHostTest`.

@@ -1,6 +1,7 @@
 package io.leglock.operations;
 
 import io.leglock.protocol.validation.FieldChecks;
+import io.leglock.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -80,10 +81,27 @@ public final class PortAllocator {
     return port -> bounds[0] <= port && port <= bounds[1];
   }
 
+  /** Keeps other allocators off the ports of {@code config} while its processes are down. */
+  public static void reservePorts(ClusterConfig config) {
+    config.listProcesses().stream()
+        .flatMap(process -> process.listPorts(config.laneCount()).stream())
+        .forEach(PortAllocator::tryBindReservation);
+  }
+
+  private static boolean tryBindReservation(int port) {
+    try {
+      return RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** The reservation comes first, because the TCP probe could fail the bind of the port's owner. */
   private static boolean tryReservePort(int port) {
+    if (!tryBindReservation(port)) {
+      return false;
+    }
     try {
-      RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
       new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
       return true;
     } catch (IOException e) {

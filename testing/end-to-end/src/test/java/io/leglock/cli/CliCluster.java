@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
+import io.leglock.operations.PortAllocator;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
@@ -45,7 +46,13 @@ final class CliCluster implements AutoCloseable {
     List<String> arguments = new ArrayList<>(List.of(command.split(" ")));
     Collections.addAll(arguments, extraArguments);
     Collections.addAll(arguments, "--dir", directory.root().toString());
-    return CliProcess.runCommand(arguments);
+    boolean mayAllocatePorts = !directory.hasConfig() || command.matches("node (add|replace).*");
+    CliProcess.Result result = CliProcess.runCommand(arguments);
+    if (mayAllocatePorts && result.exitCode() == 0 && directory.hasConfig()) {
+      // The command's own reservation ended with it, and parallel tests create clusters too.
+      PortAllocator.reservePorts(directory.readConfig());
+    }
+    return result;
   }
 
   /** Like {@link #tryCommand}, but asserts success and returns stdout. */

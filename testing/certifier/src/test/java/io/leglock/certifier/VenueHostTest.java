@@ -1,0 +1,164 @@
+package io.leglock.certifier;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import io.leglock.operations.ClusterSpec;
+import io.leglock.operations.Provisioner;
+import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.LedgerWriter;
+import io.leglock.participant.ledger.StoredLedger;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.market.MarketTable;
+import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.Vote;
+import io.leglock.protocol.message.session.ReplayRequest;
+import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.sdk.Venue;
+import io.leglock.sdk.VenueHost;
+import io.leglock.storage.disk.DiskFaults;
+import io.leglock.storage.log.FileLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the SDK's host adds to a venue's books, on a real process with a scripted shard. */
+class VenueHostTest {
+  /** Books that need their instruments, and take a second to refuse each order. */
+  static final class SlowVenue implements Venue {
+    public static void main(String[] arguments) {
+      VenueHost.runVenue(Path.of(arguments[0]), arguments[1], setup -> new SlowVenue());
+    }
+
+    @Override
+    public void updateInstruments(MarketTable instruments, long nowNs) {
+      Objects.requireNonNull(instruments.findInstrument(Catalog.FIRST_NAMED_INDEX));
+    }
+
+    @Override
+    public LockResult lock(VenueOrder order, long nowNs) {
+      LockResult refusal = new Refusal(AbortReason.of(AbortCode.NO_LIQUIDITY));
+      return new CompletableFuture<LockResult>()
+          .completeOnTimeout(refusal, 1, TimeUnit.SECONDS)
+          .join();
+    }
+
+    @Override
+    public Hold restore(VenueOrder order, List<Fill> fills, long nowNs) {
+      return () -> fills;
+    }
+
+    @Override
+    public void execute(Hold hold, long nowNs) {}
+
+    @Override
+    public void release(Hold hold, long nowNs) {}
+  }
+
+  @TempDir Path root;
+  private ClusterDirectory directory;
+  private VenueProcess venue;
+  private ScriptedCluster cluster;
+
+  @BeforeEach
+  void startVenue() throws IOException {
+    directory = new ClusterDirectory(root);
+    Provisioner.provisionLocal(
+        directory,
+        new ClusterSpec()
+            .setNodeCount(1)
+            .setLaneCount(1)
+            .setTls(true)
+            .setMarkets(TestSymbol.createMarkets()));
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    venue =
+        new VenueProcess(
+            directory,
+            List.of(
+                java,
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SlowVenue.class.getName()));
+    cluster = new ScriptedCluster(directory, venue, Duration.ofMinutes(1));
+    cluster.completeReplay(cluster.restartVenue(/* eraseDisk= */ true));
+  }
+
+  @AfterEach
+  void stopVenue() {
+    cluster.close();
+    venue.close();
+  }
+
+  @Test
+  void refusesAReserveThatWaitedBehindSlowBooks() {
+    Leg leg = TestSymbol.NUMBERED.createLeg(Side.BUY, 1);
+    for (int count = 0; count < 10; count++) {
+      cluster.sendAsShard(
+          cluster.createReserve(ScriptedCluster.SHORT_TTL_MS, ScriptedCluster.BOTH_VENUES, leg));
+    }
+    Vote vote =
+        cluster.shard.awaitMessage(
+            Vote.class,
+            answer -> answer.inputDelayMs() >= 900 || answer.sequence() == 9,
+            "a delayed vote or the last one");
+    assertThat(vote.refusal().code()).isEqualTo(AbortCode.VENUE_REFUSED);
+  }
+
+  @Test
+  void opensTheBooksWithTheLastInstrumentsIfTheirTableIsMissing() throws IOException {
+    venue.killProcess();
+    String hash = directory.readConfig().toCatalog().manifest().getVenue(0).instrumentsHash();
+    Files.delete(root.resolve("markets").resolve(hash));
+    Files.delete(root.resolve("data/V00/markets").resolve(hash));
+    assertThatNoException().isThrownBy(() -> cluster.restartVenue(/* eraseDisk= */ false));
+  }
+
+  @Test
+  void rebuildsAMissingSegmentFromTheShard() throws IOException {
+    venue.killProcess();
+    StoredLedger ledger =
+        new StoredLedger(root.resolve("data/V00/ledger"), directory.readConfig().clusterId(), 0);
+    VenueOrder order = cluster.createReserve().order();
+    try (FileLog log =
+        FileLog.open(ledger.directory(), ledger.getLabel(), () -> {}, new DiskFaults())) {
+      LedgerWriter writer = new LedgerWriter(0, log, () -> 1, () -> 1);
+      writer.startSegment(() -> writer.appendWatermark(0, 1, List.of()));
+      writer.flush();
+    }
+    Files.delete(ledger.directory().resolve("000000000000.log"));
+    cluster.completeReplay(cluster.restartVenue(/* eraseDisk= */ false));
+
+    ReplayRequest request =
+        cluster.shard.awaitMessage(
+            ReplayRequest.class,
+            candidate -> candidate.watermark() == 0,
+            "a request for the lost range");
+    List<Fill> fills = List.of(new Fill(order.legs().get(0).index(), 1, 10_000));
+    cluster.sendReplayPage(request.incarnation(), new Execution(0, 0, order, fills));
+    for (int count = 0;
+        count < 600 && Files.notExists(ledger.directory().resolve("000000000000.log"));
+        count++) {
+      cluster.sendOnlyHeartbeats(100);
+    }
+    List<LedgerEvent> events = new ArrayList<>();
+    ledger.readEvents(events::add);
+    assertThat(events).extracting(LedgerEvent::fills).containsExactly(fills);
+  }
+}
