@@ -9,3 +9,6 @@
   named account. A cluster that has already committed such an overlap keeps it.
 - **Cost:** `accountCount` only grows.
 - **Test:** `ConfigStoreTest.ignoresALowerAccountCount` and `ignoresAnAccountCountThatCoversANamedAccount`.
+- **In `recover`:** A model that reviewed the fixes suspected, and a test confirmed, that `ConfigMerge` took a raised
+  `accountCount` from the operator's file without this check. It now refuses a count that covers a named account of any
+  input, and keeps the highest count of all histories (`ConfigMergeTest.refusesAFileWhoseAccountCountCoversANamedAccount`).

@@ -3,9 +3,14 @@ package io.leglock.participant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.ReplayPage;
+import io.leglock.protocol.message.session.ReplayRequest;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -37,6 +42,46 @@ class AbandonedHistoryTest extends GroupScript {
   void stopsIfTheLedgerLacksAnExecutionBelowItsWatermark() {
     assertThatThrownBy(() -> venue.completeReplay(WATERMARK, venue.createExecution(GROUP + 1)))
         .hasMessageContaining("abandoned history");
+  }
+
+  @Test
+  void reportsTheHistoryOfItsWatermarkAndStopsIfTheShardLacksIt() {
+    venue.completeReplay(WATERMARK);
+    venue.deliver(
+        LEADER, new Logon(0, 1, 0, 5_000, List.of(), List.of(), ScriptedVenue.NODES, 0, 0, 77));
+    for (int startCount = 0; startCount < 3; startCount++) {
+      venue.restart(venue.log.crash());
+      ReplayRequest request = venue.lastReplayRequest;
+      ReplayPage page =
+          new ReplayPage(
+              0,
+              request.incarnation(),
+              request.position(),
+              0,
+              0,
+              9_000,
+              0,
+              List.of(),
+              List.of(),
+              true);
+
+      assertThat(request.ledgerMark()).isEqualTo(new HistoryMark(77, 5_000));
+      assertThatThrownBy(() -> venue.deliver(LEADER, page))
+          .hasMessageContaining("abandoned history");
+    }
+  }
+
+  @Test
+  void acknowledgesInTheEpochOfASecondLeaderOfOneTerm() {
+    venue.completeReplay(WATERMARK);
+    executeGroup(WATERMARK);
+    venue.deliver(
+        LEADER, new Logon(0, 1, 6, 0, List.of(), List.of(), ScriptedVenue.NODES, 0, 11, 0));
+    venue.deliver(
+        LEADER, new Logon(0, 1, 5, 0, List.of(), List.of(), ScriptedVenue.NODES, 0, 12, 0));
+
+    assertThat(venue.deliver(LEADER, new Confirm(0, WATERMARK)))
+        .containsExactly(new Resolved(0, WATERMARK, Verdict.COMMIT, 5));
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.LedgerRetention;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.participant.ledger.StoredLedger;
@@ -32,6 +33,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerRetentionTest extends GroupScript {
   private static final LocalDate FIRST_DATE = LocalDate.of(2027, 1, 4);
@@ -71,7 +74,7 @@ class LedgerRetentionTest extends GroupScript {
   }
 
   @Test
-  void deletesEverySegmentButTheLastOnceAllDatesAreDropped() throws IOException {
+  void keepsOnlyAnEmptySegmentBeforeTheLastOnceAllDatesAreDropped() throws IOException {
     tradeDays(2, /* undatedInterval= */ 0);
     List<Long> segments = new LogReader(directory, ledger.getLabel()).listSegments();
 
@@ -82,7 +85,25 @@ class LedgerRetentionTest extends GroupScript {
     assertThat(readEvents()).isEmpty();
     assertThat(segments).hasSizeGreaterThan(5);
     assertThat(new LogReader(directory, ledger.getLabel()).listSegments())
-        .containsExactly(Collections.max(segments));
+        .containsExactly(Collections.max(segments) - 1, Collections.max(segments));
+    List<LedgerEvent> storedEvents = new ArrayList<>();
+    ledger.readSegment(Collections.max(segments) - 1, new LedgerReader(storedEvents::add));
+    assertThat(storedEvents).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void segmentsRecordADropWhoseMarkerIsLost(int undatedInterval) throws IOException {
+    tradeDays(3, undatedInterval);
+    int firstEpochDay = TradeDates.toEpochDay(FIRST_DATE);
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {});
+    Files.delete(directory.resolve("dropped/" + FIRST_DATE));
+    assertThat(ledger.scanEvents(event -> {}).reader().getDroppedEpochDays())
+        .containsExactly(firstEpochDay);
+
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE.plusDays(1), () -> {});
+    assertThat(ledger.scanEvents(event -> {}).reader().getDroppedEpochDays())
+        .containsExactly(firstEpochDay, firstEpochDay + 1);
   }
 
   /** Without O_DIRECT, a frame whose sync has failed stays readable in the page cache. */
@@ -103,7 +124,8 @@ class LedgerRetentionTest extends GroupScript {
 
     LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {});
 
-    assertThat(reader.listSegments()).containsExactly(lastSegment - 1, lastSegment);
+    assertThat(reader.listSegments())
+        .containsExactly(lastSegment - 2, lastSegment - 1, lastSegment);
   }
 
   @Test

@@ -20,11 +20,13 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.participant.ledger.EntryType;
+import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockTerms;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Fill;
@@ -38,6 +40,7 @@ import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
@@ -150,7 +153,8 @@ class FileFixtureTest {
                 () ->
                     writer.appendAcceptor(
                         9, 300, Acceptor.INITIAL.joinBallot(BALLOT, Verdict.ABORT));
-            case WATERMARK -> () -> writer.appendWatermark(9, 256, List.of(250L));
+            case WATERMARK ->
+                () -> writer.appendWatermark(9, new HistoryMark(77, 256), List.of(250L));
             case VERDICT_WORD -> () -> writer.appendVerdictWord(9, 256, 0b1001);
           };
       appender.run();
@@ -158,6 +162,14 @@ class FileFixtureTest {
     writer.flush();
 
     Fixtures.assertBytes("ledger", syncRecords());
+  }
+
+  @Test
+  void readsAWatermarkOfLedgerVersionTwo() {
+    LedgerReader reader = new LedgerReader(event -> {});
+    reader.readRecord(new Decoder(HexFormat.of().parseHex("0002039b01820401fa01")));
+    assertThat(reader.listMarks(9))
+        .containsExactly(new HistoryMark(HistoryMark.NO_HISTORY_ID, 256));
   }
 
   @Test

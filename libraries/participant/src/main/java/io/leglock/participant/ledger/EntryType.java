@@ -5,7 +5,9 @@ package io.leglock.participant.ledger;
  * be added at the end.
  */
 public enum EntryType {
-  /** Format version and venue. The rest of its record restates all live state. */
+  /**
+   * Format version, venue and dropped trade dates. The rest of its record restates all live state.
+   */
   CHECKPOINT,
   /** The host and venue times of the entries that follow. */
   CLOCK,
@@ -23,7 +25,10 @@ public enum EntryType {
   TOMBSTONE,
   /** The Paxos state of an open lock. */
   ACCEPTOR,
-  /** The sequence number below which the shard's groups are forgotten, and the exceptions. */
+  /**
+   * The sequence number below which the shard's groups are forgotten, the exceptions, and the
+   * history ID.
+   */
   WATERMARK,
   /** In a checkpoint: a lock that an earlier entry reserved, with its {@link LockTerms}. */
   OPEN_LOCK,

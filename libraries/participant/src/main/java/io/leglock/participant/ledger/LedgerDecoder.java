@@ -2,6 +2,7 @@ package io.leglock.participant.ledger;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.paxos.Acceptor;
 import java.util.List;
 
@@ -12,6 +13,7 @@ public final class LedgerDecoder {
   private final LedgerVisitor visitor;
   private DeltaCodec deltas = new DeltaCodec();
   private int venue = -1;
+  private int version;
 
   public LedgerDecoder(LedgerVisitor visitor) {
     this.visitor = visitor;
@@ -63,7 +65,7 @@ public final class LedgerDecoder {
   }
 
   private void readCheckpoint(Decoder in) {
-    int version = in.readInt();
+    version = in.readInt();
     if (version < 1 || version > LedgerWriter.FORMAT_VERSION) {
       throw new MalformedDataException(
           "ledger format version is " + version + ": expected 1 to " + LedgerWriter.FORMAT_VERSION);
@@ -71,6 +73,7 @@ public final class LedgerDecoder {
     venue = in.readInt();
     deltas = new DeltaCodec();
     visitor.onCheckpoint(venue);
+    visitor.onDroppedDates(version >= 3 ? in.readIntList() : List.of());
   }
 
   private void readGroupEntry(EntryType type, int shard, long sequence, Decoder in) {
@@ -78,7 +81,11 @@ public final class LedgerDecoder {
       case RESERVED, REJECTED, RESTORED_EXECUTION, OPEN_LOCK ->
           visitor.onTerms(type, shard, sequence, LockTermsCodec.decode(in, venue));
       case ACCEPTOR -> visitor.onAcceptor(shard, sequence, Acceptor.decode(in));
-      case WATERMARK -> visitor.onWatermark(shard, sequence, in.readList(Decoder::readLong));
+      case WATERMARK -> {
+        List<Long> unsettledSequences = in.readList(Decoder::readLong);
+        long historyId = version >= 3 ? in.readLong() : HistoryMark.NO_HISTORY_ID;
+        visitor.onWatermark(shard, new HistoryMark(historyId, sequence), unsettledSequences);
+      }
       case VERDICT_WORD -> visitor.onVerdictWord(shard, sequence, in.readFixedLong());
       default -> visitor.onKey(type, shard, sequence);
     }

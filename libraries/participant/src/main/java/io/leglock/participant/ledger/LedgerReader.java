@@ -2,9 +2,13 @@ package io.leglock.participant.ledger;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.message.session.HistoryMark;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -21,6 +25,11 @@ public final class LedgerReader {
   private final Map<Integer, Long> nextSequenceByShard = new HashMap<>();
   private final Map<Integer, Long> watermarkByShard = new HashMap<>();
   private final Map<Integer, List<Long>> unsettledSequencesByShard = new HashMap<>();
+
+  /** For each shard, the highest watermark of each history ID. */
+  private final Map<Integer, Map<Long, Long>> watermarksByShard = new HashMap<>();
+
+  private final Set<Integer> droppedEpochDays = new TreeSet<>();
   private final LedgerDecoder decoder = new LedgerDecoder(new EventVisitor());
 
   public LedgerReader(Consumer<LedgerEvent> eventConsumer) {
@@ -44,6 +53,18 @@ public final class LedgerReader {
     return watermarkByShard.getOrDefault(shard, 0L);
   }
 
+  /** Returns the highest watermark of each history of {@code shard} read so far. */
+  public List<HistoryMark> listMarks(int shard) {
+    return watermarksByShard.getOrDefault(shard, Map.of()).entrySet().stream()
+        .map(entry -> new HistoryMark(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /** Returns the dates whose drop the segments read so far record, whatever the markers say. */
+  public Set<Integer> getDroppedEpochDays() {
+    return droppedEpochDays;
+  }
+
   /** Returns whether a watermark has closed the group, given that it involves this venue. */
   public boolean isForgotten(int shard, long sequence) {
     return sequence < getWatermark(shard)
@@ -58,7 +79,11 @@ public final class LedgerReader {
     }
 
     @Override
-    public void onWatermark(int shard, long watermark, List<Long> unsettledSequences) {
+    public void onWatermark(int shard, HistoryMark mark, List<Long> unsettledSequences) {
+      long watermark = mark.watermark();
+      watermarksByShard
+          .computeIfAbsent(shard, unused -> new TreeMap<>())
+          .merge(mark.historyId(), watermark, Math::max);
       nextSequenceByShard.merge(shard, watermark, Math::max);
       if (watermark >= getWatermark(shard)) {
         watermarkByShard.put(shard, watermark);
@@ -69,6 +94,11 @@ public final class LedgerReader {
     @Override
     public void onCheckpoint(int venue) {
       openLocksByShard.clear();
+    }
+
+    @Override
+    public void onDroppedDates(List<Integer> epochDays) {
+      droppedEpochDays.addAll(epochDays);
     }
 
     @Override

@@ -34,7 +34,10 @@ public final class LedgerRetention {
         exporter.exportEvents();
       }
       // A drop must not make a missing segment look deleted.
-      ledger.readEvents(event -> {});
+      for (int epochDay : ledger.readEvents(event -> {}).getDroppedEpochDays()) {
+        // The rewrite must keep the date of a marker that is lost.
+        log.markDropped(LocalDate.ofEpochDay(epochDay));
+      }
       log.markDropped(tradeDate);
       rewriteSegments(log, ledger.readDroppedEpochDays());
     }
@@ -44,16 +47,22 @@ public final class LedgerRetention {
       throws IOException {
     LogReader reader = log.createReader();
     boolean hasEarlierGroup = false;
+    long emptySegment = -1;
     for (long segment : log.listSupersededSegments()) {
       SegmentFilter filter = new SegmentFilter(droppedEpochDays);
       reader.readSegment(segment, filter::readRecord);
       hasEarlierGroup |= filter.hasKeptGroup;
-      if (!hasEarlierGroup) {
-        log.deleteSegment(segment);
-      } else if (filter.hasDroppedGroup) {
+      if (!hasEarlierGroup || filter.hasDroppedGroup) {
         SegmentRewriter rewriter = log.createRewriter(segment);
         filter.forEachRecord(rewriter::addRecord);
         rewriter.replaceSegment();
+      }
+      // The last of the leading empty segments stays, since its checkpoint records the drop.
+      if (!hasEarlierGroup) {
+        if (emptySegment >= 0) {
+          log.deleteSegment(emptySegment);
+        }
+        emptySegment = segment;
       }
     }
   }

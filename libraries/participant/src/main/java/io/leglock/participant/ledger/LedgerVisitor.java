@@ -1,5 +1,6 @@
 package io.leglock.participant.ledger;
 
+import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.paxos.Acceptor;
 import java.util.List;
 
@@ -8,13 +9,16 @@ public interface LedgerVisitor {
   /** Discards all earlier state, which the following entries restate. */
   void onCheckpoint(int venue);
 
+  /** Follows {@link #onCheckpoint}. */
+  default void onDroppedDates(List<Integer> epochDays) {}
+
   void onKey(EntryType type, int shard, long sequence);
 
   void onTerms(EntryType type, int shard, long sequence, LockTerms terms);
 
   default void onAcceptor(int shard, long sequence, Acceptor acceptor) {}
 
-  default void onWatermark(int shard, long watermark, List<Long> unsettledSequences) {}
+  default void onWatermark(int shard, HistoryMark mark, List<Long> unsettledSequences) {}
 
   default void onVerdictWord(int shard, long firstSequence, long word) {}
 }

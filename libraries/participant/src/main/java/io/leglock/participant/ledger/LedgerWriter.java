@@ -3,6 +3,7 @@ package io.leglock.participant.ledger;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.storage.log.DurableLog;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.function.LongSupplier;
  * durable together. {@link LedgerDecoder} reads them.
  */
 public final class LedgerWriter {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   /** Entries this close together share one CLOCK entry. */
   private static final long CLOCK_RESOLUTION_NS = 50_000;
@@ -91,9 +92,9 @@ public final class LedgerWriter {
     batch.write(acceptor);
   }
 
-  public void appendWatermark(int shard, long watermark, List<Long> unsettledSequences) {
-    appendKey(EntryType.WATERMARK, shard, watermark);
-    batch.writeLongList(unsettledSequences);
+  public void appendWatermark(int shard, HistoryMark mark, List<Long> unsettledSequences) {
+    appendKey(EntryType.WATERMARK, shard, mark.watermark());
+    batch.writeLongList(unsettledSequences).writeLong(mark.historyId());
   }
 
   public void appendVerdictWord(int shard, long firstSequence, long word) {
@@ -103,11 +104,16 @@ public final class LedgerWriter {
 
   /** Writes the entries of {@code stateWriter} as one record, so a crash keeps all or none. */
   public void appendCheckpoint(Runnable stateWriter) {
+    appendCheckpoint(List.of(), stateWriter);
+  }
+
+  /** For a segment that lacks the events of {@code droppedEpochDays}, or follows such a one. */
+  void appendCheckpoint(List<Integer> droppedEpochDays, Runnable stateWriter) {
     endRecord();
     deltas = new DeltaCodec();
     nextClockNs = Long.MIN_VALUE;
     writeTag(EntryType.CHECKPOINT, 0);
-    batch.writeInt(FORMAT_VERSION).writeInt(venue);
+    batch.writeInt(FORMAT_VERSION).writeInt(venue).writeIntList(droppedEpochDays);
     stateWriter.run();
     checkpointBytes = batch.getLength();
     endRecord();

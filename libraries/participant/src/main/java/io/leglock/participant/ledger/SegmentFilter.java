@@ -1,9 +1,11 @@
 package io.leglock.participant.ledger;
 
 import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.storage.log.MemoryLog;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,13 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFilter implements LedgerVisitor {
   private record GroupKey(int shard, long sequence) {}
 
-  private record Watermark(long sequence, List<Long> unsettledSequences) {}
+  private record Watermark(HistoryMark mark, List<Long> unsettledSequences) {}
 
   boolean hasKeptGroup;
   boolean hasDroppedGroup;
   private final Set<Integer> droppedEpochDays;
   private final Set<GroupKey> droppedGroups = new HashSet<>();
-  private final Map<Integer, Watermark> lastWatermarks = new TreeMap<>();
+
+  /** For each shard, the last watermark of each history ID, in the order of the segment. */
+  private final Map<Integer, Map<Long, Watermark>> lastWatermarks = new TreeMap<>();
+
   private final LedgerDecoder decoder = new LedgerDecoder(this);
   private final MemoryLog output = new MemoryLog();
   private @Nullable LedgerWriter writer;
@@ -38,8 +43,11 @@ final class SegmentFilter implements LedgerVisitor {
   /** Ends the copy, and passes on its records. */
   void forEachRecord(Consumer<byte[]> recordConsumer) {
     lastWatermarks.forEach(
-        (shard, last) ->
-            getWriter().appendWatermark(shard, last.sequence(), last.unsettledSequences()));
+        (shard, watermarkById) -> {
+          for (Watermark last : watermarkById.values()) {
+            getWriter().appendWatermark(shard, last.mark(), last.unsettledSequences());
+          }
+        });
     getWriter().flush();
     output.completeSync();
     output.crash().readSegment(0, record -> recordConsumer.accept(record.readRemainingBytes()));
@@ -50,7 +58,7 @@ final class SegmentFilter implements LedgerVisitor {
     if (writer == null) {
       writer = new LedgerWriter(venue, output, decoder::getHostMicros, decoder::getVenueMicros);
     }
-    writer.appendCheckpoint(() -> {});
+    writer.appendCheckpoint(List.copyOf(droppedEpochDays), () -> {});
   }
 
   @Override
@@ -81,8 +89,10 @@ final class SegmentFilter implements LedgerVisitor {
   }
 
   @Override
-  public void onWatermark(int shard, long watermark, List<Long> unsettledSequences) {
-    lastWatermarks.put(shard, new Watermark(watermark, unsettledSequences));
+  public void onWatermark(int shard, HistoryMark mark, List<Long> unsettledSequences) {
+    lastWatermarks
+        .computeIfAbsent(shard, unused -> new LinkedHashMap<>())
+        .put(mark.historyId(), new Watermark(mark, unsettledSequences));
   }
 
   @Override

@@ -165,13 +165,14 @@ public final class SegmentRepair {
     ledger.listSegments().forEach(stored -> readRecords(stored, reader::readRecord));
   }
 
-  private void appendLostEvents(SegmentRewriter rewriter, long hostMicros) {
+  private void appendLostEvents(SegmentRewriter rewriter, long hostMicros) throws IOException {
     MemoryLog records = new MemoryLog();
     records.setDurableRecordListener(record -> rewriter.addRecord(record.readRemainingBytes()));
     LedgerWriter writer =
         new LedgerWriter(ledger.venue(), records, () -> hostMicros, () -> hostMicros);
     // An empty verdict word tells a later repair where the range ends, and raises no watermark.
     writer.appendCheckpoint(
+        List.copyOf(ledger.readDroppedEpochDays()),
         () -> {
           for (int shard = 0; shard < endSequences.length; shard++) {
             writer.appendVerdictWord(shard, endSequences[shard], 0);

@@ -41,11 +41,12 @@ public record StoredLedger(Path directory, String clusterId, int venue) {
   }
 
   /** Emits the events of all dates that are not dropped. Throws unless every segment is intact. */
-  public void readEvents(Consumer<LedgerEvent> eventConsumer) throws IOException {
+  public LedgerReader readEvents(Consumer<LedgerEvent> eventConsumer) throws IOException {
     LedgerReader reader = createReader(eventConsumer);
     for (long segment : listSegments()) {
       readSegment(segment, reader);
     }
+    return reader;
   }
 
   /** Like {@link #readEvents}, but skips what is damaged or missing. A misplaced file throws. */

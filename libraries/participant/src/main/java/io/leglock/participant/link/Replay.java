@@ -2,6 +2,7 @@ package io.leglock.participant.link;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import java.util.concurrent.TimeUnit;
@@ -24,9 +25,11 @@ public final class Replay {
   private boolean isRetry;
   private long nextRequestNs;
 
-  public Replay(int shard, long incarnation, long watermark, ShardLink link) {
+  public Replay(
+      int shard, long incarnation, long watermark, HistoryMark ledgerMark, ShardLink link) {
     this.link = link;
-    this.request = new ReplayRequest(shard, incarnation, watermark, ReplayRequest.FIRST_PAGE);
+    this.request =
+        new ReplayRequest(shard, incarnation, watermark, ReplayRequest.FIRST_PAGE, ledgerMark);
   }
 
   public boolean isComplete() {

@@ -23,6 +23,7 @@ public final class ShardLink {
   private Address leader;
   private TransitTimer transitTimer = new TransitTimer();
   private int term;
+  private long leadershipId;
   private long epoch;
   private boolean connected = true;
   private long disconnectedNs;
@@ -43,11 +44,17 @@ public final class ShardLink {
     if (logon.term() < term) {
       return false;
     }
-    boolean isNewRoute = logon.term() > term || !connected;
-    if (logon.term() > term) {
+    boolean isNewLeadership = logon.term() > term || logon.leadershipId() != leadershipId;
+    boolean isNewRoute = isNewLeadership || !connected;
+    if (isNewLeadership) {
       transitTimer = new TransitTimer();
     }
+    if (isNewLeadership && logon.term() == term) {
+      // A rollback lost the first leader of this term, whose epoch the second may never reach.
+      epoch = logon.epoch();
+    }
     term = logon.term();
+    leadershipId = logon.leadershipId();
     leader = sender;
     connected = true;
     unreachableNodes.clear();

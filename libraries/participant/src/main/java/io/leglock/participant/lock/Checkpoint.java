@@ -9,6 +9,7 @@ import io.leglock.participant.ledger.LockTerms;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.storage.log.DurableLog;
 import java.util.Arrays;
@@ -67,7 +68,7 @@ public final class Checkpoint implements LedgerVisitor {
     for (Shard shard : shards) {
       ledger.appendWatermark(
           shard.index,
-          shard.finishedGroups.getWatermark(),
+          shard.finishedGroups.getMark(),
           shard.finishedGroups.listUnsettledSequences());
       shard.finishedGroups.forEachWord(
           (firstSequence, word) -> ledger.appendVerdictWord(shard.index, firstSequence, word));
@@ -140,10 +141,10 @@ public final class Checkpoint implements LedgerVisitor {
   }
 
   @Override
-  public void onWatermark(int shard, long watermark, List<Long> unsettledSequences) {
-    getShard(shard).finishedGroups().advanceWatermark(watermark, unsettledSequences);
+  public void onWatermark(int shard, HistoryMark mark, List<Long> unsettledSequences) {
+    getShard(shard).finishedGroups().advanceWatermark(mark, unsettledSequences);
     if (shardsWithWatermark.add(shard)) {
-      getShard(shard).recentExecutions().excludeSequencesBelow(watermark);
+      getShard(shard).recentExecutions().excludeSequencesBelow(mark.watermark());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.leglock.participant.lock;
 
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.session.HistoryMark;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
@@ -28,6 +29,7 @@ public final class FinishedGroups {
   private final LongHashSet unsettledSequences = new LongHashSet();
   private final LongHashSet abortIntents = new LongHashSet();
   private long watermark;
+  private long historyId;
   private long nextVerdictSequence;
 
   /** Returns the sequence number after the last finished or forgotten group. */
@@ -37,6 +39,10 @@ public final class FinishedGroups {
 
   long getWatermark() {
     return watermark;
+  }
+
+  HistoryMark getMark() {
+    return new HistoryMark(historyId, watermark);
   }
 
   long getSizeBytes() {
@@ -94,12 +100,14 @@ public final class FinishedGroups {
         Math.max(nextVerdictSequence, sequence - sequence % GROUPS_PER_WORD + groupCount);
   }
 
-  void advanceWatermark(long newWatermark, List<Long> newUnsettledSequences) {
+  void advanceWatermark(HistoryMark mark, List<Long> newUnsettledSequences) {
+    long newWatermark = mark.watermark();
     long firstPage = newWatermark / GROUPS_PER_PAGE;
     if (firstPage > watermark / GROUPS_PER_PAGE) {
       pages.keySet().removeIf(page -> page < firstPage);
     }
     watermark = newWatermark;
+    historyId = mark.historyId();
     unsettledSequences.clear();
     unsettledSequences.addAll(newUnsettledSequences);
     abortIntents.removeIf(this::isForgotten);

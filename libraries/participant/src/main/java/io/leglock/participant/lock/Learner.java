@@ -4,6 +4,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.metrics.Metrics;
@@ -61,6 +62,11 @@ public final class Learner {
 
   public void onReplayPage(Shard shard, Address sender, ReplayPage page, long nowNs) {
     if (shard.replay.isExpected(page)) {
+      if (page.isLedgerAbandoned()) {
+        throw RecentExecutions.createAbandonedException(
+            "shard %d does not have the history of its watermark %d"
+                .formatted(shard.index, shard.finishedGroups.getWatermark()));
+      }
       shard.recentExecutions.requireSameHistory(page, shard.finishedGroups.getWatermark());
       for (Execution execution : page.executions()) {
         adoptExecution(shard, execution, nowNs);
@@ -100,7 +106,11 @@ public final class Learner {
   /** A watermark is FORGOTTEN for every group below it, except the unsettled ones. */
   public void onWatermark(Shard shard, Logon logon, long nowNs) {
     if (shard.replay.isComplete()) {
-      lockTable.advanceWatermark(shard, logon.watermark(), logon.unsettledSequences(), nowNs);
+      lockTable.advanceWatermark(
+          shard,
+          new HistoryMark(logon.historyId(), logon.watermark()),
+          logon.unsettledSequences(),
+          nowNs);
     }
   }
 

@@ -8,6 +8,7 @@ import io.leglock.participant.ledger.LockTerms;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.ReserveView;
+import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import java.util.List;
@@ -133,11 +134,12 @@ public final class LockTable {
   }
 
   /**
-   * Forgets the groups below {@code watermark}. The shard's replay must be complete: every
-   * committed group below the watermark has then executed here, so a lock that is still open has
-   * aborted, unless its trade date is dropped.
+   * Forgets the groups below {@code mark}. The shard's replay must be complete: every committed
+   * group below the watermark has then executed here, so a lock that is still open has aborted,
+   * unless its trade date is dropped.
    */
-  void advanceWatermark(Shard shard, long watermark, List<Long> unsettledSequences, long nowNs) {
+  void advanceWatermark(Shard shard, HistoryMark mark, List<Long> unsettledSequences, long nowNs) {
+    long watermark = mark.watermark();
     if (watermark <= shard.finishedGroups.getWatermark() || nowNs < shard.nextWatermarkNs) {
       return;
     }
@@ -150,8 +152,8 @@ public final class LockTable {
         finishLock(lock, Verdict.ABORT, nowNs);
       }
     }
-    shard.finishedGroups.advanceWatermark(watermark, unsettledSequences);
-    ledger.appendWatermark(shard.index, watermark, unsettledSequences);
+    shard.finishedGroups.advanceWatermark(mark, unsettledSequences);
+    ledger.appendWatermark(shard.index, mark, unsettledSequences);
   }
 
   /**

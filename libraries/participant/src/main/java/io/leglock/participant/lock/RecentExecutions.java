@@ -7,7 +7,9 @@ import java.util.Arrays;
 
 /**
  * The last executions of one shard in the ledger that this process started on. The replay overlaps
- * them, to detect a ledger from a history that a rollback of the whole cluster abandoned.
+ * them, to detect a ledger from a history that a rollback of the whole cluster abandoned. The
+ * history ID does not cover executions above the watermark, or a rollback that preceded release
+ * 0.4.0.
  *
  * <p>A watermark passes a committed group only after its execution is in the ledger. So the only
  * evidence is a replayed execution that the ledger lacks and can no longer restore. An execution
@@ -54,13 +56,18 @@ final class RecentExecutions {
       if (!mayPrecedeRecovery
           && !page.droppedEpochDays().contains(id.epochDay())
           && isMissing(execution.sequence(), id, watermark)) {
-        throw new IllegalStateException(
-            ("the ledger is from an abandoned history: shard %d committed \"%s\" as sequence %d,"
-                    + " which the ledger has passed without it. Move this data directory aside and"
-                    + " keep it, then start the venue on its current or an empty one")
+        throw createAbandonedException(
+            "shard %d committed \"%s\" as sequence %d, which the ledger has passed without it"
                 .formatted(page.shard(), id.text(), execution.sequence()));
       }
     }
+  }
+
+  static IllegalStateException createAbandonedException(String evidence) {
+    return new IllegalStateException(
+        "the ledger is from an abandoned history: "
+            + evidence
+            + ". Move this data directory aside and keep it, then start the venue on its current or an empty one");
   }
 
   private boolean isMissing(long sequence, GroupId id, long watermark) {

@@ -43,6 +43,7 @@ public final class Shard {
             index,
             incarnation,
             recentExecutions.getReplayStart(finishedGroups.getWatermark()),
+            finishedGroups.getMark(),
             link);
   }
 

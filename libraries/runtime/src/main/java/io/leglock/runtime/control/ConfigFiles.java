@@ -1,8 +1,7 @@
 package io.leglock.runtime.control;
 
-import io.leglock.protocol.group.NameFormat;
-import io.leglock.protocol.market.MarketEntry;
 import io.leglock.protocol.market.MarketTable;
+import io.leglock.runtime.config.AccountCounts;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.FixedSettings;
@@ -199,13 +198,6 @@ final class ConfigFiles {
       throw new IllegalArgumentException(
           "accountCount cannot change until this process has fetched the market table " + hash);
     }
-    for (MarketEntry account : accounts.listEntries()) {
-      int index = NameFormat.ACCOUNT.findIndex(MarketTable.toKey(account.name()));
-      if (index >= stored.accountCount() && index < accountCount) {
-        throw new IllegalArgumentException(
-            "accountCount is %d: expected at most %d, since \"%s\" is a named account"
-                .formatted(accountCount, index, account.name()));
-      }
-    }
+    AccountCounts.requireDistinctNames(accounts, stored.accountCount(), accountCount);
   }
 }

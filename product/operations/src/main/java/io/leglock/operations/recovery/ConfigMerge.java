@@ -4,6 +4,7 @@ import io.leglock.operations.ClusterException;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.config.AccountCounts;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.MarketChange;
 import io.leglock.runtime.control.ConfigEvidence;
@@ -149,8 +150,10 @@ final class ConfigMerge {
     if (!isFileSuperseded
         && fileConfig.coordinators().size() == merged.coordinators().size()
         && fileConfig.venues().size() == merged.venues().size()) {
-      merged = raiseCounts(fileConfig.withReplicatedState(merged));
+      merged = fileConfig.withReplicatedState(merged);
     }
+    merged = raiseCounts(merged);
+    requireOneIndexPerAccount(merged.accountCount());
     long revision =
         heads.stream()
                 .mapToLong(head -> head.stored().config().revision())
@@ -164,8 +167,33 @@ final class ConfigMerge {
         time);
   }
 
-  /** Stored groups can have every numbered symbol and account of {@link #layout}. */
+  private void requireOneIndexPerAccount(int accountCount) {
+    for (Input head : heads) {
+      int storedCount = head.stored().config().accountCount();
+      try {
+        if (storedCount < accountCount && !isUnusedFile(head)) {
+          AccountCounts.requireDistinctNames(
+              loadMarkets(head).getAccounts(), storedCount, accountCount);
+        }
+      } catch (IllegalArgumentException e) {
+        throw new ClusterException(
+            "%s in %s: correct cluster.yaml, or leave out the data of an abandoned history"
+                .formatted(e.getMessage(), head.source()),
+            e);
+      }
+    }
+  }
+
+  /**
+   * Stored groups can have every numbered symbol and account of {@link #layout}, and every account
+   * of a history that went on after its first revision.
+   */
   private ClusterConfig raiseCounts(ClusterConfig config) {
+    int accountCount =
+        heads.stream()
+            .filter(head -> !head.stored().hasOneRevision())
+            .mapToInt(head -> head.stored().config().accountCount())
+            .reduce(layout.accountCount(), Math::max);
     return new ClusterConfig(
         config.formatVersion(),
         config.clusterId(),
@@ -173,7 +201,7 @@ final class ConfigMerge {
         config.laneCount(),
         config.lockTtlMs(),
         Math.max(config.symbolCount(), layout.symbolCount()),
-        Math.max(config.accountCount(), layout.accountCount()),
+        Math.max(config.accountCount(), accountCount),
         config.faultControl(),
         config.tls(),
         config.coordinators(),
@@ -193,13 +221,16 @@ final class ConfigMerge {
     return isFileNewer ? fileConfig : base.stored().config();
   }
 
+  /** Empty nodes that committed an old file without its tables never had a lease. */
+  private boolean isUnusedFile(Input input) {
+    List<String> hashes = input.stored().config().toCatalog().manifest().listHashes();
+    return input.stored().hasOneRevision()
+        && hashes.stream().map(tableFinder).anyMatch(Objects::isNull);
+  }
+
   private @Nullable String findRenamedIndex(Input from, Input to) {
     Catalog catalog = from.stored().config().toCatalog();
-    // Empty nodes that committed an old file without its tables never had a lease.
-    boolean isUnusedFile =
-        from.stored().hasOneRevision()
-            && catalog.manifest().listHashes().stream().map(tableFinder).anyMatch(Objects::isNull);
-    if (isUnusedFile || catalog.equals(to.stored().config().toCatalog())) {
+    if (isUnusedFile(from) || catalog.equals(to.stored().config().toCatalog())) {
       return null;
     }
     return new MarketChange(loadMarkets(from), loadMarkets(to)).findLostName();

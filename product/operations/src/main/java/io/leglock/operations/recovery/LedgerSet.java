@@ -6,6 +6,7 @@ import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,6 +66,7 @@ public final class LedgerSet {
         StoredLedger.Scan scan = ledger.scanEvents(eventConsumer);
         readerByVenue.add(scan.reader());
         droppedEpochDays.addAll(ledger.readDroppedEpochDays());
+        droppedEpochDays.addAll(scan.reader().getDroppedEpochDays());
         if (scan.problem() != null && acceptsEmptiedLedgers) {
           // This throws for any other problem.
           ledger.readEvents(event -> {});
@@ -114,6 +116,13 @@ public final class LedgerSet {
   /** Returns, for each venue, the sequence number of {@code shard} after its ledger. */
   List<Long> listEnds(int shard) {
     return readerByVenue.stream().map(reader -> reader.getNextSequence(shard)).toList();
+  }
+
+  List<HistoryMark> listMarks(int shard) {
+    return readerByVenue.stream()
+        .flatMap(reader -> reader.listMarks(shard).stream())
+        .distinct()
+        .toList();
   }
 
   boolean isForgotten(int venue, int shard, long sequence) {

@@ -14,6 +14,7 @@ import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.session.HistoryMark;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -112,7 +113,8 @@ class BackupRecoveryTest {
     setDateState(0, State.CLOSED);
     target
         .getLedger(0)
-        .appendWatermark(0, source.shards.get(0).readState().nextSequence(), List.of());
+        .appendWatermark(
+            0, new HistoryMark(77, source.shards.get(0).readState().nextSequence()), List.of());
 
     target.recoverShards(source.saveBackup(() -> {}));
 
@@ -123,7 +125,7 @@ class BackupRecoveryTest {
   void refusesALedgerThatEndsBeforeAGroupThatWasOpenDuringTheBackup() throws IOException {
     source.beginGroup(GROUP);
     Backup backup = source.saveBackup(() -> {});
-    target.getLedger(2).appendWatermark(0, 1, List.of());
+    target.getLedger(2).appendWatermark(0, new HistoryMark(77, 1), List.of());
 
     assertThatThrownBy(() -> target.recoverShards(backup))
         .hasMessageContaining("ends before sequence 0");

@@ -13,6 +13,7 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.session.HistoryMark;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,7 +91,7 @@ class ClusterRecoveryTest {
   @Test
   void refusesALedgerWithTheOnlyLockOfAGroupThatItsWitnessSawFinish() {
     cluster.appendLock(0, 0, ONE_VENUE_GROUP);
-    cluster.getLedger(1).appendWatermark(0, 1, List.of());
+    cluster.getLedger(1).appendWatermark(0, new HistoryMark(77, 1), List.of());
 
     assertThatThrownBy(() -> cluster.recoverShards(null))
         .hasMessageContainingAll("group \"single\"", "--accept-incomplete V00`");
@@ -103,7 +104,7 @@ class ClusterRecoveryTest {
   @Test
   void acceptsAnOpenLockOfAGroupThatItsWitnessListsAsOpen() {
     cluster.appendLock(0, 0, ONE_VENUE_GROUP);
-    cluster.getLedger(1).appendWatermark(0, 1, List.of(0L));
+    cluster.getLedger(1).appendWatermark(0, new HistoryMark(77, 1), List.of(0L));
 
     cluster.recoverShards(null);
 
@@ -114,7 +115,7 @@ class ClusterRecoveryTest {
   void reportsAnUndecidedGroupBelowTheWatermarkOfAnotherLedger() {
     cluster.appendLock(0, 0, GROUP);
     cluster.appendLock(1, 0, GROUP);
-    cluster.getLedger(2).appendWatermark(0, 1, List.of());
+    cluster.getLedger(2).appendWatermark(0, new HistoryMark(77, 1), List.of());
 
     cluster.recoverShards(null);
 

@@ -103,6 +103,33 @@ class ConfigMergeTest {
     assertThat(merged.accountCount()).isEqualTo(90);
   }
 
+  @Test
+  void refusesAFileWhoseAccountCountCoversANamedAccount() {
+    ClusterConfig edited =
+        YamlFiles.parseBytes(
+            "edited",
+            YamlFiles.formatValue(FILE)
+                .replace("accountCount: 10", "accountCount: 90")
+                .getBytes(StandardCharsets.UTF_8),
+            ClusterConfig.class);
+    ConfigMerge merge =
+        new ConfigMerge(
+            List.of(new Input("backup", addAccounts(first, "A0050"))), edited, tablesByHash::get);
+
+    assertThatThrownBy(() -> merge.createRecord(Instant.EPOCH))
+        .hasMessageContainingAll("accountCount is 90", "A0050");
+  }
+
+  @Test
+  void refusesAHistoryWhoseAccountCountCoversANamedAccountOfAnother() {
+    ConfigMerge merge =
+        mergeRecords(
+            commitLaterSettings("lockTtlMs: 50", "lockTtlMs: 70"), addAccounts(first, "A0050"));
+
+    assertThatThrownBy(() -> merge.createRecord(Instant.EPOCH))
+        .hasMessageContainingAll("accountCount is 90", "A0050");
+  }
+
   private static ConfigRecord commitLaterSettings(String oldSetting, String newSetting) {
     String text = YamlFiles.formatValue(FILE);
     assertThat(text).contains(oldSetting);

@@ -17,6 +17,8 @@ import java.util.List;
  * @param undecidedSequences groups of an earlier leader that this one is waiting to abort
  * @param replicaNodes the nodes that relay to the leader
  * @param sentNs the leader's clock, echoed in the reply
+ * @param leadershipId random, because {@code term} can repeat after a rollback of every replica
+ * @param historyId the {@link HistoryMark#historyId} of {@code watermark}
  */
 public record Logon(
     int shard,
@@ -26,8 +28,32 @@ public record Logon(
     List<Long> unsettledSequences,
     List<Long> undecidedSequences,
     List<Integer> replicaNodes,
-    long sentNs)
+    long sentNs,
+    long leadershipId,
+    long historyId)
     implements ShardMessage {
+  /** For a scripted shard, which is never rolled back. */
+  public Logon(
+      int shard,
+      int term,
+      long epoch,
+      long watermark,
+      List<Long> unsettledSequences,
+      List<Long> undecidedSequences,
+      List<Integer> replicaNodes,
+      long sentNs) {
+    this(
+        shard,
+        term,
+        epoch,
+        watermark,
+        unsettledSequences,
+        undecidedSequences,
+        replicaNodes,
+        sentNs,
+        0,
+        HistoryMark.NO_HISTORY_ID);
+  }
 
   @Override
   public MessageType getType() {
@@ -43,7 +69,9 @@ public record Logon(
         .writeLongList(unsettledSequences)
         .writeLongList(undecidedSequences)
         .writeIntList(replicaNodes)
-        .writeLong(sentNs);
+        .writeLong(sentNs)
+        .writeLong(leadershipId)
+        .writeLong(historyId);
   }
 
   public static Logon decode(Decoder in) {
@@ -55,6 +83,8 @@ public record Logon(
         in.readList(Decoder::readLong),
         in.readList(Decoder::readLong),
         in.readIntList(),
+        in.readLong(),
+        in.readLong(),
         in.readLong());
   }
 }

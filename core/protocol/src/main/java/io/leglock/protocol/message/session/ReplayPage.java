@@ -15,6 +15,7 @@ import java.util.List;
  * @param nextSequence on the first page, a linearizable read: no earlier process of the venue has
  *     heard of a group at or above it
  * @param droppedEpochDays the trade dates whose executions the shard can no longer replay
+ * @param isLedgerAbandoned whether the request's {@code ledgerMark} is of another history
  */
 public record ReplayPage(
     int shard,
@@ -25,10 +26,35 @@ public record ReplayPage(
     long nextSequence,
     long epoch,
     List<Execution> executions,
-    List<Integer> droppedEpochDays)
+    List<Integer> droppedEpochDays,
+    boolean isLedgerAbandoned)
     implements ShardMessage {
   /** A recovery advances {@code nextSequence} at least this far past every group that it stores. */
   public static final long MIN_SEQUENCE_GAP = 1L << 40;
+
+  /** For a scripted shard, which accepts every ledger. */
+  public ReplayPage(
+      int shard,
+      long incarnation,
+      long position,
+      long nextPosition,
+      long endPosition,
+      long nextSequence,
+      long epoch,
+      List<Execution> executions,
+      List<Integer> droppedEpochDays) {
+    this(
+        shard,
+        incarnation,
+        position,
+        nextPosition,
+        endPosition,
+        nextSequence,
+        epoch,
+        executions,
+        droppedEpochDays,
+        false);
+  }
 
   @Override
   public MessageType getType() {
@@ -45,7 +71,8 @@ public record ReplayPage(
         .writeLong(nextSequence)
         .writeLong(epoch)
         .writeList(executions)
-        .writeIntList(droppedEpochDays);
+        .writeIntList(droppedEpochDays)
+        .writeBoolean(isLedgerAbandoned);
   }
 
   public static ReplayPage decode(Decoder in) {
@@ -58,6 +85,7 @@ public record ReplayPage(
         in.readLong(),
         in.readLong(),
         in.readList(Execution::decode),
-        in.readIntList());
+        in.readIntList(),
+        in.readBoolean());
   }
 }

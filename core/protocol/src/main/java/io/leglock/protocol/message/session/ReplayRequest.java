@@ -10,10 +10,17 @@ import io.leglock.protocol.message.ShardMessage;
  *
  * @param incarnation random for each venue process, and echoed to prove that a page is fresh
  * @param position {@link #FIRST_PAGE}, then the previous page's {@code nextPosition}
+ * @param ledgerMark the last watermark of the ledger on which the process started
  */
-public record ReplayRequest(int shard, long incarnation, long watermark, long position)
+public record ReplayRequest(
+    int shard, long incarnation, long watermark, long position, HistoryMark ledgerMark)
     implements ShardMessage {
   public static final long FIRST_PAGE = -1;
+
+  /** For a venue whose ledger needs no check. */
+  public ReplayRequest(int shard, long incarnation, long watermark, long position) {
+    this(shard, incarnation, watermark, position, HistoryMark.NONE);
+  }
 
   @Override
   public MessageType getType() {
@@ -22,10 +29,15 @@ public record ReplayRequest(int shard, long incarnation, long watermark, long po
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeLong(incarnation).writeLong(watermark).writeLong(position);
+    out.writeInt(shard)
+        .writeLong(incarnation)
+        .writeLong(watermark)
+        .writeLong(position)
+        .write(ledgerMark);
   }
 
   public static ReplayRequest decode(Decoder in) {
-    return new ReplayRequest(in.readInt(), in.readLong(), in.readLong(), in.readLong());
+    return new ReplayRequest(
+        in.readInt(), in.readLong(), in.readLong(), in.readLong(), HistoryMark.decode(in));
   }
 }
