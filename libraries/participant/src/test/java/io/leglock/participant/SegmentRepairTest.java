@@ -3,6 +3,8 @@ package io.leglock.participant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.LedgerRetention;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.participant.ledger.SegmentRepair;
 import io.leglock.participant.ledger.StoredLedger;
@@ -15,6 +17,7 @@ import io.leglock.storage.log.MemoryLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -88,6 +91,20 @@ class SegmentRepairTest extends GroupScript {
     assertThatThrownBy(() -> tryRepairSegment(0)).hasMessageContaining("2027-01-08");
     assertThatThrownBy(() -> ledger.readEvents(event -> {}))
         .hasMessageContaining("000000000000.log");
+  }
+
+  @Test
+  void rebuildsSuchASegmentOnceTheOperatorHasHiddenTheDate() throws IOException {
+    damageSegment(0, 900);
+    venue.droppedEpochDays = List.of(20_826);
+    List<LedgerEvent> exported = new ArrayList<>();
+    LedgerRetention.hideTradeDate(
+        ledger, LocalDate.ofEpochDay(20_826), () -> ledger.scanEvents(exported::add));
+
+    assertThat(exported).isNotEmpty();
+    assertThat(tryRepairSegment(0)).isTrue();
+    assertLedgerIsComplete();
+    assertThat(ledger.readEvents(event -> {}).getDroppedEpochDays()).containsExactly(20_826);
   }
 
   @Test

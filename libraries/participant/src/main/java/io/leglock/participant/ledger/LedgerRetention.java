@@ -43,6 +43,22 @@ public final class LedgerRetention {
     }
   }
 
+  /**
+   * Like {@link #dropTradeDate} for a ledger with a damaged segment, which may lack events of
+   * {@code tradeDate}. It frees no space, and lets the venue rebuild that segment without them.
+   */
+  @SuppressWarnings("try") // The lock keeps a second drop out.
+  public static void hideTradeDate(StoredLedger ledger, LocalDate tradeDate, Exporter exporter)
+      throws IOException {
+    RetainedLog log = ledger.openLog();
+    try (LockedDirectory lock = LockedDirectory.open(log.getDropDirectory(), new DiskFaults())) {
+      if (!log.listDroppedDates().contains(tradeDate)) {
+        exporter.exportEvents();
+        log.markDropped(tradeDate);
+      }
+    }
+  }
+
   private static void rewriteSegments(RetainedLog log, Set<Integer> droppedEpochDays)
       throws IOException {
     LogReader reader = log.createReader();

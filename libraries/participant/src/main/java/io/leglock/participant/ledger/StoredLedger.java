@@ -13,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -54,19 +53,26 @@ public record StoredLedger(Path directory, String clusterId, int venue) {
     LedgerReader reader = createReader(eventConsumer);
     String problem = null;
     for (long segment : listSegments()) {
-      try {
-        readSegment(segment, reader);
-      } catch (IOException e) {
-        if (!(e.getCause() instanceof CorruptLogException damage) || damage.isMisplaced()) {
-          throw e;
-        }
-        problem = Objects.requireNonNullElse(problem, damage.getMessage());
-      }
+      String damage = scanSegment(segment, reader);
+      problem = problem == null ? damage : problem;
     }
     if (problem == null && openLog().wasEmptied()) {
       problem = directory + " replaced a ledger that was quarantined or deleted";
     }
     return new Scan(reader, problem);
+  }
+
+  /** Reads the records of {@code segment} that precede any damage, and describes that damage. */
+  public @Nullable String scanSegment(long segment, LedgerReader reader) throws IOException {
+    try {
+      readSegment(segment, reader);
+      return null;
+    } catch (IOException e) {
+      if (!(e.getCause() instanceof CorruptLogException damage) || damage.isMisplaced()) {
+        throw e;
+      }
+      return damage.getMessage();
+    }
   }
 
   /** Returns the segments of a whole ledger. Reading one that is missing throws. */

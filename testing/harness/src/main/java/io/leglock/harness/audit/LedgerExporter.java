@@ -36,9 +36,19 @@ public final class LedgerExporter {
     this.json = json;
   }
 
-  /** A running venue can append between the two passes, so a declared size is a lower bound. */
   public static void exportLedgers(
       List<StoredLedger> ledgers, @Nullable LocalDate tradeDate, Markets markets, Writer out)
+      throws IOException {
+    exportLedgers(ledgers, tradeDate, /* skipsDamage= */ false, markets, out);
+  }
+
+  /** A running venue can append between the two passes, so a declared size is a lower bound. */
+  public static void exportLedgers(
+      List<StoredLedger> ledgers,
+      @Nullable LocalDate tradeDate,
+      boolean skipsDamage,
+      Markets markets,
+      Writer out)
       throws IOException {
     LedgerExporter exporter =
         new LedgerExporter(
@@ -47,12 +57,13 @@ public final class LedgerExporter {
     for (LedgerSegment segment : segments) {
       segment.readEvents(
           tradeDate,
+          skipsDamage,
           event ->
               exporter.lineCountsByVenue.merge(
                   event.venue(), (long) event.order().legs().size(), Long::sum));
     }
     for (LedgerSegment segment : segments) {
-      segment.readEvents(tradeDate, exporter::writeEvent);
+      segment.readEvents(tradeDate, skipsDamage, exporter::writeEvent);
     }
     exporter.json.flush();
   }

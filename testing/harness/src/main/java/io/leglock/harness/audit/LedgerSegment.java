@@ -1,6 +1,7 @@
 package io.leglock.harness.audit;
 
 import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.StoredLedger;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -23,14 +24,21 @@ public record LedgerSegment(StoredLedger ledger, long number) {
   }
 
   /** Reads the events of {@code tradeDate}, or all if that is null. */
-  void readEvents(@Nullable LocalDate tradeDate, Consumer<LedgerEvent> consumer)
+  void readEvents(
+      @Nullable LocalDate tradeDate, boolean skipsDamage, Consumer<LedgerEvent> consumer)
       throws IOException {
-    readEvents(
-        event -> {
-          if (tradeDate == null || tradeDate.equals(event.order().id().tradeDate())) {
-            consumer.accept(event);
-          }
-        });
+    LedgerReader reader =
+        ledger.createReader(
+            event -> {
+              if (tradeDate == null || tradeDate.equals(event.order().id().tradeDate())) {
+                consumer.accept(event);
+              }
+            });
+    if (skipsDamage) {
+      ledger.scanSegment(number, reader);
+    } else {
+      ledger.readSegment(number, reader);
+    }
   }
 
   public void readEvents(Consumer<LedgerEvent> consumer) throws IOException {

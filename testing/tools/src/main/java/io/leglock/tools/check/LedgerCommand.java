@@ -65,7 +65,14 @@ public final class LedgerCommand {
               required = true,
               paramLabel = "DIRECTORY",
               description = "Receives DATE.VENUE.jsonl and its checksum file.")
-          Path outputDirectory)
+          Path outputDirectory,
+      @Option(
+              names = "--accept-incomplete",
+              split = ",",
+              paramLabel = "VENUE",
+              description =
+                  "Exports only the readable events of these venues, which then rebuild a damaged segment.")
+          @Nullable List<String> incompleteVenues)
       throws IOException {
     LocalDate date = TradeDates.parseDate(dateText);
     try (LeglockClient client = options.connectClient()) {
@@ -77,11 +84,15 @@ public final class LedgerCommand {
       }
     }
     Markets markets = options.getDirectory().readMarkets();
+    ClusterConfig config = options.getDirectory().readConfig();
+    List<Integer> incompleteIndexes =
+        Objects.requireNonNullElse(incompleteVenues, List.<String>of()).stream()
+            .map(name -> config.getProcess(name).requireRole("venue").getIndex())
+            .toList();
     for (StoredLedger ledger : listLocalLedgers(options.getDirectory())) {
       String fileName = date + "." + ledger.getVenueName() + ".jsonl";
-      LedgerRetention.dropTradeDate(
-          ledger,
-          date,
+      boolean isIncomplete = incompleteIndexes.contains(ledger.venue());
+      LedgerRetention.Exporter exporter =
           () ->
               new ExportFile(outputDirectory.resolve(fileName), ledger.clusterId())
                   .writeFiles(
@@ -89,8 +100,20 @@ public final class LedgerCommand {
                           LedgerExporter.exportLedgers(
                               List.of(ledger),
                               date,
+                              isIncomplete,
                               markets,
-                              new OutputStreamWriter(out, StandardCharsets.UTF_8))));
+                              new OutputStreamWriter(out, StandardCharsets.UTF_8)));
+      if (isIncomplete) {
+        LedgerRetention.hideTradeDate(ledger, date, exporter);
+        Objects.requireNonNull(spec)
+            .commandLine()
+            .getErr()
+            .printf(
+                "leglock: %s can lack events. Once %s has rebuilt its segment, repeat the command without --accept-incomplete to free the space%n",
+                fileName, ledger.getVenueName());
+      } else {
+        LedgerRetention.dropTradeDate(ledger, date, exporter);
+      }
     }
   }
 
