@@ -18,6 +18,8 @@ import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
+import io.leglock.protocol.message.client.WaiverReply;
+import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
@@ -355,6 +357,30 @@ public final class LeglockClient implements AutoCloseable {
               return findFirstReleaseConflict(group, probeTimeout);
             })
         .exceptionally(failure -> Optional.empty());
+  }
+
+  /**
+   * Sends a {@link WaiverRequest} to every shard, and returns the venues that any still awaits. It
+   * serves the operator commands, and is not a stable API.
+   */
+  public CompletableFuture<List<Integer>> waiveVenues(List<Integer> venues) {
+    return getTopology()
+        .thenCompose(
+            topology ->
+                askAllShards(
+                    topology,
+                    (shard, deadlineNs) ->
+                        new ClusterRequest(
+                            shard,
+                            (attemptId, link) -> new WaiverRequest(attemptId, shard, venues),
+                            deadlineNs)))
+        .thenApply(
+            replies ->
+                replies.stream()
+                    .flatMap(reply -> ((WaiverReply) reply).awaitedVenues().stream())
+                    .distinct()
+                    .sorted()
+                    .toList());
   }
 
   /** Sends a {@link RecoveryRequest}. It serves the operator commands, and is not a stable API. */

@@ -23,7 +23,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Creates, starts, inspects and stops a cluster. */
-@Command(name = "cluster", description = "Creates, starts, inspects and stops a cluster.")
+@Command(
+    name = "cluster",
+    description = "Creates, starts, inspects and stops a cluster.",
+    subcommands = WaiveCommand.class)
 final class ClusterCommand {
 
   @Command(

@@ -27,6 +27,7 @@ import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.TradeDateRequest;
+import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.storage.log.CorruptLogException;
 import java.util.HashMap;
@@ -176,6 +177,11 @@ final class ClientConnections {
       ShardReplica shard = findReplicaOrRedirect(requester, recovery.shard());
       if (shard != null) {
         shard.onRecoveryRequest(requester, recovery);
+      }
+    } else if (request instanceof WaiverRequest waiver) {
+      ShardReplica shard = findShardOrReply(requester, waiver.shard());
+      if (shard != null) {
+        shard.waiveVenues(requester, waiver);
       }
     } else if (request instanceof HaltRequest halt) {
       requireInRange("the length of author", halt.author().length(), 0, Submitter.MAX_NAME_LENGTH);

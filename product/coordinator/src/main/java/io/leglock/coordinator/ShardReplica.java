@@ -31,6 +31,7 @@ import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.TradeDateRequest;
+import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.protocol.message.replica.ArchiveRequest;
 import io.leglock.protocol.message.replica.RatePermitReply;
@@ -216,6 +217,13 @@ final class ShardReplica implements ReplicatedStateMachine {
     }
   }
 
+  void waiveVenues(Requester requester, WaiverRequest request) {
+    ShardLeader localLeader = getLeaderOrRedirect(requester);
+    if (localLeader != null) {
+      localLeader.waiveVenues(requester, request);
+    }
+  }
+
   void onRecoveryRequest(Requester requester, RecoveryRequest request) {
     if (localStop != null) {
       requester.sendError(ErrorCode.SHARD_STOPPED, localStop.describeShard(index));
@@ -372,7 +380,8 @@ final class ShardReplica implements ReplicatedStateMachine {
       return status.withStop(stop);
     }
     return isIntact && replica != null && !archiveTransfer.isWaitingForDisk()
-        ? status.withUnverifiedVenues(listUnverifiedVenues())
+        ? status.withUnverifiedVenues(
+            listUnverifiedVenues(), state.getVenueBounds().listAwaitedVenues())
         : status.withWaitReason(archiveTransfer.describeRepair());
   }
 

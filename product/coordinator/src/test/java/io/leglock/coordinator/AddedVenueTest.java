@@ -9,6 +9,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.ShardProgress;
 import java.util.List;
@@ -43,6 +44,8 @@ class AddedVenueTest {
 
   @Test
   void logsNoAbortUntilAVenueOfTheGroupIsVerified() {
+    script.shard.waiveVenues(script.createRequester(), new WaiverRequest(1, 0, List.of(0, 1, 2)));
+    script.commitLog();
     requestOutcome();
     script.answerLogon(1, script.term, ShardProgress.NONE);
     requestOutcome();

@@ -17,10 +17,12 @@ import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.ShardControls;
+import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.paxos.Ballot;
@@ -34,6 +36,7 @@ class RollbackTest {
   @Test
   void lateVenueStopsShardThatOvertookItUnderLaterLeader() {
     electLeaderWithoutVenue2();
+    waiveVenue2();
     for (int index = 0; index < 3; index++) {
       script.submitGroup(createGroup(0, "new-" + index));
     }
@@ -97,6 +100,7 @@ class RollbackTest {
   @Test
   void skipsSequencesOnceWhileAVenueIsUnverified() {
     electLeaderWithoutVenue2();
+    waiveVenue2();
     script.submitGroup(createGroup(0, "first"));
     script.commitLog();
     long firstSequence = ((Reserve) script.takeVenueMessages(0).get(0)).sequence();
@@ -114,6 +118,7 @@ class RollbackTest {
   @Test
   void boundAndStopSurviveSnapshotsAndLaterColdStarts() {
     electLeaderWithoutVenue2();
+    waiveVenue2();
     script.submitGroup(createGroup(0, "new"));
     script.commitLog();
     ScriptedShard restarted = restartFromSnapshot(script);
@@ -194,6 +199,37 @@ class RollbackTest {
   }
 
   @Test
+  void venueThatExecutedAnAbortedGroupStopsTheShardWhenItReturns() {
+    restartWithUndecidedGroup();
+    script.advanceTime(300);
+    script.commitLog();
+    assertThat(script.shard.getOutcomeCount()).isOne();
+
+    byte[] snapshot = script.shard.takeSnapshot().data();
+    script.shard.installSnapshot(snapshot);
+    script.startNextTerm();
+    script.advanceTime(50);
+    assertThat(script.lastLogonByVenue.get(0).undecidedSequences()).isEmpty();
+    assertThat(script.lastLogonByVenue.get(1).undecidedSequences()).containsExactly(0L);
+
+    script.answerLogon(1, script.term, new ShardProgress(1, 1));
+    script.commitLog();
+    assertStopped(
+        script,
+        "venue V01 knows that sequence 0 has an outcome, but the shard's replicas had none");
+  }
+
+  @Test
+  void replyToALogonOfTheLostHistoryVerifiesNoVenue() {
+    electLeaderWithoutVenue2();
+    script.receiveFrom(
+        2,
+        new LogonReply(0, script.term, script.lane.nowNs - 1, true, 1, 500, 0, ShardProgress.NONE));
+
+    assertThat(readErrorCodes("absent")).containsExactly(ErrorCode.UNKNOWN);
+  }
+
+  @Test
   void rebuiltShardSendsFillsToTheVenueThatStillHoldsItsLock() {
     rebuildShard();
     script.answerLogon(1, script.term, new ShardProgress(6, 5));
@@ -262,6 +298,11 @@ class RollbackTest {
     script.startNextTerm();
     script.answerLogon(0, script.term, ShardProgress.NONE);
     script.answerLogon(1, script.term, ShardProgress.NONE);
+    script.commitLog();
+  }
+
+  private void waiveVenue2() {
+    script.shard.waiveVenues(script.createRequester(), new WaiverRequest(1, 0, List.of(2)));
     script.commitLog();
   }
 

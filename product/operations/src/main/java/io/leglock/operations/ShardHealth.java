@@ -109,9 +109,14 @@ public record ShardHealth(
     }
     // The shard's state stays HEALTHY, so that a dead venue blocks no operation on the nodes.
     for (int venue : leader.map(ShardStatus::unverifiedVenues).orElse(List.of())) {
+      String name = NameFormat.VENUE.format(venue);
       problems.add(
-          NameFormat.VENUE.format(venue)
-              + " has not logged on since the replicas restarted: until it does, no ID reads NOT_FOUND");
+          name
+              + " has not logged on since the replicas restarted: until it does, "
+              + (leader.orElseThrow().awaitedVenues().contains(venue)
+                  ? "no group starts and no feed ends: start it, or run `leglock cluster waive %s`"
+                      .formatted(name)
+                  : "no ID reads NOT_FOUND"));
     }
     String leaderName =
         leader.map(status -> NameFormat.COORDINATOR.format(status.node())).orElse(null);

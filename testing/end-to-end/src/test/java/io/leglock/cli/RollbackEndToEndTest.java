@@ -41,12 +41,29 @@ class RollbackEndToEndTest {
     cluster.runCommand("cluster down");
     replaceData(root.resolve("data"), root.resolve("copy"), NODES);
     cluster.runCommand("cluster up --only C0,C1,C2,V00,V01");
+    cluster.runCommand("cluster waive V02,V03");
     commitGroup("lost", 0);
     cluster.runCommand("cluster down");
     replaceData(root.resolve("copy"), root.resolve("data"), NODES);
 
     // V02 and V03 were down after the copy, so no running process knows of the lost group.
     cluster.runCommand("cluster up --only C0,C1,C2,V02,V03");
+    Polling.waitUntilClear(
+        CliCluster.TIMEOUT,
+        () -> {
+          String problems = cluster.tryCommand("cluster status").stdout();
+          return problems.contains("cluster waive V01")
+                  && !problems.contains("waive V02")
+                  && !problems.contains("waive V03")
+              ? null
+              : "the status does not name exactly the missing venues: " + problems;
+        });
+    cluster.assertCommandError("cluster waive C0", "is a coordinator node");
+    assertThat(cluster.tryCommand("cluster waive V00").stderr()).contains("still wait for V01");
+    assertThat(
+            sendRequest("/v1/groups", formatGroup("lost", 2).replace("10000", "500")).statusCode())
+        .isNotEqualTo(200);
+    cluster.runCommand("cluster waive V01");
     commitGroup("new-1", 2);
     commitGroup("new-2", 2);
     assertThat(sendRequest("/v1/groups", formatGroup("lost", 0)).statusCode()).isNotEqualTo(200);

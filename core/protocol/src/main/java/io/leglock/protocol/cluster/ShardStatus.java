@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param unverifiedVenues the venues that may yet show that the shard has lost groups
  * @param stop why the shard serves nothing, or null
  * @param haltedAccounts the accounts whose kill switch is on, with -1 for that of all accounts
+ * @param awaitedVenues the unverified venues without a waiver, for which new groups wait
  */
 public record ShardStatus(
     int shard,
@@ -24,10 +25,38 @@ public record ShardStatus(
     @Nullable String waitReason,
     List<Integer> unverifiedVenues,
     @Nullable ShardStop stop,
-    List<Integer> haltedAccounts) {
+    List<Integer> haltedAccounts,
+    List<Integer> awaitedVenues) {
 
   public ShardStatus {
     haltedAccounts = Objects.requireNonNullElse(haltedAccounts, List.of());
+    awaitedVenues = Objects.requireNonNullElse(awaitedVenues, List.of());
+  }
+
+  /** Creates a status with no awaited venue. */
+  public ShardStatus(
+      int shard,
+      int node,
+      int leaderNode,
+      int term,
+      long appliedIndex,
+      List<Integer> votingNodes,
+      @Nullable String waitReason,
+      List<Integer> unverifiedVenues,
+      @Nullable ShardStop stop,
+      List<Integer> haltedAccounts) {
+    this(
+        shard,
+        node,
+        leaderNode,
+        term,
+        appliedIndex,
+        votingNodes,
+        waitReason,
+        unverifiedVenues,
+        stop,
+        haltedAccounts,
+        List.of());
   }
 
   /** Returns the status of a replica that has not joined its Raft group yet. */
@@ -37,11 +66,11 @@ public record ShardStatus(
   }
 
   public ShardStatus withWaitReason(String newWaitReason) {
-    return copyWith(newWaitReason, unverifiedVenues, stop);
+    return copyWith(newWaitReason, unverifiedVenues, awaitedVenues, stop);
   }
 
-  public ShardStatus withUnverifiedVenues(List<Integer> venues) {
-    return copyWith(waitReason, venues, stop);
+  public ShardStatus withUnverifiedVenues(List<Integer> venues, List<Integer> newAwaitedVenues) {
+    return copyWith(waitReason, venues, newAwaitedVenues, stop);
   }
 
   public ShardStatus withHaltedAccounts(List<Integer> accounts) {
@@ -55,16 +84,20 @@ public record ShardStatus(
         waitReason,
         unverifiedVenues,
         stop,
-        accounts);
+        accounts,
+        awaitedVenues);
   }
 
   /** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
   public ShardStatus withStop(ShardStop newStop) {
-    return copyWith(newStop.describeShard(shard), unverifiedVenues, newStop);
+    return copyWith(newStop.describeShard(shard), unverifiedVenues, awaitedVenues, newStop);
   }
 
   private ShardStatus copyWith(
-      @Nullable String newWaitReason, List<Integer> venues, @Nullable ShardStop newStop) {
+      @Nullable String newWaitReason,
+      List<Integer> venues,
+      List<Integer> newAwaitedVenues,
+      @Nullable ShardStop newStop) {
     return new ShardStatus(
         shard,
         node,
@@ -75,6 +108,7 @@ public record ShardStatus(
         newWaitReason,
         venues,
         newStop,
-        haltedAccounts);
+        haltedAccounts,
+        newAwaitedVenues);
   }
 }

@@ -22,6 +22,8 @@ import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.client.TradeDateReply;
 import io.leglock.protocol.message.client.TradeDateRequest;
+import io.leglock.protocol.message.client.WaiverReply;
+import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.BallotReply;
@@ -100,7 +102,9 @@ public enum MessageType {
   MARKET_TABLE_QUERY(MarketTableQuery::decode),
   MARKET_TABLE_REPLY(MarketTableReply::decode),
   RECOVERY_REQUEST(RecoveryRequest::decode),
-  RECOVERY_REPLY(RecoveryReply::decode);
+  RECOVERY_REPLY(RecoveryReply::decode),
+  WAIVER_REQUEST(WaiverRequest::decode),
+  WAIVER_REPLY(WaiverReply::decode);
 
   private static final MessageType[] VALUES = values();
 

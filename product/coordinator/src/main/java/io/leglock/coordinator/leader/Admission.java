@@ -75,7 +75,12 @@ final class Admission {
     this.tradeDates = tradeDates;
     this.attempts = attempts;
     this.scheduler =
-        new StartScheduler(context, log, attempts, venueLinks, floodDetector, this::onWaitEnd);
+        new StartScheduler(
+            context,
+            new ShardResource(context, log, attempts, rollbackDetector),
+            venueLinks,
+            floodDetector,
+            this::onWaitEnd);
     this.venueLinks = venueLinks;
     this.metrics = metrics;
     this.ratePermits = ratePermits;
@@ -232,18 +237,17 @@ final class Admission {
     }
   }
 
-  /** Without a verified venue the ID may have an outcome that a rollback lost. */
+  /** While a venue is unverified, the ID may have an outcome that a rollback lost. */
   private boolean canLogAbort(Group group) {
     return attempts.size() < ShardState.MAX_OPEN_GROUPS
-        && rollbackDetector.hasVerifiedVenue(group)
+        && rollbackDetector.canTrustLookup(group)
         && tradeDates.findRefusal(group.id()) == null
         && lane.hasDiskSpace()
         && !context.archive().isBacklogged();
   }
 
   private void refuseRequest(Requester requester, Group group, Refusal refusal) {
-    if (refusal.code() != ErrorCode.TRADE_DATE_DROPPED
-        && rollbackDetector.hasVerifiedVenue(group)) {
+    if (refusal.code() != ErrorCode.TRADE_DATE_DROPPED && rollbackDetector.canTrustLookup(group)) {
       metrics.countRefusal(refusal);
       refusalSender.sendAfterQuorumCheck(requester, refusal);
     } else {

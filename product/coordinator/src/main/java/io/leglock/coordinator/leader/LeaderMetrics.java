@@ -29,7 +29,7 @@ public final class LeaderMetrics {
                   "VENUE_NO_BUDGET",
                   "VENUE_CONGESTED",
                   "TRADE_DATE_CLOSING"),
-          ErrorCode.VENUE_UNAVAILABLE, List.of("VENUE_SLOW"),
+          ErrorCode.VENUE_UNAVAILABLE, List.of("VENUE_SLOW", "VENUE_UNVERIFIED"),
           ErrorCode.RATE_LIMITED, List.of("FAIR_SHARE"),
           ErrorCode.DISK_FULL, List.of("TRADE_DATE_LIMIT"));
 

@@ -1,5 +1,6 @@
 package io.leglock.coordinator.leader;
 
+import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.OpenGroup;
@@ -7,14 +8,19 @@ import io.leglock.coordinator.state.SequenceGaps;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.WaiverReply;
+import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ShardProgress;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +30,12 @@ import org.jspecify.annotations.Nullable;
  * with each other, so after a cold start only the venues can tell. The leader therefore exchanges
  * nothing but logons with a venue until it has verified it. See journal/shard-rollback.md.
  *
+ * <p>Any venue may be the only one that knows of a lost ID. So no group begins, and no feed ends,
+ * while a venue is <em>awaited</em>: neither verified nor waived by an operator.
+ *
  * <p>If another voter has served throughout, the replicas were not all restored. This leader still
- * verifies each venue, but logs no bounds, and NOT_FOUND does not wait for a dead venue.
+ * verifies each venue, but logs no bounds, awaits no venue, and NOT_FOUND does not wait for a dead
+ * one.
  */
 final class RollbackDetector {
   /** One step of recovery, so that a lock with a dead peer still ends within its bound. */
@@ -37,6 +47,7 @@ final class RollbackDetector {
   private final Runnable verificationListener;
   private final SortedMap<Integer, ShardProgress> boundByVenue;
   private final Set<Integer> venuesWithLoggedBound;
+  private final NavigableSet<Integer> awaitedVenues;
   private final Set<Integer> loggedOnVenues = new HashSet<>();
 
   /**
@@ -45,7 +56,7 @@ final class RollbackDetector {
   private final int boundedVenueCount;
 
   private final long coldStartSequence;
-  private final long logonDeadlineNs;
+  private final long startNs;
   private boolean isAwaitingLogons = true;
   private boolean isStopProposed;
   private boolean hasBegunGroup;
@@ -71,7 +82,12 @@ final class RollbackDetector {
         context.replica().hasContinuousVoter() ? List.of() : newBounds;
     venuesWithLoggedBound = context.state().getVenueBounds().mergeBounds(loggedBounds).keySet();
     coldStartSequence = context.state().getVenueBounds().mergeColdStartSequence(loggedBounds);
-    logonDeadlineNs = context.lane().getNowNs() + LOGON_WAIT_NS;
+    awaitedVenues =
+        new TreeSet<>(
+            loggedBounds.isEmpty()
+                ? context.state().getVenueBounds().listAwaitedVenues()
+                : venuesWithLoggedBound);
+    startNs = context.lane().getNowNs();
     log.append(new Command.StartTerm(loggedBounds));
   }
 
@@ -134,7 +150,41 @@ final class RollbackDetector {
             && (venue < boundedVenueCount || loggedOnVenues.contains(venue)));
   }
 
-  boolean hasVerifiedVenue(Group group) {
+  /** Returns whether an ID that the shard lacks counts as new, for the legs of {@code group}. */
+  boolean canTrustLookup(Group group) {
+    return awaitedVenues.isEmpty() && hasVerifiedVenue(group);
+  }
+
+  /** Returns why no group may begin and no feed may end, or null. */
+  @Nullable Refusal findAwaitedVenueRefusal() {
+    if (awaitedVenues.isEmpty()) {
+      return null;
+    }
+    int venue = awaitedVenues.first();
+    return new Refusal(
+        ErrorCode.VENUE_UNAVAILABLE,
+        describeWait(venue)
+            + ": an operator must start it, or run `leglock cluster waive %s`"
+                .formatted(NameFormat.VENUE.format(venue)),
+        "VENUE_UNVERIFIED");
+  }
+
+  /** Logs the waivers of {@code request}, and replies once they are applied. */
+  void waiveVenues(Requester requester, WaiverRequest request) {
+    if (!log.hasCallbackCapacity()) {
+      requester.sendError(ErrorCode.OVERLOADED, "the shard's log is full");
+      return;
+    }
+    List<Integer> venues = awaitedVenues.stream().filter(request.venues()::contains).toList();
+    venues.forEach(venue -> log.append(new Command.WaiveVenue(venue)));
+    log.runAfterApply(
+        () -> {
+          venues.forEach(awaitedVenues::remove);
+          requester.sendReply(new WaiverReply(request.requestId(), List.copyOf(awaitedVenues)));
+        });
+  }
+
+  private boolean hasVerifiedVenue(Group group) {
     return boundByVenue.isEmpty() || group.listVenues().stream().anyMatch(this::isVerified);
   }
 
@@ -151,7 +201,7 @@ final class RollbackDetector {
   }
 
   void poll() {
-    if (isAwaitingLogons && context.lane().getNowNs() >= logonDeadlineNs) {
+    if (isAwaitingLogons && context.lane().getNowNs() >= startNs + LOGON_WAIT_NS) {
       isAwaitingLogons = false;
       verificationListener.run();
     }
@@ -171,8 +221,12 @@ final class RollbackDetector {
 
   /** Says why a read must wait. Some venue must be unverified. */
   String describeWait() {
+    return describeWait(boundByVenue.firstKey());
+  }
+
+  private String describeWait(int venue) {
     return "venue %s has not logged on since the replicas of shard %d restarted, and may know of groups that they lost"
-        .formatted(NameFormat.VENUE.format(boundByVenue.firstKey()), context.shard());
+        .formatted(NameFormat.VENUE.format(venue), context.shard());
   }
 
   /** Returns whether {@code reply} may open or renew this leader's sessions at {@code venue}. */
@@ -191,7 +245,12 @@ final class RollbackDetector {
       // A rollback may have lost terms and no group. The venue fences this term, so try the next.
       context.replica().resignLeadership();
     } else if (!isVerified(venue) && reply.term() == term) {
+      if (reply.logonSentNs() < startNs || reply.logonSentNs() > context.lane().getNowNs()) {
+        // A lost history had this term too, and its logon listed no undecided group.
+        return false;
+      }
       loggedOnVenues.add(venue);
+      awaitedVenues.remove(venue);
       if (boundByVenue.remove(venue) != null) {
         log.append(new Command.VerifyVenue(venue));
       }

@@ -8,6 +8,7 @@ import io.leglock.coordinator.leader.Attempt.Proposal;
 import io.leglock.coordinator.leader.Attempt.Time;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.session.VenueLinks;
+import io.leglock.coordinator.session.Watermarks;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.GroupListener;
 import io.leglock.coordinator.state.OpenGroup;
@@ -27,6 +28,7 @@ import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.client.TradeDateRequest;
+import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
@@ -289,6 +291,10 @@ public final class ShardLeader implements GroupListener {
     admission.setHalted(requester, request);
   }
 
+  public void waiveVenues(Requester requester, WaiverRequest request) {
+    rollbackDetector.waiveVenues(requester, request);
+  }
+
   public void changeTradeDate(Requester requester, TradeDateRequest request) {
     if (request.change() != null) {
       consumeSequence();
@@ -316,7 +322,7 @@ public final class ShardLeader implements GroupListener {
     if (lane.getNowNs() >= nextTickNs) {
       long tickDelayNs = Math.max(0, lane.getNowNs() - pollDeadlineNs);
       nextTickNs = lane.getNowNs() + TIMER_TICK_NS;
-      nextHeartbeatNs = venueLinks.poll(log.getDelayNs(), settlement::addOpenGroups);
+      nextHeartbeatNs = venueLinks.poll(log.getDelayNs(), this::addGroups);
       rollbackDetector.poll();
       ratePermits.poll();
       admission.poll(tickDelayNs);
@@ -332,6 +338,11 @@ public final class ShardLeader implements GroupListener {
             && !handover.isInProgress();
     pollDeadlineNs = isIdle ? Math.max(nextTickNs, nextHeartbeatNs) : nextTickNs;
     return Math.min(pollDeadlineNs, log.getDeadlineNs());
+  }
+
+  private void addGroups(Watermarks watermarks) {
+    settlement.addOpenGroups(watermarks);
+    context.state().getVenueBounds().forEachAbortedGroup(watermarks::addUndecidedGroup);
   }
 
   public void runMaintenance() {

@@ -35,15 +35,18 @@ final class ShardResource implements Resource {
   private final ShardContext context;
   private final CommandLog log;
   private final Attempts attempts;
+  private final RollbackDetector rollbackDetector;
   private final StartRateLimit rateLimit;
   private double usualLogDelayNs;
   private double meanTickDelayNs;
   private long lastPollNs;
 
-  ShardResource(ShardContext context, CommandLog log, Attempts attempts) {
+  ShardResource(
+      ShardContext context, CommandLog log, Attempts attempts, RollbackDetector rollbackDetector) {
     this.context = context;
     this.log = log;
     this.attempts = attempts;
+    this.rollbackDetector = rollbackDetector;
     this.lastPollNs = context.lane().getNowNs();
     this.rateLimit =
         new StartRateLimit(
@@ -52,6 +55,11 @@ final class ShardResource implements Resource {
 
   @Override
   public @Nullable Refusal findShortage(Priority priority) {
+    // A shortage and no outage, since running venues log on within milliseconds of a cold start.
+    Refusal awaitedVenue = rollbackDetector.findAwaitedVenueRefusal();
+    if (awaitedVenue != null) {
+      return awaitedVenue;
+    }
     if (log.getDelayNs() > MIN_LOG_STALL_NS + 2 * usualLogDelayNs
         || context.archive().isBacklogged()) {
       return LOG_DELAYED;

@@ -38,8 +38,7 @@ final class StartScheduler {
    */
   StartScheduler(
       ShardContext context,
-      CommandLog log,
-      Attempts attempts,
+      ShardResource shard,
       VenueLinks venueLinks,
       FloodDetector floodDetector,
       BiConsumer<Submission, @Nullable Refusal> waitEndHandler) {
@@ -47,7 +46,7 @@ final class StartScheduler {
     this.venueLinks = venueLinks;
     this.floodDetector = floodDetector;
     this.waitEndHandler = waitEndHandler;
-    this.shard = new ShardResource(context, log, attempts);
+    this.shard = shard;
   }
 
   /** Returns why a venue of {@code group} is not worth waiting for, or null. */

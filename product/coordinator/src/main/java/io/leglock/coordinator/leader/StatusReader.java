@@ -25,10 +25,20 @@ final class StatusReader {
   }
 
   void readStatus(Requester requester, GroupId id) {
-    readLinearizably(requester, () -> sendStatus(requester, id));
+    startRead(requester, () -> sendStatus(requester, id));
   }
 
+  /** Runs {@code read}, which claims to have every outcome. */
   void readLinearizably(Requester requester, Runnable read) {
+    Refusal awaitedVenue = rollbackDetector.findAwaitedVenueRefusal();
+    if (awaitedVenue != null) {
+      requester.sendError(ErrorCode.UNKNOWN, awaitedVenue.detail());
+    } else {
+      startRead(requester, read);
+    }
+  }
+
+  private void startRead(Requester requester, Runnable read) {
     if (!rollbackDetector.isAnyVenueVerified()) {
       requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
       return;

@@ -57,6 +57,7 @@ public sealed interface Command extends Encodable {
       case SetStop.CODE -> new SetStop(in.readNullable(ShardStop::decode));
       case StartTerm.CODE -> new StartTerm(in.readList(ShardProgress::decode));
       case VerifyVenue.CODE -> new VerifyVenue(in.readInt());
+      case WaiveVenue.CODE -> new WaiveVenue(in.readInt());
       case ChangeTradeDate.CODE -> new ChangeTradeDate(TradeDateChange.decode(in));
       case RecordHaltChange.CODE ->
           new RecordHaltChange(in.readOptionalIndex(), in.readBoolean(), in.readString());
@@ -181,6 +182,21 @@ public sealed interface Command extends Encodable {
     @Override
     public void applyTo(ShardState state, int term) {
       state.getVenueBounds().removeBound(venue);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeInt(venue);
+    }
+  }
+
+  /** Lets new groups start although {@code venue} is unverified. Its bound stays. */
+  record WaiveVenue(int venue) implements Command {
+    private static final int CODE = 20;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.getVenueBounds().waiveVenue(venue);
     }
 
     @Override

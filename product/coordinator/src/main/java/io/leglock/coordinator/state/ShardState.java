@@ -378,6 +378,9 @@ public final class ShardState {
   }
 
   private void abortGroup(OpenGroup open, AbortReason reason) {
+    if (venueBounds.precedesColdStart(open.getSequence())) {
+      venueBounds.addAbortedGroup(open.getSequence(), open.getGroup().listVenues());
+    }
     archiveOutcome(open, open.getId(), reason, Encoded.of(Outcome.ofAbort(reason)));
     closeGroup(open);
   }
@@ -546,7 +549,7 @@ public final class ShardState {
     lastHaltId = version >= 3 ? in.readLong() : 0;
     replayEndByVenue = in.readList(Decoder::readLong).stream().mapToLong(Long::longValue).toArray();
     stop = version >= 3 ? in.readNullable(ShardStop::decode) : null;
-    venueBounds = version >= 3 ? VenueBounds.decode(in) : new VenueBounds();
+    venueBounds = version >= 3 ? VenueBounds.decode(in, version) : new VenueBounds();
     gaps = version >= 3 ? SequenceGaps.decode(in) : new SequenceGaps();
     haltHistory = version >= 3 ? HaltHistory.decode(in) : new HaltHistory();
     feedOffset = version >= 4 ? in.readLong() : 0;

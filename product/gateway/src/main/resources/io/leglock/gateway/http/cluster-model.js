@@ -50,6 +50,7 @@ function describeShard(shard, configuredNames, replicas, coordinators) {
     term,
     leaderName: leader?.process.name,
     hasUnverifiedVenue: leader?.unverifiedVenues.length > 0,
+    awaitedVenues: leader?.awaitedVenues ?? [],
     stop: replicas.find((replica) => replica.stop)?.stop,
     members: [...names].sort(compareNames).map((name) => {
       const replica = replicas.find((candidate) => candidate.process.name === name);
@@ -102,6 +103,12 @@ function listAlerts(processes, shards, diagnosis) {
   for (const [error, group] of Map.groupBy(processes, (process) => process.error)) {
     if (error) addAlert("error", `Unreachable (${error})`, listNames(group));
   }
+  const awaitedVenues = [...new Set(shards.flatMap((shard) => shard.awaitedVenues))].sort((left, right) => left - right);
+  addAlert(
+    "error",
+    "No group starts until these venues log on, or `leglock cluster waive` names them",
+    awaitedVenues.map((venue) => `V${String(venue).padStart(2, "0")}`),
+  );
   addAlert("warning", "Shards that await a venue's first logon", listShards((shard) => shard.hasUnverifiedVenue));
   for (const [reason, group] of Map.groupBy(processes, (process) => process.status?.waitReason)) {
     if (reason) addAlert("warning", `Not ready (${reason})`, listNames(group));
