@@ -8,8 +8,7 @@
   the parser kept its default limit.
 - **Fix:** The parser has no limit, so a log that has such an entry opens. A new config has at most 4 MiB, also as the
   first revision or as an edit at a restart. The leader parses each requested entry before it proposes it. A gateway or
-  a venue gets only the last 50,000 changes and its own version's, without their details. An entry with the whole
-  history has at most 48 MiB, which is over 200,000 changes of 200 bytes. Past that a change is refused, since the
-  history cannot be compacted.
+  a venue gets only the last 50,000 changes and its own version's, without their details. The whole
+  history has [at most 48 MiB](full-history-refuses-changes.md).
 - **Cost:** None below these limits.
 - **Test:** `ConfigSizeTest`.

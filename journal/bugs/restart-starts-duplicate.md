@@ -5,7 +5,10 @@
   0. Two shards lost their leader.
 - **Cause:** The command stopped nothing, since it had no PID, and took the remote node's `/ready` for that of its own.
 - **Fix:** `cluster restart`, and `cluster up` with `--only` or `--host`, refuse a process that answers without a PID in
-  this directory. A remote process that is down can still be started on the wrong host.
-- **Rejected:** Requiring the host's name to resolve to a local address would refuse hosts behind NAT.
-- **Cost:** None.
-- **Test:** `ClusterCommandEndToEndTest.startsNoSecondCopyOfAProcess`.
+  this directory. That first fix still started a remote process that was down. So `cluster restart` also refuses a process
+  that has neither data nor a PID file here. `cluster up --only` starts one only if its host has a local address, or
+  `--host` names that host.
+- **Rejected:** Always requiring the host's name to resolve to a local address would refuse hosts behind NAT.
+- **Cost:** Behind NAT, the first `cluster up --only` of a process needs `--host`.
+- **Test:** `ClusterCommandEndToEndTest.startsNoSecondCopyOfAProcess` and `startsNoStoppedProcessOfAnotherHost`, and
+  `LocalClusterTest.refusesAProcessOfAnotherHostUnlessItHasRunHere`.

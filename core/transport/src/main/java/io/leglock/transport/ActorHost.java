@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -237,8 +238,16 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   }
 
   /**
+   * Drops every message but a {@link ConfigMessage} from the coordinator nodes that match {@code
+   * isRefused}, as from those that the topology lacks.
+   */
+  public void setRefusedNodes(IntPredicate isRefused) {
+    router.directory.isRefused = isRefused;
+  }
+
+  /**
    * Passes every {@link ConfigMessage} to {@code receiver} instead of the actor. It runs on the
-   * threads that read sockets, and must check the sender's role.
+   * threads that read sockets, and must check the sender's role and membership.
    */
   public void setConfigReceiver(BiConsumer<Address, ConfigMessage> receiver) {
     router.configReceiver = receiver;

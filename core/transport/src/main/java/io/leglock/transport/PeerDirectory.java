@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class PeerDirectory {
   private volatile @Nullable Topology topology;
   private volatile String clusterId;
   private int nextClientIndex;
+  volatile IntPredicate isRefused = node -> false;
 
   PeerDirectory(HostSettings settings) {
     self = settings.self();
@@ -66,6 +68,20 @@ final class PeerDirectory {
     }
     Topology current = topology;
     return current == null ? null : current.findEndpoint(address);
+  }
+
+  /** Returns whether {@code peer} may send other messages than config messages. */
+  boolean isMember(Address peer) {
+    return peer.role() != Role.COORDINATOR || (!isUnlisted(peer) && !isRefused.test(peer.index()));
+  }
+
+  /** Returns whether {@code peer} is a coordinator node that this server's topology lacks. */
+  boolean isUnlisted(Address peer) {
+    Topology current = topology;
+    return self.role() != Role.CLIENT
+        && peer.role() == Role.COORDINATOR
+        && current != null
+        && peer.index() >= current.coordinators().size();
   }
 
   int getLaneCount() {
@@ -114,6 +130,9 @@ final class PeerDirectory {
                   claimed, dialedAddress == null ? "a member of the topology" : dialedAddress));
     }
     if (fence != null && claimed.role() == Role.COORDINATOR) {
+      if (!isRefused.test(claimed.index())) {
+        fence.recordRecovery(handshake.times().recoveredAtMs());
+      }
       requireSameRecovery(fence, handshake.times());
     }
     // A client keeps its first cluster ID, so that it never retries a group on another cluster.
@@ -128,7 +147,6 @@ final class PeerDirectory {
   }
 
   private static void requireSameRecovery(RecoveryFence fence, RecoveryFence.Times peerTimes) {
-    fence.recordRecovery(peerTimes.recoveredAtMs());
     RecoveryFence.Times times = fence.getTimes();
     if (peerTimes.predates(times) || times.predates(times)) {
       throw new LinkException(
@@ -143,6 +161,10 @@ final class PeerDirectory {
       return isSeed(dialedAddress)
           ? claimed.role() == Role.COORDINATOR
           : claimed.equals(dialedAddress);
+    }
+    if (isUnlisted(claimed)) {
+      // This process may have missed the revision that added the node, and must fetch it there.
+      return claimed.lane() == 0 && !isSeed(claimed);
     }
     Topology current = topology;
     return current != null

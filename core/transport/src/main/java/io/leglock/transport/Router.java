@@ -194,11 +194,16 @@ final class Router {
       return;
     }
     long nowNs = ActorHost.getNowNs();
+    boolean isMember = directory.isMember(sender);
     boolean hasBudget = true;
     while (hasBudget && payload.hasRemaining()) {
       Message message = messageReader.readMessage(payload);
       if (message instanceof ConfigMessage configMessage) {
         configReceiver.accept(sender, configMessage);
+        continue;
+      }
+      if (!isMember) {
+        processMetrics.countEvent("non_member_message_dropped");
         continue;
       }
       if (!LinkPolicy.isAllowed(sender.role(), self.role(), message)) {
@@ -290,7 +295,9 @@ final class Router {
     if (peer.address.role() == Role.CLIENT) {
       peers.remove(peer.address);
     }
-    if (isSharedByLanes(peer.address)) {
+    if (directory.isUnlisted(peer.address)) {
+      peers.remove(peer.address);
+    } else if (isSharedByLanes(peer.address)) {
       for (int lane = 0; lane < directory.getLaneCount(); lane++) {
         actor.onDisconnect(Address.ofCoordinator(peer.address.index(), lane), nowNs);
       }

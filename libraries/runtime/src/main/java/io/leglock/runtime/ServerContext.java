@@ -155,7 +155,9 @@ public final class ServerContext implements AutoCloseable {
             .withLinkFaults(linkFaults)
             .withRecoveryFence(recoveryMarkers)
             .withUnixSockets();
-    return new ActorHost(settings, metrics, fatalHandler);
+    ActorHost host = new ActorHost(settings, metrics, fatalHandler);
+    host.setRefusedNodes(configStore::isRefused);
+    return host;
   }
 
   /** Opens the log of the actor on {@code host}. {@link #close} closes the host, then the log. */
@@ -299,7 +301,7 @@ public final class ServerContext implements AutoCloseable {
     ClusterConfig config = configStore.getConfig();
     return new ClusterMonitor.Members(
         config.listProcesses().stream()
-            .filter(process -> !process.drained())
+            .filter(configStore.getMoves()::isNeeded)
             .map(
                 process ->
                     new ClusterMonitor.Member(

@@ -99,7 +99,9 @@ record ClusterStatus(
         .reports()
         .forEach(
             (name, report) ->
-                processes.add(describeProcess(cluster, config.getProcess(name), report)));
+                processes.add(
+                    describeProcess(
+                        cluster, config.getProcess(name), report, health.isVoter(name))));
     Map<String, NodeStatus> statuses = new LinkedHashMap<>();
     health
         .reports()
@@ -206,7 +208,7 @@ record ClusterStatus(
   }
 
   private static ProcessStatus describeProcess(
-      LocalCluster cluster, ProcessConfig process, ProcessReport report) {
+      LocalCluster cluster, ProcessConfig process, ProcessReport report, boolean isVoter) {
     OptionalLong pid = cluster.findPid(process.name());
     return new ProcessStatus(
         process.name(),
@@ -217,7 +219,7 @@ record ClusterStatus(
         cluster.getDataDirectory(process.name()).toString(),
         process.getEndpoint().toString(),
         process.fixPort() == 0 ? null : process.fixPort(),
-        process.drained() ? State.DRAINED : getState(report, pid.isPresent()),
+        process.drained() && !isVoter ? State.DRAINED : getState(report, pid.isPresent()),
         report.waitReason(),
         report.configRevision());
   }

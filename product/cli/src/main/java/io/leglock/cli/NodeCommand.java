@@ -15,6 +15,8 @@ import picocli.CommandLine.Parameters;
 /** Changes the coordinator nodes of a running cluster. */
 @Command(name = "node", description = "Adds, drains and replaces coordinator nodes under load.")
 final class NodeCommand {
+  private static final String REBALANCED_MESSAGE = "Every shard has its planned replicas.";
+
   /** Where a new node runs. */
   static final class HostOptions {
     @Option(
@@ -42,14 +44,15 @@ final class NodeCommand {
     ProcessConfig node = registerNode(options, host);
     if (!noWait) {
       awaitStart(options, node);
-      rebalanceNodes(options);
+      options.createOperator().rebalanceOntoNode(node.name());
+      System.err.println(REBALANCED_MESSAGE);
     }
   }
 
   @Command(name = "rebalance", description = "Spreads replicas and leaders evenly over the nodes.")
   void rebalanceNodes(@Mixin OperatorOptions options) {
     options.createOperator().rebalanceNodes();
-    System.err.println("Every shard has its planned replicas.");
+    System.err.println(REBALANCED_MESSAGE);
   }
 
   @Command(

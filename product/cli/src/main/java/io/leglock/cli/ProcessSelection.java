@@ -27,10 +27,17 @@ final class ProcessSelection {
     return host == null && names.isEmpty();
   }
 
+  boolean hasHost() {
+    return host != null;
+  }
+
   /** Returns the processes that are named, or else those of the host that pass {@code filter}. */
   List<String> selectNames(ClusterConfig config, Predicate<ProcessConfig> filter) {
     if (!names.isEmpty()) {
-      return names.stream().map(name -> config.getProcess(name.strip()).name()).distinct().toList();
+      return names.stream()
+          .map(name -> requireHost(config.getProcess(name.strip())).name())
+          .distinct()
+          .toList();
     }
     List<ProcessConfig> processes =
         config.listProcesses().stream()
@@ -42,5 +49,14 @@ final class ProcessSelection {
               .formatted(host, config.coordinators().get(0).host()));
     }
     return processes.stream().filter(filter).map(ProcessConfig::name).toList();
+  }
+
+  private ProcessConfig requireHost(ProcessConfig process) {
+    if (host != null && !process.host().equalsIgnoreCase(host)) {
+      throw new IllegalArgumentException(
+          "--only %s has the host %s: expected --host %s"
+              .formatted(process.name(), process.host(), host));
+    }
+    return process;
   }
 }

@@ -82,6 +82,11 @@ public final class CoordinatorLane implements Actor {
     context.policyExpiryNs = expiryNs;
   }
 
+  /** Sets the source of each shard's former nodes, of which one may lead during a move. */
+  public void setFormerNodes(IntFunction<List<Integer>> formerNodes) {
+    context.formerNodes = formerNodes;
+  }
+
   /** Hands every present and future leadership of this lane to another node. */
   public void beginShutdown() {
     context.shuttingDown = true;

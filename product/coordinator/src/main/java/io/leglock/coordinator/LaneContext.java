@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * What all shards on a lane share: its I/O, its configuration and the time of the current event.
@@ -37,6 +39,7 @@ public final class LaneContext {
   Topology topology;
   AccessPolicy policy;
   long policyExpiryNs = Long.MAX_VALUE;
+  IntFunction<List<Integer>> formerNodes = shard -> List.of();
   long nowNs;
   boolean shuttingDown;
 
@@ -67,6 +70,15 @@ public final class LaneContext {
     this.random = random;
     this.metrics = metrics;
     this.unixTimeMs = unixTimeMs;
+  }
+
+  /** Returns the desired and the former nodes of {@code shard}. */
+  public List<Integer> listPossibleLeaders(int shard) {
+    List<Integer> desired = topology.shards().get(shard).nodes();
+    List<Integer> former = formerNodes.apply(shard);
+    return former.isEmpty()
+        ? desired
+        : Stream.concat(desired.stream(), former.stream()).distinct().toList();
   }
 
   public int getNode() {

@@ -10,6 +10,8 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.YamlFiles;
+import io.leglock.runtime.control.Moves;
+import io.leglock.runtime.control.RecordFile;
 import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.monitor.NodeStatus;
 import java.io.IOException;
@@ -75,10 +77,29 @@ public final class AdminClient {
     return health;
   }
 
-  /** A node that rejects the token counts as unreachable. */
+  /**
+   * A node that rejects the token counts as unreachable. So does a departed node, which gets the
+   * token only if a shard lists it as a voter.
+   */
   ClusterHealth fetchHealth(List<ProcessConfig> processes, Consumer<String> onTokenError) {
-    return ClusterHealth.assessReports(
-        config, callConcurrently(processes, name -> fetchReport(name, onTokenError)));
+    Moves moves = RecordFile.readHostMoves(directory, config);
+    Map<String, ProcessReport> reports =
+        callConcurrently(
+            processes,
+            name ->
+                moves.hasDeparted(config.getProcess(name))
+                    ? new ProcessReport("the node has left the cluster", null)
+                    : fetchReport(name, onTokenError));
+    ClusterHealth health = ClusterHealth.assessReports(config, reports);
+    List<ProcessConfig> awaitedNodes =
+        processes.stream()
+            .filter(process -> moves.hasDeparted(process) && health.isVoter(process.name()))
+            .toList();
+    if (awaitedNodes.isEmpty()) {
+      return health;
+    }
+    reports.putAll(callConcurrently(awaitedNodes, name -> fetchReport(name, onTokenError)));
+    return ClusterHealth.assessReports(config, reports);
   }
 
   /** Returns the node index of each shard's leader, or -1 where no reachable node leads. */
@@ -141,9 +162,13 @@ public final class AdminClient {
     return http.sendCommand(config.getProcess(name), path, body);
   }
 
-  /** Returns the committed config revision of each reachable process. It sends no token. */
+  /** Returns the committed config revision of each reachable member. It sends no token. */
   Map<String, Long> fetchRevisions(List<ProcessConfig> processes) {
-    Map<String, Long> revisions = callConcurrently(processes, this::fetchRevision);
+    Moves moves = RecordFile.readHostMoves(directory, config);
+    Map<String, Long> revisions =
+        callConcurrently(
+            processes.stream().filter(process -> !moves.hasDeparted(process)).toList(),
+            this::fetchRevision);
     revisions.values().removeIf(revision -> revision < 0);
     return revisions;
   }

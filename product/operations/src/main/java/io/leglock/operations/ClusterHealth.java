@@ -51,6 +51,10 @@ public record ClusterHealth(
     return new ClusterHealth(config, reports, shards);
   }
 
+  public boolean isVoter(String name) {
+    return shards.stream().anyMatch(shard -> shard.votingNodes().contains(name));
+  }
+
   /** Describes the first shard or process that is not healthy, or returns null. */
   public @Nullable String findProblem() {
     String problem = findConfigRollback();

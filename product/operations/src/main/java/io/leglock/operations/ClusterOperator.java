@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,12 @@ public final class ClusterOperator {
 
   /** Spreads replicas and leaders over the nodes that are not drained, and waits for the moves. */
   public void rebalanceNodes() {
-    movePlacement(ClusterConfig::coordinators);
+    movePlacement(ClusterConfig::coordinators, null);
+  }
+
+  /** Like {@link #rebalanceNodes}, but fails if the new node {@code name} is down. */
+  public void rebalanceOntoNode(String name) {
+    movePlacement(ClusterConfig::coordinators, name);
   }
 
   /** Revokes a running or dead node's token, and waits until its replicas have moved. */
@@ -61,7 +67,8 @@ public final class ClusterOperator {
           List<ProcessConfig> nodes = new ArrayList<>(config.coordinators());
           nodes.set(node.getIndex(), node.markDrained());
           return nodes;
-        });
+        },
+        null);
   }
 
   /**
@@ -70,6 +77,13 @@ public final class ClusterOperator {
    */
   public void restartProcesses(LocalCluster cluster, List<String> names) {
     cluster.requireNoForeignProcess(names);
+    for (String name : names) {
+      if (!cluster.hasRunHere(name)) {
+        throw new ClusterException(
+            "%s has never run in %s: run the command on %s, or start it with `leglock cluster up`"
+                .formatted(name, directory, cluster.getConfig().getProcess(name).host()));
+      }
+    }
     boolean awaitsShards =
         cluster.getAdminClient().hasToken()
             || names.stream()
@@ -93,26 +107,37 @@ public final class ClusterOperator {
     }
   }
 
-  private void movePlacement(Function<ClusterConfig, List<ProcessConfig>> listNodes) {
+  private void movePlacement(
+      Function<ClusterConfig, List<ProcessConfig>> listNodes, @Nullable String newNode) {
     // Only a leader can change a membership, so no move starts until every shard has one.
     awaitShards(ShardHealth.State.MOVING);
     Map<String, ProcessReport> reports = fetchHealth(ClusterConfig::coordinators).reports();
-    configClient.changeConfig(
-        current -> {
-          ClusterConfig next = PlacementPlanner.planRebalance(current, listNodes.apply(current));
-          requireReachableTargets(current, next, reports);
-          return next;
-        });
+    Predicate<String> isDown = name -> !reports.containsKey(name) || !reports.get(name).reachable();
+    ClusterConfig committed =
+        configClient.changeConfig(
+            current -> {
+              ClusterConfig next =
+                  PlacementPlanner.planRebalance(
+                      current, listNodes.apply(current), isDown.and(name -> !name.equals(newNode)));
+              requireReachableTargets(current, next, isDown);
+              return next;
+            });
+    for (ProcessConfig node : committed.coordinators()) {
+      if (!node.drained() && isDown.test(node.name())) {
+        progress.accept(
+            "Warning: %s is down, and gets no new replica: drain it, or start it and run `leglock node rebalance`."
+                .formatted(node.name()));
+      }
+    }
     awaitShards(ShardHealth.State.DEGRADED);
+    configClient.awaitFinishedMoves();
   }
 
   private static void requireReachableTargets(
-      ClusterConfig current, ClusterConfig next, Map<String, ProcessReport> reports) {
+      ClusterConfig current, ClusterConfig next, Predicate<String> isDown) {
     for (int shard = 0; shard < next.shards().size(); shard++) {
       for (String name : next.shards().get(shard).nodes()) {
-        ProcessReport report = reports.get(name);
-        if (!current.shards().get(shard).nodes().contains(name)
-            && (report == null || !report.reachable())) {
+        if (!current.shards().get(shard).nodes().contains(name) && isDown.test(name)) {
           throw new ClusterException(
               "%s would receive a replica of shard %d, but it is down: start it or drain it first"
                   .formatted(name, shard));

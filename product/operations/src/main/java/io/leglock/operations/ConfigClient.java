@@ -137,6 +137,19 @@ public final class ConfigClient {
     updateFiles(current);
   }
 
+  /** Waits until the nodes know that every move is finished, and stores that on this host. */
+  void awaitFinishedMoves() {
+    waitWithProgress(
+        () -> {
+          ConfigRecord current = fetchRecord();
+          if (!current.moves().isFinished()) {
+            return "the nodes have not confirmed that every move is finished";
+          }
+          RecordFile.writeHostCopy(directory, current);
+          return null;
+        });
+  }
+
   private void updateFiles(ConfigRecord committed) {
     RecordFile.writeHostCopy(directory, committed);
     directory
@@ -212,7 +225,7 @@ public final class ConfigClient {
     try {
       byte[] answer =
           sendToAnyNode(parent.config(), ConfigRoutes.CHANGE_PATH, YamlFiles.formatValue(next));
-      return parent.withChange(JSON.readValue(answer, ConfigChange.class), next);
+      return parent.withRemoteChange(JSON.readValue(answer, ConfigChange.class), next);
     } catch (IOException | ClusterException e) {
       // A rejected token says nothing about an earlier attempt whose reply was lost.
       if (e instanceof HttpStatusException error && !error.isTokenError()) {
@@ -290,7 +303,7 @@ public final class ConfigClient {
     String[][] placements = queryNodes(ConfigRoutes.FORMER_PLACEMENTS_PATH, String[][].class);
     return placements.length == 0
         ? null
-        : "revision %d is committed, but the former nodes of a moved shard may use earlier tokens, limits and markets until it reaches a majority of %s"
+        : "revision %d is committed, but the former nodes of a moved shard may use earlier tokens, limits and markets until it reaches a majority of %s: start them, or drain those that are gone"
             .formatted(config.revision(), String.join(", ", placements[0]));
   }
 

@@ -3,8 +3,11 @@ package io.leglock.operations;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.control.RecordFile;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.Proxy;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -95,15 +98,49 @@ public final class LocalCluster implements AutoCloseable {
     return config.listProcesses().stream().map(ProcessConfig::name).toList();
   }
 
-  /** Starts the processes that are down, except drained nodes, and waits until all are ready. */
+  /** Starts the needed processes that are down, and waits until all but drained ones are ready. */
   public void startAll() {
     List<String> names =
-        config.listProcesses().stream()
-            .filter(process -> !process.drained())
-            .map(ProcessConfig::name)
-            .toList();
+        config.listProcesses().stream().filter(this::isNeeded).map(ProcessConfig::name).toList();
     names.forEach(this::start);
-    awaitReady(names);
+    awaitReady(names.stream().filter(name -> !config.getProcess(name).drained()).toList());
+  }
+
+  /** Returns whether {@code process} is not drained, or may still vote with its data here. */
+  public boolean isNeeded(ProcessConfig process) {
+    return !process.drained()
+        || (RecordFile.readHostMoves(directory, config).isNeeded(process)
+            && Files.exists(directory.getDataDirectory(process)));
+  }
+
+  /** Returns whether this directory has the PID file or the data of process {@code name}. */
+  public boolean hasRunHere(String name) {
+    return Files.exists(directory.getPidFile(name)) || Files.exists(getDataDirectory(name));
+  }
+
+  /** Throws unless each process has run here, or its host has an address of this machine. */
+  public void requireOwnHost(Collection<String> names) {
+    for (String name : names) {
+      String host = config.getProcess(name).host();
+      if (!hasRunHere(name) && !hasLocalAddress(host)) {
+        throw new ClusterException(
+            "%s has the host %s, which is no address of this machine: run the command there, or add --host %s if this is that host"
+                .formatted(name, host, host));
+      }
+    }
+  }
+
+  private static boolean hasLocalAddress(String host) {
+    try {
+      for (InetAddress address : InetAddress.getAllByName(host)) {
+        if (address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Throws if another directory, host or supervisor runs one of the processes. */

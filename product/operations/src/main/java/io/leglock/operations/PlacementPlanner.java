@@ -13,24 +13,29 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Assigns replicas and leaders to coordinator nodes. In order of priority, it keeps a shard's
  * replicas on different hosts, then in different zones, then balances replicas and leaders over
- * nodes and lanes. It moves a replica only where that improves one of these.
+ * nodes and lanes. It moves a replica only where that improves one of these, and the move can
+ * finish: its target and the replicas that stay are not down.
  */
 final class PlacementPlanner {
   private final List<ProcessConfig> nodes;
   private final List<Integer> activeNodes;
+  private final IntPredicate isDown;
   private final int laneCount;
   private final List<List<Integer>> memberships = new ArrayList<>();
   private final Load replicas;
 
-  private PlacementPlanner(List<ProcessConfig> nodes, int laneCount) {
+  private PlacementPlanner(List<ProcessConfig> nodes, int laneCount, Predicate<String> isNameDown) {
     this.nodes = nodes;
+    isDown = node -> isNameDown.test(nodes.get(node).name());
     this.laneCount = laneCount;
     activeNodes =
         IntStream.range(0, nodes.size())
@@ -42,7 +47,7 @@ final class PlacementPlanner {
 
   static List<ShardConfig> planNewCluster(
       List<ProcessConfig> nodes, int laneCount, int shardCount, int replicaCount) {
-    PlacementPlanner planner = new PlacementPlanner(nodes, laneCount);
+    PlacementPlanner planner = new PlacementPlanner(nodes, laneCount, name -> false);
     for (int shard = 0; shard < shardCount; shard++) {
       planner.addShard(List.of());
     }
@@ -51,9 +56,13 @@ final class PlacementPlanner {
         .toList();
   }
 
-  /** Returns the next revision of {@code config}, with its shards placed on {@code nodes}. */
-  static ClusterConfig planRebalance(ClusterConfig config, List<ProcessConfig> nodes) {
-    PlacementPlanner planner = new PlacementPlanner(nodes, config.laneCount());
+  /**
+   * Returns the next revision of {@code config}, with its shards placed on {@code nodes}. A node
+   * that is down gets a drained node's replica only if no other is as well separated.
+   */
+  static ClusterConfig planRebalance(
+      ClusterConfig config, List<ProcessConfig> nodes, Predicate<String> isDown) {
+    PlacementPlanner planner = new PlacementPlanner(nodes, config.laneCount(), isDown);
     config.toTopology().shards().forEach(shard -> planner.addShard(shard.nodes()));
     List<ShardConfig> shards = config.shards();
     List<List<String>> plan = planner.computePlan(shard -> shards.get(shard).nodes().size());
@@ -130,6 +139,9 @@ final class PlacementPlanner {
       int target =
           findBestNode(
               others, replicas.compareByNode().thenComparing(replicas.compareByLane(shard)));
+      if (isDown.test(target) || others.stream().anyMatch(isDown::test)) {
+        continue;
+      }
       int conflictChange = computeConflict(target, others) - computeConflict(source, others);
       boolean balances = replicas.nodeCounts[target] + 1 < replicas.nodeCounts[source];
       if (conflictChange < 0 || (conflictChange == 0 && balances)) {
@@ -147,6 +159,7 @@ final class PlacementPlanner {
         .filter(node -> !others.contains(node))
         .min(
             Comparator.<Integer>comparingInt(node -> computeConflict(node, others))
+                .thenComparing(isDown::test)
                 .thenComparing(loadOrder))
         .orElseThrow();
   }

@@ -9,6 +9,7 @@ import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.TokenConfig;
 import io.leglock.runtime.config.VenueConfig;
 import io.leglock.runtime.config.YamlFiles;
+import io.leglock.runtime.control.RecordFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,10 +145,10 @@ public final class Provisioner {
     issueCertificates(directory, config);
   }
 
-  /** Writes a new key and certificate for every process that is not drained. */
+  /** Writes a new key and certificate for every process that is not drained, or still votes. */
   public static void issueCertificates(ClusterDirectory directory, ClusterConfig config) {
     config.listProcesses().parallelStream()
-        .filter(process -> !process.drained())
+        .filter(RecordFile.readHostMoves(directory, config)::isNeeded)
         .forEach(process -> CertificateAuthority.issueCertificate(directory, process));
   }
 

@@ -3,10 +3,12 @@ package io.leglock.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,23 @@ class LocalClusterTest {
       cluster.awaitListening(List.of("C0"));
 
       assertThat(cluster.getAdminClient().isListening("C0")).isTrue();
+    }
+  }
+
+  @Test
+  void refusesAProcessOfAnotherHostUnlessItHasRunHere(@TempDir Path root) throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(root);
+    Provisioner.provisionLocal(directory, spec);
+    LocalCluster.openDetached(directory).requireOwnHost(List.of("C0"));
+    // The address is reserved for documentation, and is only compared with the interfaces.
+    Path file = directory.configFile();
+    Files.writeString(file, Files.readString(file).replace("127.0.0.1", "192.0.2.1"));
+
+    try (LocalCluster cluster = LocalCluster.openDetached(directory)) {
+      assertThatThrownBy(() -> cluster.requireOwnHost(List.of("C0")))
+          .hasMessageContaining("C0 has the host 192.0.2.1, which is no address of this machine");
+      Files.createDirectories(cluster.getDataDirectory("C0"));
+      cluster.requireOwnHost(List.of("C0"));
     }
   }
 

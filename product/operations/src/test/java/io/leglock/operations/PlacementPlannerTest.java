@@ -51,7 +51,7 @@ class PlacementPlannerTest {
   @Test
   void movesReplicasOnlyToAddedNode() {
     ClusterConfig config =
-        PlacementPlanner.planRebalance(createConfig(4, 15), createNodes(5, 5, 1));
+        PlacementPlanner.planRebalance(createConfig(4, 15), createNodes(5, 5, 1), name -> false);
 
     assertThat(countReplicas(config.shards()).values()).hasSize(5).containsOnly(9L);
     for (ShardConfig shard : config.shards()) {
@@ -59,7 +59,8 @@ class PlacementPlannerTest {
           .filteredOn(node -> !node.equals("C4"))
           .isSubsetOf(shard.initialNodes());
     }
-    assertThat(PlacementPlanner.planRebalance(config, config.coordinators()).shards())
+    assertThat(
+            PlacementPlanner.planRebalance(config, config.coordinators(), name -> false).shards())
         .isEqualTo(config.shards());
   }
 
@@ -68,12 +69,30 @@ class PlacementPlannerTest {
     ClusterConfig config = createConfig(4, 8);
     List<ProcessConfig> nodes = new ArrayList<>(config.coordinators());
     nodes.set(1, nodes.get(1).markDrained());
-    assertThat(countReplicas(PlacementPlanner.planRebalance(config, nodes).shards()))
+    assertThat(countReplicas(PlacementPlanner.planRebalance(config, nodes, name -> false).shards()))
         .isEqualTo(Map.of("C0", 8L, "C2", 8L, "C3", 8L));
 
     nodes.set(2, nodes.get(2).markDrained());
-    assertThatThrownBy(() -> PlacementPlanner.planRebalance(config, nodes))
+    assertThatThrownBy(() -> PlacementPlanner.planRebalance(config, nodes, name -> false))
         .hasMessageContaining("replica count 3 exceeds the 2");
+  }
+
+  @Test
+  void drainsOneOfTwoDeadNodesWithoutAMoveThatNeedsTheOther() {
+    ClusterConfig config = createConfig(4, 8);
+    List<ProcessConfig> nodes = createNodes(7, 7, 1);
+    nodes.set(4, nodes.get(4).markDrained());
+
+    ClusterConfig next =
+        PlacementPlanner.planRebalance(config, nodes, List.of("C0", "C4", "C5")::contains);
+
+    assertThat(countReplicas(next.shards())).containsKey("C6").doesNotContainKeys("C4", "C5");
+    for (int shard = 0; shard < next.shards().size(); shard++) {
+      List<String> members = next.shards().get(shard).nodes();
+      if (members.contains("C0")) {
+        assertThat(members).hasSameElementsAs(config.shards().get(shard).nodes());
+      }
+    }
   }
 
   private static Map<String, Long> countReplicas(List<ShardConfig> shards) {

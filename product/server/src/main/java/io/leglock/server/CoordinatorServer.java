@@ -101,6 +101,8 @@ final class CoordinatorServer implements Server {
                         System::currentTimeMillis,
                         nowNs);
                 actor.setPolicyExpiry(0);
+                actor.setFormerNodes(
+                    shard -> context.configStore.getMoves().listFormerNodes(shard));
                 return actor;
               }));
     }
@@ -113,7 +115,8 @@ final class CoordinatorServer implements Server {
     Map<String, NodeInfo.AdminHandler> configRoutes =
         context
             .createConfigService(socketHost, configHost)
-            .startNode(server.node, context.openLog("config-log", configHost));
+            .startNode(
+                server.node, context.openLog("config-log", configHost), server::listShardStatuses);
     LeglockClient client = context.connectClient();
     if (context.self.fixPort() != 0) {
       GatewayServer.startFix(context, context.self.fixPort(), server::mayHaveOutcome);

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.operations.AdminClient;
 import io.leglock.operations.Polling;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ShardConfig;
+import io.leglock.runtime.config.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +41,17 @@ class ClusterCommandEndToEndTest {
   }
 
   @Test
+  void startsNoStoppedProcessOfAnotherHost() throws IOException {
+    try (CliCluster operator = createOperator("remote", cluster.directory.readAdminToken())) {
+      cluster.runCommand("cluster down --only V01");
+      operator.assertCommandError("cluster restart --only V01", "V01 has never run in");
+      operator.assertCommandError("cluster up --only V01 --host other", "expected --host other");
+    } finally {
+      cluster.runCommand("cluster up --only V01");
+    }
+  }
+
+  @Test
   void statusReportsARejectedAdminTokenFile() throws IOException {
     try (CliCluster operator = createOperator("revoked", "llk_revoked")) {
       operator.assertCommandError("cluster status", "is rejected: the bearer token is unknown");
@@ -61,6 +75,34 @@ class ClusterCommandEndToEndTest {
           return reason.contains("the node is drained") ? null : "waitReason is " + reason;
         });
     assertThat(cluster.sendRequest("C3", null, "/ready", null).statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void upStartsADrainedNodeOnlyWhileItVotes() throws IOException {
+    try (CliCluster moving = new CliCluster(root.resolve("moving"))) {
+      moving.runCommand("cluster up --nodes 1 --lanes 1 --shards 1 " + CliCluster.SIZE_OPTIONS);
+      moving.runCommand("node add --no-wait");
+      // C1 does not run yet, so the move cannot finish, and the wait for the revocation times out.
+      ClusterConfig config = moving.directory.readConfig();
+      ClusterConfig draining =
+          config.withPlacement(
+              List.of(config.getProcess("C0").markDrained(), config.getProcess("C1")),
+              List.of(new ShardConfig(List.of("C0"), List.of("C1"))));
+      Path file = root.resolve("draining.yaml");
+      Files.writeString(file, YamlFiles.formatValue(draining.withRevision(config.revision())));
+      moving.tryCommand("cluster apply --timeout 5 " + file);
+      assertThat(moving.directory.readConfig().getProcess("C0").drained()).isTrue();
+      assertThat(moving.fetchStatus().at("/processes/0/state").asText()).isEqualTo("WAITING");
+      moving.killProcesses("C0");
+
+      assertThat(moving.tryCommand("cluster up --host 127.0.0.1").stderr()).contains("C0, C1");
+      moving.runCommand("node drain C0");
+      moving.killProcesses("C0");
+
+      assertThat(moving.tryCommand("cluster up --host 127.0.0.1").stderr())
+          .contains("Listening: C1");
+      assertThat(moving.fetchStatus().at("/processes/0/state").asText()).isEqualTo("DRAINED");
+    }
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.leglock.runtime.control;
 
 import io.leglock.client.RequestFailedException;
-import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.config.ClusterConfig;
@@ -29,9 +28,6 @@ record ChangeValidator(
     Optional<String> missingTableReason,
     String author,
     Instant time) {
-  /** A frame between nodes and a node's HTTP response each hold 64 MiB. */
-  private static final int MAX_ENTRY_BYTES = 48 << 20;
-
   /** Returns the change that committed {@code next}, if the request is a repetition. */
   Optional<ConfigChange> findEarlierChange(ClusterConfig next) {
     if (next.equals(parent.config())) {
@@ -66,30 +62,13 @@ record ChangeValidator(
     }
     List<String> marketChanges = new MarketChange(parentMarkets, markets).describeChanges();
     String description = ConfigDiff.describeChanges(current, next, marketChanges);
-    byte[] entry =
-        ConfigEntry.of(parent.createSuccessor(next, author, description, time), listNodeSets(next))
-            .encodeBytes();
-    if (entry.length > MAX_ENTRY_BYTES) {
-      throw new IllegalArgumentException(
-          "the config with its history has %d bytes: expected at most %d"
-              .formatted(entry.length, MAX_ENTRY_BYTES));
-    }
+    ConfigRecord successor = parent.createSuccessor(next, author, description, time);
+    Set<List<Integer>> nodeSets = new LinkedHashSet<>(formerNodeSets);
+    nodeSets.addAll(successor.moves().listFormerNodeSets());
+    byte[] entry = ConfigEntry.of(successor, List.copyOf(nodeSets)).encodeBytes();
     // An entry that cannot be parsed would halt every replica, at each start too.
     ConfigEntry.decodeBytes(entry).parseRecord(List.of());
     return entry;
-  }
-
-  private List<List<Integer>> listNodeSets(ClusterConfig next) {
-    Set<List<Integer>> nodeSets = new LinkedHashSet<>(formerNodeSets);
-    List<ShardPlacement> currentShards = parent.config().toTopology().shards();
-    List<ShardPlacement> nextShards = next.toTopology().shards();
-    for (int shard = 0; shard < currentShards.size(); shard++) {
-      List<Integer> nodes = currentShards.get(shard).nodes();
-      if (!Set.copyOf(nodes).equals(Set.copyOf(nextShards.get(shard).nodes()))) {
-        nodeSets.add(nodes.stream().sorted().toList());
-      }
-    }
-    return List.copyOf(nodeSets);
   }
 
   private Markets loadValidMarkets(ClusterConfig next) {

@@ -3,6 +3,7 @@ package io.leglock.runtime.control;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.market.MarketTable;
@@ -12,19 +13,36 @@ import io.leglock.protocol.message.replica.ConsensusMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Routes config messages to a process's follower and, on a coordinator node, to its log. */
 final class ConfigActor implements Actor {
+  private static final long REPORT_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final ConfigStore store;
   private final ConfigFollower follower;
   private final @Nullable ConfigLog log;
+  private final Supplier<List<ShardStatus>> shardStatuses;
   private final Metrics metrics;
+  private long nextReportNs;
 
-  ConfigActor(
-      ConfigStore store, ConfigFollower follower, @Nullable ConfigLog log, Metrics metrics) {
+  /** Creates the actor of a venue or a gateway. */
+  ConfigActor(ConfigStore store, ConfigFollower follower, Metrics metrics) {
+    this(store, follower, null, List::of, metrics);
+  }
+
+  private ConfigActor(
+      ConfigStore store,
+      ConfigFollower follower,
+      @Nullable ConfigLog log,
+      Supplier<List<ShardStatus>> shardStatuses,
+      Metrics metrics) {
+    this.shardStatuses = shardStatuses;
     this.store = store;
     this.follower = follower;
     this.log = log;
@@ -35,6 +53,7 @@ final class ConfigActor implements Actor {
   static ConfigActor createForNode(
       Address self,
       ConfigStore store,
+      Supplier<List<ShardStatus>> shardStatuses,
       DurableLog durableLog,
       Network network,
       Random random,
@@ -46,6 +65,7 @@ final class ConfigActor implements Actor {
         store,
         follower,
         new ConfigLog(self, store, follower, durableLog, network, random, clock, nowNs),
+        shardStatuses,
         metrics);
   }
 
@@ -59,8 +79,12 @@ final class ConfigActor implements Actor {
     Decoder in = new Decoder(received.payload());
     boolean isFromNode = sender.role() == Address.Role.COORDINATOR;
     try {
-      if (received.kind() == ConfigMessage.Kind.POLL && log != null) {
-        follower.answerPoll(sender, ConfigPoll.decode(in));
+      if (isFromNode && sender.index() >= store.getTopology().coordinators().size()) {
+        onUnlistedMessage(sender.index(), received.kind(), in, nowNs);
+      } else if (isFromNode && store.isRefused(sender.index())) {
+        onDepartedMessage(sender, received.kind(), in);
+      } else if (received.kind() == ConfigMessage.Kind.POLL && log != null) {
+        follower.answerPoll(sender, ConfigPoll.decode(in), nowNs);
       } else if (received.kind() == ConfigMessage.Kind.POLL && isFromNode) {
         follower.reportVersion(sender.index(), nowNs);
       } else if (received.kind() == ConfigMessage.Kind.POLL_REPLY && isFromNode) {
@@ -79,6 +103,22 @@ final class ConfigActor implements Actor {
     }
   }
 
+  private void onUnlistedMessage(int node, ConfigMessage.Kind kind, Decoder in, long nowNs) {
+    switch (kind) {
+      case POLL -> follower.onUnlistedPoll(node, ConfigPoll.decode(in), nowNs);
+      case POLL_REPLY -> follower.onUnlistedReply(node, ConfigPoll.Reply.decode(in));
+      default -> metrics.countEvent("config_message_rejected");
+    }
+  }
+
+  private void onDepartedMessage(Address sender, ConfigMessage.Kind kind, Decoder in) {
+    if (kind == ConfigMessage.Kind.POLL && log != null) {
+      follower.answerDepartedPoll(sender, ConfigPoll.decode(in));
+    } else {
+      metrics.countEvent("config_message_rejected");
+    }
+  }
+
   @Override
   public void onDisconnect(Address peer, long nowNs) {}
 
@@ -87,6 +127,10 @@ final class ConfigActor implements Actor {
     long deadlineNs = follower.poll(nowNs);
     if (log != null) {
       deadlineNs = Math.min(deadlineNs, log.poll(nowNs));
+      if (nowNs >= nextReportNs) {
+        nextReportNs = nowNs + REPORT_INTERVAL_NS;
+        follower.moveProgress.addLocalReports(shardStatuses.get(), log.findStatus());
+      }
       metrics.getGauge("config_log_moving").set(log.isMoving() ? 1 : 0);
     }
     ConfigVersion version = store.getVersion();

@@ -32,6 +32,10 @@ public record ConfigChange(
     return String.join("\t", Long.toString(revision), hash, author, time, description) + "\n";
   }
 
+  int countBytes() {
+    return formatLine().getBytes(StandardCharsets.UTF_8).length;
+  }
+
   static ConfigChange parseLine(String line) {
     String[] fields = line.split("\t", -1);
     if (fields.length != 5) {

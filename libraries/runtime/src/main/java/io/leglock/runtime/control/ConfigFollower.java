@@ -8,6 +8,7 @@ import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.runtime.config.FixedSettings;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +50,11 @@ final class ConfigFollower {
   /** The fetched versions that are neither an ancestor nor a successor of this process's. */
   private final Map<Integer, ConfigVersion> divergedVersionsByNode = new HashMap<>();
 
+  final MoveProgress moveProgress;
+
+  /** The nodes that have reported the finished moves of a version. */
+  private final Map<Integer, ConfigVersion> finishedVersionsByNode = new HashMap<>();
+
   private final VenueReports venueReports;
   private final Map<Integer, ConfigVersion> versionsByNode = new HashMap<>();
 
@@ -56,9 +62,11 @@ final class ConfigFollower {
   private final Map<Address.Role, String> textsByRole = new EnumMap<>(Address.Role.class);
 
   private @Nullable ConfigVersion textVersion;
+  private @Nullable Moves textMoves;
   private long lastRoundNs;
   private boolean isAwaitingVenues;
   private long nextVenuePollNs;
+  private long nextAnnouncementNs;
   private long nextFetchNs;
   private long nextTableFetchNs;
 
@@ -71,6 +79,7 @@ final class ConfigFollower {
     this.random = random;
     nonce = random.nextLong();
     venueReports = new VenueReports(nowNs);
+    moveProgress = new MoveProgress(store);
     isAwaitingVenues = isNode();
   }
 
@@ -88,12 +97,16 @@ final class ConfigFollower {
     return venueReports.listUnverifiedVenues(store.getTopology().catalog()).findFirst();
   }
 
-  /** Returns whether a majority of {@code nodes} have reported this process's config. */
-  boolean hasCurrentMajority(List<Integer> nodes) {
-    ConfigVersion version = store.getVersion();
-    versionsByNode.put(self.index(), version);
-    return 2 * nodes.stream().map(versionsByNode::get).filter(version::equals).count()
-        > nodes.size();
+  /** Returns whether {@code node} has reported this process's config. */
+  boolean hasCurrentConfig(int node) {
+    return node == self.index() || store.getVersion().equals(versionsByNode.get(node));
+  }
+
+  /** Returns whether {@code node} has reported this process's config, with finished moves. */
+  boolean hasFinishedMoves(int node) {
+    return node == self.index()
+        ? store.getMoves().isFinished()
+        : store.getVersion().equals(finishedVersionsByNode.get(node));
   }
 
   /** Starts a round of polls if one is due, and returns the time of the next. */
@@ -111,9 +124,75 @@ final class ConfigFollower {
           sendPoll(Address.ofCoordinator(node, 0), false, nowNs);
         }
       }
+      if (isNode() && nowNs >= nextAnnouncementNs) {
+        announceVersion(nowNs);
+      }
       lastRoundNs = nowNs;
     }
     return getNextRoundNs();
+  }
+
+  /**
+   * Polls a venue, a peer and a node without replicas. One that has missed the replacement of every
+   * node that it knows can fetch the config only on a connection that another node has opened.
+   */
+  private void announceVersion(long nowNs) {
+    nextAnnouncementNs = nowNs + POLL_INTERVAL_NS;
+    Topology topology = store.getTopology();
+    Set<Integer> peers = new TreeSet<>();
+    listShardsOf(self.index()).forEach(peers::addAll);
+    if (peers.isEmpty()) {
+      return;
+    }
+    sendPoll(Address.ofVenue(random.nextInt(topology.venues().size())), false, nowNs);
+    Set<Integer> targets = new TreeSet<>(Set.of(selectRandom(List.copyOf(peers))));
+    int other = random.nextInt(topology.coordinators().size());
+    if (!store.getConfig().coordinators().get(other).drained()
+        && listShardsOf(other).findAny().isEmpty()) {
+      targets.add(other);
+    }
+    targets.remove(self.index());
+    targets.forEach(node -> sendPoll(Address.ofCoordinator(node, 0), false, nowNs));
+  }
+
+  /** Asks a node that this process's config lacks for its config, and tells it nothing else. */
+  void onUnlistedPoll(int node, ConfigPoll poll, long nowNs) {
+    ConfigVersion version = poll.evidence().version();
+    if (!store.getRecord().containsVersion(version)
+        && !divergedVersionsByNode.containsValue(version)) {
+      requestText(node, nowNs);
+    }
+  }
+
+  /** Adopts only a descendant config in which {@code node} is a member. */
+  void onUnlistedReply(int node, ConfigPoll.Reply reply) {
+    if (reply.nonce() == nonce && !reply.text().isEmpty()) {
+      ConfigRecord received = parseText(node, reply.text());
+      if (node < received.config().coordinators().size()
+          && !received.moves().departedNodes().contains(node)) {
+        adoptRecord(node, received);
+      }
+    }
+  }
+
+  /** Tells a departed node that it has left, and takes only its own version from it. */
+  void answerDepartedPoll(Address sender, ConfigPoll poll) {
+    recordVersion(sender.index(), poll.evidence().version(), poll.placedGroups());
+    sendReply(sender, poll, /* isDeparted= */ true, "");
+  }
+
+  private void recordVersion(int node, ConfigVersion version, BitSet placedGroups) {
+    versionsByNode.put(node, version);
+    if (moveProgress.isFinished(version, placedGroups)) {
+      finishedVersionsByNode.put(node, version);
+    }
+  }
+
+  private void requestText(int node, long nowNs) {
+    if (nowNs >= nextFetchNs) {
+      nextFetchNs = nowNs + FETCH_TIMEOUT_NS;
+      sendPoll(Address.ofCoordinator(node, 0), true, nowNs);
+    }
   }
 
   /** A venue's own next poll may be late, or go to a node that this one cannot reach. */
@@ -129,7 +208,7 @@ final class ConfigFollower {
     sendPoll(Address.ofCoordinator(node, 0), false, nowNs);
   }
 
-  void answerPoll(Address sender, ConfigPoll poll) {
+  void answerPoll(Address sender, ConfigPoll poll, long nowNs) {
     if (sender.role() == Address.Role.CLIENT && !store.getPolicy().isAdmin(poll.token())) {
       return;
     }
@@ -138,13 +217,22 @@ final class ConfigFollower {
       case COORDINATOR -> {
         store.addEvidence(poll.evidence());
         if (poll.evidence().source().equals(NameFormat.COORDINATOR.format(sender.index()))) {
-          versionsByNode.put(sender.index(), version);
+          recordVersion(sender.index(), version, poll.placedGroups());
+          moveProgress.addPeerReport(version, poll.placedGroups());
+          if (!store.getRecord().containsVersion(version)
+              && !divergedVersionsByNode.containsValue(version)) {
+            requestText(sender.index(), nowNs);
+          }
         }
       }
       case VENUE -> onVenueReport(sender.index(), version);
       case CLIENT -> store.addEvidence(new ConfigEvidence("a gateway", version));
     }
     String text = poll.requestsText() ? getText(sender.role(), version) : "";
+    sendReply(sender, poll, /* isDeparted= */ false, text);
+  }
+
+  private void sendReply(Address sender, ConfigPoll poll, boolean isDeparted, String text) {
     ConfigPoll.Reply reply =
         new ConfigPoll.Reply(
             poll.nonce(),
@@ -153,6 +241,8 @@ final class ConfigFollower {
             createEvidence(),
             isCaughtUp(),
             venueReports.getVerifiedVenues(),
+            moveProgress.getPlacedGroups(),
+            isDeparted,
             text);
     network.send(sender, new ConfigMessage(ConfigMessage.Kind.POLL_REPLY, reply));
   }
@@ -196,12 +286,16 @@ final class ConfigFollower {
       return;
     }
     if (!reply.text().isEmpty() && !store.getRecord().containsVersion(reply.version())) {
-      adoptText(node, reply.text());
+      adoptRecord(node, parseText(node, reply.text()));
+    }
+    moveProgress.addPeerReport(reply.version(), reply.placedGroups());
+    if (isNode() && !store.getRecord().containsVersion(reply.version())) {
+      store.setReportedDeparted(reply.isReceiverDeparted());
     }
     if (isNode()) {
       store.addEvidence(new ConfigEvidence(NameFormat.COORDINATOR.format(node), reply.version()));
       store.addEvidence(reply.evidence());
-      versionsByNode.put(node, reply.version());
+      recordVersion(node, reply.version(), reply.placedGroups());
     }
     if (store.getRecord().containsVersion(reply.version())) {
       venueReports.addVenues(reply.verifiedVenues());
@@ -210,9 +304,8 @@ final class ConfigFollower {
       }
     } else if (divergedVersionsByNode.containsValue(reply.version())) {
       recordContact(node, reply.sentNs(), reply.isCaughtUp());
-    } else if (nowNs >= nextFetchNs) {
-      nextFetchNs = nowNs + FETCH_TIMEOUT_NS;
-      sendPoll(Address.ofCoordinator(node, 0), true, nowNs);
+    } else if (!reply.isReceiverDeparted()) {
+      requestText(node, nowNs);
     }
     if (nowNs >= nextTableFetchNs) {
       // The node that answers first may lack the table too.
@@ -246,8 +339,9 @@ final class ConfigFollower {
 
   private String getText(Address.Role role, ConfigVersion receiverVersion) {
     ConfigRecord full = store.getRecord();
-    if (!full.toVersion().equals(textVersion)) {
+    if (!full.toVersion().equals(textVersion) || !full.moves().equals(textMoves)) {
       textVersion = full.toVersion();
+      textMoves = full.moves();
       textsByRole.clear();
     }
     return role != Address.Role.COORDINATOR && full.precedesRecentHistory(receiverVersion)
@@ -270,6 +364,9 @@ final class ConfigFollower {
     boolean isVenue = self.role() == Address.Role.VENUE;
     long retryNs = lastRoundNs + (isVenue ? VENUE_RETRY_INTERVAL_NS : RETRY_INTERVAL_NS);
     long renewalNs = lease.getRenewedNs() + (isVenue ? VENUE_POLL_INTERVAL_NS : POLL_INTERVAL_NS);
+    if (store.isReportedDeparted()) {
+      return lastRoundNs + POLL_INTERVAL_NS;
+    }
     return store.isLeaseWithheld() ? retryNs : Math.max(retryNs, renewalNs);
   }
 
@@ -282,12 +379,13 @@ final class ConfigFollower {
       // The known placement may name only nodes that are gone.
       targets.add(random.nextInt(topology.coordinators().size()));
       if (self.role() != Address.Role.VENUE) {
-        targets.addAll(selectRandom(topology.shards()).nodes());
+        targets.addAll(selectRandom(listNodeSets().toList()));
       }
       if (isNode()) {
         listShardsOf(self.index()).forEach(targets::addAll);
       }
     }
+    targets.removeIf(node -> store.isRefused(node) && !(isNode() && node == self.index()));
     return targets;
   }
 
@@ -300,7 +398,13 @@ final class ConfigFollower {
         receiver,
         new ConfigMessage(
             ConfigMessage.Kind.POLL,
-            new ConfigPoll(nonce, nowNs, requestsText, token, createEvidence())));
+            new ConfigPoll(
+                nonce,
+                nowNs,
+                requestsText,
+                token,
+                createEvidence(),
+                moveProgress.getPlacedGroups())));
   }
 
   private ConfigEvidence createEvidence() {
@@ -337,17 +441,22 @@ final class ConfigFollower {
     store.setContactExpiry(contactLease.getExpiryNs());
   }
 
-  /** Returns the node list of each shard that {@code node} hosts. */
+  /** Returns each desired or former placement that has {@code node}. */
   private Stream<List<Integer>> listShardsOf(int node) {
-    return store.getTopology().shards().stream()
-        .map(ShardPlacement::nodes)
-        .filter(nodes -> nodes.contains(node))
-        .distinct();
+    return listNodeSets().filter(nodes -> nodes.contains(node)).distinct();
   }
 
-  private void adoptText(int node, String text) {
-    ConfigRecord received =
-        ConfigRecord.parseText("the config of " + NameFormat.COORDINATOR.format(node), text);
+  private Stream<List<Integer>> listNodeSets() {
+    return Stream.concat(
+        store.getTopology().shards().stream().map(ShardPlacement::nodes),
+        store.getMoves().formerPlacements().stream().map(Moves.FormerPlacement::nodes));
+  }
+
+  private static ConfigRecord parseText(int node, String text) {
+    return ConfigRecord.parseText("the config of " + NameFormat.COORDINATOR.format(node), text);
+  }
+
+  private void adoptRecord(int node, ConfigRecord received) {
     List<String> expected = FixedSettings.formatImmutableSettings(received.config());
     List<String> actual = FixedSettings.formatImmutableSettings(store.getConfig());
     if (!actual.equals(expected)) {

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * outlives the completion of a change. A process that reaches no such majority could not trade.
  *
  * <p>A process with an older config uses that config's placement. So "every shard's nodes" includes
- * each former placement, until a majority of it has stored the move.
+ * each former placement, until a majority of it has stored that the {@link Moves} are finished.
+ * Until then it also grants leases, since its nodes may be the voters.
  */
 public final class ConfigLease {
   public static final Duration DURATION = Duration.ofSeconds(2);
@@ -77,7 +78,7 @@ public final class ConfigLease {
     return isCaughtUp() ? renewedNs + DURATION.toNanos() : 0;
   }
 
-  /** Returns the nodes of the shard that last renewed the lease, or none. */
+  /** Returns the nodes of the placement that last renewed the lease, or none. */
   List<Integer> getGrantingNodes() {
     return grantingNodes;
   }

@@ -7,6 +7,7 @@ import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.ShardPlacement;
+import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -15,11 +16,16 @@ import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.storage.log.DurableLog;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +37,9 @@ final class ConfigLog {
   /** The group runs on the nodes of this shard, and moves with it. */
   static final int HOST_SHARD = 0;
 
+  /** How long a departed node has to report before it is taken to be stopped. */
+  private static final long DEPARTURE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
   private record UpdateKey(
       ConfigVersion version, boolean commitsFile, List<List<Integer>> nodeSets) {}
 
@@ -41,7 +50,9 @@ final class ConfigLog {
   private final ConfigFollower follower;
   private final ReplicaHost host;
   private final InstantSource clock;
+  private final Map<Integer, Long> departureNsByNode = new HashMap<>();
   private @Nullable ConfigStateMachine machine;
+  private long lastPollNs;
 
   /** Formatting a large config can cost the leadership, so the next term reuses the result. */
   private @Nullable Update lastUpdate;
@@ -77,6 +88,10 @@ final class ConfigLog {
   }
 
   long poll(long nowNs) {
+    lastPollNs = nowNs;
+    List<Integer> departedNodes = store.getMoves().departedNodes();
+    departureNsByNode.keySet().retainAll(departedNodes);
+    departedNodes.forEach(departed -> departureNsByNode.putIfAbsent(departed, nowNs));
     if (follower.isCaughtUp() || store.getVersion().isCommitted()) {
       applyPlacement();
     }
@@ -84,6 +99,10 @@ final class ConfigLog {
       updateLog(machine);
     }
     return host.poll(nowNs);
+  }
+
+  @Nullable ShardStatus findStatus() {
+    return machine == null || machine.replica.isRemoved() ? null : machine.replica.getStatus();
   }
 
   /** Returns whether this node's replica has other committed voters than the placement. */
@@ -96,7 +115,7 @@ final class ConfigLog {
 
   /**
    * Refills a log that is behind the store, commits the edited settings of this node's file, and
-   * drops the placements that know of their move.
+   * drops the placements that know that their move is finished.
    */
   private void updateLog(ConfigStateMachine leader) {
     ConfigRecord logged = leader.findLastRecord();
@@ -105,8 +124,14 @@ final class ConfigLog {
         store.findUneditedConfig().isPresent()
             && (logged == null || !logged.config().equals(current.config()));
     List<List<Integer>> nodeSets =
-        leader.listFormerNodeSets().stream()
-            .filter(nodes -> !follower.hasCurrentMajority(nodes))
+        Stream.concat(
+                leader.listFormerNodeSets().stream()
+                    .filter(
+                        nodes ->
+                            !current.moves().isFinished()
+                                || !hasMajority(nodes, follower::hasFinishedMoves)),
+                current.moves().listFormerNodeSets().stream())
+            .distinct()
             .toList();
     boolean isOutdated =
         logged == null
@@ -126,6 +151,19 @@ final class ConfigLog {
     if (store.findMissingEvidence(lastUpdate.next()).isEmpty()) {
       var unused = leader.appendEntry(lastUpdate.entry().encodeBytes());
     }
+  }
+
+  /** A departed node that stays silent counts too, or it would block revocations for ever. */
+  private boolean hasMajority(List<Integer> nodes, IntPredicate isCounted) {
+    long nodeCount =
+        nodes.stream()
+            .filter(
+                member ->
+                    isCounted.test(member)
+                        || lastPollNs - departureNsByNode.getOrDefault(member, lastPollNs)
+                            > DEPARTURE_TIMEOUT_NS)
+            .count();
+    return 2 * nodeCount > nodes.size();
   }
 
   private ConfigRecord createFileRevision(ConfigRecord current) {
@@ -168,7 +206,7 @@ final class ConfigLog {
     return leader.confirmLeadership().thenApply(unused -> store.getRecord().history());
   }
 
-  /** Returns the node names of each former placement that can still grant a lease. */
+  /** Returns the node names of each former placement that can grant a lease on an older config. */
   CompletableFuture<List<List<String>>> listFormerPlacements() {
     ConfigStateMachine leader = requireLeader();
     return leader
@@ -176,6 +214,7 @@ final class ConfigLog {
         .thenApply(
             unused ->
                 leader.listFormerNodeSets().stream()
+                    .filter(nodes -> !hasMajority(nodes, follower::hasCurrentConfig))
                     .map(nodes -> nodes.stream().map(NameFormat.COORDINATOR::format).toList())
                     .toList());
   }
@@ -214,7 +253,12 @@ final class ConfigLog {
       machine = null;
     }
     if (machine != null && !machine.replica.isRemoved()) {
-      machine.replica.setDesiredNodes(nodes);
+      // The log has no archive to copy, and could otherwise depend on a node that never votes in
+      // the shard.
+      ShardStatus status = machine.replica.getStatus();
+      boolean awaitsShard =
+          status.leaderNode() == node && !follower.moveProgress.getPlacedGroups().get(HOST_SHARD);
+      machine.replica.setDesiredNodes(awaitsShard ? status.votingNodes() : nodes);
       return;
     }
     ShardPlacement placement = new ShardPlacement(store.getRecord().findInitialLogNodes(), nodes);

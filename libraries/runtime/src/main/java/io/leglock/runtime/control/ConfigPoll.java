@@ -11,14 +11,21 @@ import java.util.BitSet;
  * @param nonce identifies this start of the sender, on whose clock {@code sentNs} is
  * @param token a gateway's service token, or empty from a node or a venue
  * @param evidence a version that the sender knows of and lacks, or else its own
+ * @param placedGroups see {@link MoveProgress}
  */
 record ConfigPoll(
-    long nonce, long sentNs, boolean requestsText, String token, ConfigEvidence evidence)
+    long nonce,
+    long sentNs,
+    boolean requestsText,
+    String token,
+    ConfigEvidence evidence,
+    BitSet placedGroups)
     implements Encodable {
   /**
    * The answer, which repeats {@code nonce} and {@code sentNs}.
    *
    * @param verifiedVenues see {@link VenueReports}
+   * @param isReceiverDeparted whether the receiver is a departed node, which gets no text
    * @param text a {@link ConfigRecord}, or empty if none was requested
    */
   record Reply(
@@ -28,6 +35,8 @@ record ConfigPoll(
       ConfigEvidence evidence,
       boolean isCaughtUp,
       BitSet verifiedVenues,
+      BitSet placedGroups,
+      boolean isReceiverDeparted,
       String text)
       implements Encodable {
     @Override
@@ -38,6 +47,8 @@ record ConfigPoll(
           .write(evidence)
           .writeBoolean(isCaughtUp)
           .writeBytes(verifiedVenues.toByteArray())
+          .writeBytes(placedGroups.toByteArray())
+          .writeBoolean(isReceiverDeparted)
           .writeString(text);
     }
 
@@ -49,6 +60,8 @@ record ConfigPoll(
           ConfigEvidence.decode(in),
           in.readBoolean(),
           BitSet.valueOf(in.readBytes()),
+          BitSet.valueOf(in.readBytes()),
+          in.readBoolean(),
           in.readString());
     }
   }
@@ -59,7 +72,8 @@ record ConfigPoll(
         .writeLong(sentNs)
         .writeBoolean(requestsText)
         .writeString(token)
-        .write(evidence);
+        .write(evidence)
+        .writeBytes(placedGroups.toByteArray());
   }
 
   static ConfigPoll decode(Decoder in) {
@@ -68,6 +82,7 @@ record ConfigPoll(
         in.readLong(),
         in.readBoolean(),
         in.readString(),
-        ConfigEvidence.decode(in));
+        ConfigEvidence.decode(in),
+        BitSet.valueOf(in.readBytes()));
   }
 }

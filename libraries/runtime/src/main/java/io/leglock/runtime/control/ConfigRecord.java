@@ -8,14 +8,17 @@ import io.leglock.runtime.config.YamlFiles;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A config with its history, as processes log, send and store it.
@@ -25,13 +28,21 @@ import java.util.stream.Stream;
  * @param initialLogNodes that group's first members, or none if {@code config} is not committed
  * @param history ends with the change that created {@code config}. It is empty if the config is not
  *     committed, or was stored in format 1.
+ * @param moves is not covered by the version
  */
 public record ConfigRecord(
     int logGeneration,
     List<Integer> initialLogNodes,
     ClusterConfig config,
-    List<ConfigChange> history) {
-  private static final int FORMAT_VERSION = 2;
+    List<ConfigChange> history,
+    Moves moves) {
+  private static final int FORMAT_VERSION = 3;
+
+  /** A frame between nodes and a node's HTTP response each hold 64 MiB, with the config. */
+  private static final int MAX_HISTORY_BYTES = 48 << 20;
+
+  /** These take about 12 MiB without their details. */
+  private static final int RETAINED_REVISION_COUNT = 100_000;
 
   /** These take about 6 MiB without their details. */
   private static final int RECENT_REVISION_COUNT = 50_000;
@@ -39,12 +50,24 @@ public record ConfigRecord(
   private static final ParseCache<String, ConfigRecord> CACHE = new ParseCache<>();
 
   private record Document(
-      int formatVersion, int logGeneration, List<Integer> initialLogNodes, ClusterConfig config) {
+      int formatVersion,
+      int logGeneration,
+      List<Integer> initialLogNodes,
+      ClusterConfig config,
+      @Nullable Moves moves) {
     Document {
       FieldChecks.requireRange("formatVersion", formatVersion, 1, FORMAT_VERSION);
       FieldChecks.requirePresent("initialLogNodes", initialLogNodes);
       FieldChecks.requirePresent("config", config);
     }
+  }
+
+  public ConfigRecord(
+      int logGeneration,
+      List<Integer> initialLogNodes,
+      ClusterConfig config,
+      List<ConfigChange> history) {
+    this(logGeneration, initialLogNodes, config, history, Moves.createInitial(config));
   }
 
   /** Returns a config that is not committed. */
@@ -75,7 +98,15 @@ public record ConfigRecord(
         ConfigChange.computeHash(
             changes.stream().map(ConfigChange::hash).collect(Collectors.joining()) + generation,
             YamlFiles.formatValue(config));
-    ConfigRecord merged = new ConfigRecord(generation, listHostNodes(config), config, changes);
+    List<Integer> departedNodes =
+        parents.stream().flatMap(parent -> parent.moves.departedNodes().stream()).toList();
+    ConfigRecord merged =
+        new ConfigRecord(
+            generation,
+            listHostNodes(config),
+            config,
+            changes,
+            new Moves(true, List.of(), departedNodes));
     return merged.withChange(createChange(config, hash, "(recover)", description, time), config);
   }
 
@@ -90,11 +121,50 @@ public record ConfigRecord(
   public ConfigRecord withChange(ConfigChange change, ClusterConfig next) {
     List<ConfigChange> changes = new ArrayList<>(history);
     changes.add(change);
-    return new ConfigRecord(logGeneration, findInitialLogNodes(), next, changes);
+    return new ConfigRecord(
+        logGeneration,
+        findInitialLogNodes(),
+        next,
+        compactHistory(changes),
+        moves.createSuccessor(config, next));
+  }
+
+  /**
+   * Above {@link #MAX_HISTORY_BYTES}, keeps only the first and the retained changes, and the
+   * details of as many of the newest as take half of that size.
+   */
+  private static List<ConfigChange> compactHistory(List<ConfigChange> changes) {
+    if (changes.stream().mapToLong(ConfigChange::countBytes).sum() <= MAX_HISTORY_BYTES) {
+      return changes;
+    }
+    List<ConfigChange> retained = new ArrayList<>();
+    long byteCount = 0;
+    for (int index = changes.size() - 1; index >= 0; index--) {
+      ConfigChange change = changes.get(index);
+      byteCount += change.countBytes();
+      if (index == 0 || retained.size() < RETAINED_REVISION_COUNT) {
+        retained.add(byteCount <= MAX_HISTORY_BYTES / 2 ? change : change.withoutDetails());
+      }
+    }
+    Collections.reverse(retained);
+    return retained;
+  }
+
+  /**
+   * Like {@link #withChange}, for a process that did not log the change. The log's leader may have
+   * finished this record's moves, and a finished placement must not grant a lease again.
+   */
+  public ConfigRecord withRemoteChange(ConfigChange change, ClusterConfig next) {
+    return withMoves(new Moves(moves.isFinished(), List.of(), moves.departedNodes()))
+        .withChange(change, next);
+  }
+
+  ConfigRecord withMoves(Moves newMoves) {
+    return new ConfigRecord(logGeneration, initialLogNodes, config, history, newMoves);
   }
 
   ConfigRecord withConfig(ClusterConfig newConfig) {
-    return new ConfigRecord(logGeneration, initialLogNodes, newConfig, history);
+    return new ConfigRecord(logGeneration, initialLogNodes, newConfig, history, moves);
   }
 
   /** Returns what a venue may know: no token hash, limit, author or description. */
@@ -103,7 +173,8 @@ public record ConfigRecord(
         logGeneration,
         initialLogNodes,
         config.withoutPolicy(),
-        history.stream().map(ConfigChange::withoutDetails).toList());
+        history.stream().map(ConfigChange::withoutDetails).toList(),
+        moves);
   }
 
   /**
@@ -123,7 +194,8 @@ public record ConfigRecord(
                         || change.hash().equals(receiverVersion.hash()))
             .map(
                 change -> change.revision() == config.revision() ? change : change.withoutDetails())
-            .toList());
+            .toList(),
+        moves);
   }
 
   boolean precedesRecentHistory(ConfigVersion version) {
@@ -161,7 +233,8 @@ public record ConfigRecord(
 
   /**
    * Returns whether {@code version} is this one or an ancestor. A file's config precedes every
-   * committed one, whatever revision the file claims.
+   * committed one, whatever revision the file claims. So does a version that is older than every
+   * change that a compacted history retains.
    */
   public boolean containsVersion(ConfigVersion version) {
     if (version.isCommitted() != isCommitted()) {
@@ -169,6 +242,11 @@ public record ConfigRecord(
     }
     if (version.hash().isEmpty()) {
       return version.revision() <= config.revision();
+    }
+    if (history.size() > RETAINED_REVISION_COUNT
+        && version.revision() > history.get(0).revision()
+        && version.revision() < history.get(1).revision()) {
+      return true;
     }
     for (int index = history.size() - 1; index >= 0; index--) {
       if (history.get(index).hash().equals(version.hash())) {
@@ -220,7 +298,7 @@ public record ConfigRecord(
   /** The history is an appendix, because it can outgrow the YAML parser's size limit. */
   public String formatText() {
     return ChecksummedYaml.formatValue(
-        new Document(FORMAT_VERSION, logGeneration, initialLogNodes, config),
+        new Document(FORMAT_VERSION, logGeneration, initialLogNodes, config, moves),
         history.stream().map(ConfigChange::formatLine).collect(Collectors.joining()));
   }
 
@@ -234,7 +312,9 @@ public record ConfigRecord(
         document.logGeneration(),
         document.initialLogNodes(),
         document.config(),
-        ChecksummedYaml.getAppendix(text).lines().map(ConfigChange::parseLine).toList());
+        ChecksummedYaml.getAppendix(text).lines().map(ConfigChange::parseLine).toList(),
+        Objects.requireNonNullElseGet(
+            document.moves(), () -> Moves.createInitial(document.config())));
   }
 
   private static ConfigChange createChange(

@@ -1,6 +1,7 @@
 package io.leglock.runtime.control;
 
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
@@ -8,10 +9,12 @@ import io.leglock.runtime.http.NodeInfo;
 import io.leglock.storage.log.DurableLog;
 import io.leglock.transport.ActorHost;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /**
  * Runs a process's {@link ConfigActor} on a thread of its own, so that parsing and storing a config
@@ -51,17 +54,19 @@ public final class ConfigService {
   public void startFollower(Address self, String token) {
     ConfigFollower follower =
         new ConfigFollower(self, token, store, this::sendMessage, random, ActorHost.getNowNs());
-    startActor(nowNs -> new ConfigActor(store, follower, null, metrics));
+    startActor(nowNs -> new ConfigActor(store, follower, metrics));
   }
 
   /** Starts the follower and the log of coordinator {@code node}, and returns its HTTP routes. */
-  public Map<String, NodeInfo.AdminHandler> startNode(int node, DurableLog log) {
+  public Map<String, NodeInfo.AdminHandler> startNode(
+      int node, DurableLog log, Supplier<List<ShardStatus>> shardStatuses) {
     ConfigActor actor =
         startActor(
             nowNs ->
                 ConfigActor.createForNode(
                     Address.ofCoordinator(node, 0),
                     store,
+                    shardStatuses,
                     log,
                     this::sendMessage,
                     random,
@@ -81,10 +86,15 @@ public final class ConfigService {
     socketHost.execute(() -> socketHost.send(receiver, message));
   }
 
-  /** Clients and venues can fill only a 16th of the queue, so they cannot starve the lease. */
+  /**
+   * Clients, venues and departed nodes can fill only a 16th of the queue, so they cannot starve the
+   * lease.
+   */
   private void queueMessage(ConfigActor actor, Address sender, ConfigMessage message) {
     int byteCount = MESSAGE_OVERHEAD_BYTES + message.payload().length;
-    int reservedBytes = sender.role() == Address.Role.COORDINATOR ? 0 : MAX_QUEUED_BYTES / 16 * 15;
+    boolean isFromNode =
+        sender.role() == Address.Role.COORDINATOR && !store.isRefused(sender.index());
+    int reservedBytes = isFromNode ? 0 : MAX_QUEUED_BYTES / 16 * 15;
     if (queueBytes.availablePermits() - byteCount < reservedBytes
         || !queueBytes.tryAcquire(byteCount)) {
       metrics.countEvent("config_message_dropped");

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -49,6 +50,8 @@ public final class ConfigStore implements PolicySource {
   private volatile long leaseExpiryNs;
   private volatile long quorumExpiryNs;
   private volatile long contactExpiryNs;
+  private volatile Set<Integer> awaitedNodes = Set.of();
+  private volatile boolean isReportedDeparted;
   private @Nullable ClusterConfig uneditedConfig;
   private Listener listener = config -> {};
 
@@ -110,7 +113,11 @@ public final class ConfigStore implements PolicySource {
     return hasLease() ? Optional.empty() : findRollbackReason();
   }
 
+  /** Also covers a departed node, which gets no later revision. */
   Optional<String> findRollbackReason() {
+    if (isReportedDeparted) {
+      return Optional.of("the node is drained, and has left the cluster: stop it");
+    }
     return findMissingEvidence()
         .map(
             evidence ->
@@ -134,6 +141,38 @@ public final class ConfigStore implements PolicySource {
     listener = newListener;
     listener.applyConfig(getConfig());
     listener.extendLease(leaseExpiryNs);
+  }
+
+  public Moves getMoves() {
+    return current.moves();
+  }
+
+  /** Returns whether coordinator {@code node} has departed, and no local replica waits for it. */
+  public boolean isRefused(int node) {
+    return getMoves().departedNodes().contains(node) && !awaitedNodes.contains(node);
+  }
+
+  /** Sets the voters of this node's replicas that have no leader. */
+  void setAwaitedNodes(Set<Integer> nodes) {
+    awaitedNodes = nodes;
+  }
+
+  /** Records whether the last node with a newer revision said that this one has departed. */
+  void setReportedDeparted(boolean isDeparted) {
+    isReportedDeparted = isDeparted;
+  }
+
+  boolean isReportedDeparted() {
+    return isReportedDeparted;
+  }
+
+  /** The result is durable before any other process can learn of it. */
+  synchronized void finishMoves() {
+    if (current.isCommitted() && !getMoves().isFinished()) {
+      ConfigRecord finished = current.withMoves(Moves.createFinished(getConfig()));
+      recordWriter.accept(finished);
+      current = finished;
+    }
   }
 
   Topology getTopology() {
@@ -182,6 +221,7 @@ public final class ConfigStore implements PolicySource {
 
     topology = adopted.config().toTopology();
     current = adopted;
+    isReportedDeparted = false;
     evidenceBySource.values().removeIf(adopted::containsVersion);
     evidenceRecordsBySource.values().removeIf(other -> adopted.containsVersion(other.toVersion()));
     marketStore.removeUnusedTables(topology.catalog().manifest());

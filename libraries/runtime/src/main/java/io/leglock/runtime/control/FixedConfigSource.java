@@ -31,6 +31,8 @@ public final class FixedConfigSource {
                     evidence,
                     true,
                     new BitSet(),
+                    new BitSet(),
+                    false,
                     text);
             host.send(sender, new ConfigMessage(ConfigMessage.Kind.POLL_REPLY, reply));
           }

@@ -1,8 +1,10 @@
 package io.leglock.runtime.control;
 
 import io.leglock.runtime.config.AtomicFiles;
+import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.FileLocks;
+import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -41,6 +43,17 @@ public record RecordFile(Path path) {
       throw new UncheckedIOException(e);
     }
     return stamps;
+  }
+
+  /** Returns what this host knows of the drained nodes of {@code config}. It can be outdated. */
+  public static Moves readHostMoves(ClusterDirectory directory, ClusterConfig config) {
+    if (config.coordinators().stream().noneMatch(ProcessConfig::drained)) {
+      return Moves.createInitial(config);
+    }
+    return ofHost(directory)
+        .findValidRecord(config.clusterId())
+        .map(ConfigRecord::moves)
+        .orElseGet(() -> Moves.createInitial(config));
   }
 
   /** Several processes share a host's copy. */
@@ -91,8 +104,9 @@ public record RecordFile(Path path) {
     if (stored == null
         || next.isDescendantOf(stored)
         || (next.toVersion().equals(stored.toVersion())
-            && next.hasPolicy()
-            && !stored.hasPolicy())) {
+            && (next.hasPolicy() == stored.hasPolicy()
+                ? next.moves().isFinished() && !stored.moves().isFinished()
+                : next.hasPolicy()))) {
       AtomicFiles.writeSecret(path, next.formatText());
     }
   }

@@ -21,6 +21,7 @@ import io.leglock.runtime.control.SimulatedConfigCluster.Node;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -191,10 +192,16 @@ class ConfigReplicationTest {
         new ConfigMessage(
             ConfigMessage.Kind.POLL,
             new ConfigPoll(
-                1, 1, true, token, new ConfigEvidence("", new ConfigVersion(false, 1, "")))),
+                1,
+                1,
+                true,
+                token,
+                new ConfigEvidence("", new ConfigVersion(false, 1, "")),
+                new BitSet())),
         cluster.nowNs);
     cluster.runStep();
     return cluster.externalMessages.stream()
+        .filter(message -> ((ConfigMessage) message).kind() == ConfigMessage.Kind.POLL_REPLY)
         .map(
             message ->
                 ConfigPoll.Reply.decode(new Decoder(((ConfigMessage) message).payload())).text())

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.market.Manifest;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.NamedAccount;
@@ -21,8 +20,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -179,31 +176,12 @@ class ConfigRollbackTest {
     cluster.advanceTime(10_000);
     assertThat(cluster.nodes[4].hasLease()).isTrue();
     assertThat(cluster.nodes[4].getRevision()).isEqualTo(SEED_CONFIG.revision());
-    assertThat(listFormerPlacements()).containsExactly(List.of("C2", "C3", "C4"));
+    assertThat(cluster.listFormerPlacements()).containsExactly(List.of("C2", "C3", "C4"));
 
     cluster.sides[3] = 0;
     cluster.advanceTime(4_000);
-    assertThat(listFormerPlacements()).isEmpty();
+    assertThat(cluster.listFormerPlacements()).isEmpty();
     assertThat(cluster.nodes[4].hasLease()).isFalse();
-  }
-
-  private List<List<String>> listFormerPlacements() {
-    CompletableFuture<List<List<String>>> placements =
-        Arrays.stream(cluster.nodes)
-            .map(
-                node -> {
-                  try {
-                    return node.actor.getLog().listFormerPlacements();
-                  } catch (RequestFailedException e) {
-                    return null;
-                  }
-                })
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElseThrow();
-    cluster.advanceTime(500);
-    assertThat(placements).isCompleted();
-    return placements.join();
   }
 
   private void assertStopped(String expectedEvidence) {

@@ -12,9 +12,12 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.TokenConfig;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.control.SimulatedConfigCluster.Disk;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +91,43 @@ class ConfigSizeTest {
         .extracting(message -> ((ConfigMessage) message).payload().length)
         .allMatch(byteCount -> byteCount < 16 << 20);
     assertThat(cluster.venue.getRevision()).isEqualTo(lastRevision);
+  }
+
+  @Test
+  void compactsAFullHistoryAndStillKnowsEveryAncestor() {
+    ConfigRecord first = cluster.nodes[0].store.getRecord();
+    List<ConfigChange> history = new ArrayList<>(first.history());
+    long lastRevision = 150_000;
+    String description = "x".repeat(260);
+    for (long revision = SEED_CONFIG.revision() + 1; revision <= lastRevision; revision++) {
+      history.add(
+          new ConfigChange(revision, "0".repeat(58) + revision, "operator", "time", description));
+    }
+    ConfigRecord full =
+        new ConfigRecord(
+            0, first.initialLogNodes(), SEED_CONFIG.withRevision(lastRevision), history);
+    ChangeValidator validator =
+        new ChangeValidator(
+            full,
+            cluster.nodes[0].store.getMarkets(),
+            MarketStore.createInMemory(),
+            List.of(),
+            OptionalInt.empty(),
+            Optional.empty(),
+            "operator",
+            Instant.EPOCH);
+
+    byte[] entry = validator.createEntry(ADMIN_TOKEN, addTokens(full.config(), 1));
+
+    assertThat(entry.length).isLessThan(40 << 20);
+    ConfigRecord next = ConfigEntry.decodeBytes(entry).parseRecord(List.of());
+    assertThat(next.history().get(next.history().size() - 2).description()).isEqualTo(description);
+    for (int index : List.of(0, 1, 60_000, history.size() - 1)) {
+      ConfigChange change = history.get(index);
+      assertThat(next.containsVersion(new ConfigVersion(true, change.revision(), change.hash())))
+          .isTrue();
+    }
+    assertThat(next.containsVersion(new ConfigVersion(true, 60_000, "another"))).isFalse();
   }
 
   private static ClusterConfig addTokens(ClusterConfig config, int tokenCount) {

@@ -7,15 +7,20 @@ import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.storage.log.MemoryLog;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -73,19 +78,33 @@ final class SimulatedConfigCluster {
       actor =
           self.role() == Address.Role.VENUE
               ? new ConfigActor(
-                  store,
-                  new ConfigFollower(self, "", store, network, random, nowNs),
-                  null,
-                  new Metrics())
+                  store, new ConfigFollower(self, "", store, network, random, nowNs), new Metrics())
               : ConfigActor.createForNode(
                   self,
                   store,
+                  () -> listShardStatuses(self.index()),
                   log,
                   network,
                   random,
                   new Metrics(),
                   () -> Instant.EPOCH.plusNanos(nowNs),
                   nowNs);
+    }
+
+    /** The first desired node of a shard leads it, and has moved it unless it is stalled. */
+    private List<ShardStatus> listShardStatuses(int node) {
+      List<ShardStatus> statuses = new ArrayList<>();
+      for (int shard = 0; shard < SEED_CONFIG.shards().size(); shard++) {
+        List<Integer> voters =
+            stalledVotersByShard.getOrDefault(
+                shard, store.getTopology().shards().get(shard).nodes());
+        int leader = areShardsLeaderless ? -1 : voters.get(0);
+        if (voters.contains(node)) {
+          statuses.add(
+              new ShardStatus(shard, node, leader, 1, 1, voters, null, List.of(), null, List.of()));
+        }
+      }
+      return statuses;
     }
 
     Disk copyDisk() {
@@ -109,10 +128,13 @@ final class SimulatedConfigCluster {
     }
   }
 
-  final Node[] nodes = new Node[COORDINATOR_COUNT];
+  Node[] nodes = new Node[COORDINATOR_COUNT];
 
   /** Only nodes with equal values reach each other. */
-  final int[] sides = new int[COORDINATOR_COUNT];
+  int[] sides = new int[COORDINATOR_COUNT];
+
+  final Map<Integer, List<Integer>> stalledVotersByShard = new HashMap<>();
+  boolean areShardsLeaderless;
 
   Node venue;
   boolean isVenueReachable = true;
@@ -129,6 +151,23 @@ final class SimulatedConfigCluster {
     IntStream.range(0, COORDINATOR_COUNT)
         .forEach(node -> startNode(node, Disk.ofFile(SEED_CONFIG)));
     startVenue(Disk.ofFile(SEED_CONFIG.withoutPolicy()));
+  }
+
+  /** Commits a revision with one more node, and starts that node. */
+  void addNode() {
+    int node = nodes.length;
+    commitChange(
+        config -> {
+          List<ProcessConfig> coordinators = new ArrayList<>(config.coordinators());
+          coordinators.add(
+              new ProcessConfig("C" + node, "host" + node, 1, 2, 0, null, false, null, Map.of()));
+          return config.withPlacement(coordinators, config.shards());
+        });
+    ClusterConfig file = nodes[node - 1].store.getConfig();
+    nodes = Arrays.copyOf(nodes, node + 1);
+    sides = Arrays.copyOf(sides, node + 1);
+    startNode(node, Disk.ofFile(file));
+    advanceTime(1_000);
   }
 
   void startVenue(Disk disk) {
@@ -155,6 +194,10 @@ final class SimulatedConfigCluster {
 
   void runStep() {
     nowNs += TimeUnit.MILLISECONDS.toNanos(STEP_MS);
+    inFlight.removeIf(
+        delivery ->
+            delivery.receiver().role() == Address.Role.COORDINATOR
+                && delivery.receiver().index() >= nodes.length);
     List<Delivery> deliveries = List.copyOf(inFlight);
     inFlight.clear();
     for (Delivery delivery : deliveries) {
@@ -177,6 +220,25 @@ final class SimulatedConfigCluster {
       node.actor.poll(nowNs);
     }
     venue.actor.poll(nowNs);
+  }
+
+  List<List<String>> listFormerPlacements() {
+    CompletableFuture<List<List<String>>> placements =
+        Arrays.stream(nodes)
+            .map(
+                node -> {
+                  try {
+                    return node.actor.getLog().listFormerPlacements();
+                  } catch (RequestFailedException e) {
+                    return null;
+                  }
+                })
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElseThrow();
+    advanceTime(500);
+    assertThat(placements).isCompleted();
+    return placements.join();
   }
 
   ConfigChange commitChange(UnaryOperator<ClusterConfig> change) {

@@ -58,11 +58,7 @@ final class RatePermits {
       openRequests.put(request.requestId(), new OpenRequest(account, callback));
       timeouts.startTimer(request.requestId(), lane.getNowNs());
       // Only the leader answers, so this shard need not track it.
-      lane.getTopology()
-          .shards()
-          .get(countingShard)
-          .nodes()
-          .forEach(node -> lane.sendToReplica(node, request));
+      lane.listPossibleLeaders(countingShard).forEach(node -> lane.sendToReplica(node, request));
     }
   }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 class ConfigFixtureTest {
   private static final String FORMAT_1_FILE = "stored-config.yaml";
   private static final String FORMAT_2_FILE = "stored-config-2.txt";
+  private static final String FORMAT_3_FILE = "stored-config-3.txt";
 
   @Test
   void formatsAndParsesTheSuccessorOfARecordOfFormat1() throws IOException {
@@ -20,9 +21,20 @@ class ConfigFixtureTest {
         first.createSuccessor(first.config().withRevision(6), "desk", "a change", Instant.EPOCH);
 
     assertThat(first.toVersion()).isEqualTo(new ConfigVersion(true, 5, ""));
-    Fixtures.assertText(FORMAT_2_FILE, next.formatText());
+    Fixtures.assertText(FORMAT_3_FILE, next.formatText());
     assertThat(ConfigRecord.parseText(FORMAT_2_FILE, Fixtures.readText(FORMAT_2_FILE)))
         .isEqualTo(next);
+  }
+
+  @Test
+  void formatsAndParsesUnfinishedMoves() throws IOException {
+    ConfigRecord moving =
+        ConfigRecord.parseText(FORMAT_3_FILE, Fixtures.readText(FORMAT_3_FILE))
+            .withMoves(
+                new Moves(false, List.of(new Moves.FormerPlacement(0, List.of(0))), List.of(1)));
+
+    Fixtures.assertText("stored-config-3-moving.txt", moving.formatText());
+    assertThat(ConfigRecord.parseText("the text", moving.formatText())).isEqualTo(moving);
   }
 
   @Test
