@@ -37,6 +37,8 @@
 #define VOTE_BELOW_BOUNDARY 13      /* a venue that may have lost its vote locks again */
 #define PASS_UNACKNOWLEDGED 14      /* a watermark passes a group that its venue has not executed */
 #define FORGOTTEN_IF_UNKNOWN 15     /* a venue answers FORGOTTEN above its watermark */
+#define FORGET_PENDING 16           /* a venue forgets a group that a logon lists as pending */
+#define REPLAY_OMITS_PENDING 17     /* the replay starts at a watermark that passed the group */
 
 #define BIT(i) (1 << (i))
 #define ALL_VENUES (BIT(N) - 1)
@@ -67,7 +69,7 @@ byte seenEpoch[N], incarnation;
 bool replaying, belowBoundary;
 
 /* What venue 0's ledger had before its current state. */
-bool ledgerHasLock;
+bool ledgerHasLock, ledgerListsPending;
 mtype forgottenState = UNKNOWN;
 
 /* Messages. commitEpochs[v] is the set of epochs in which venue v acknowledged. */
@@ -177,6 +179,9 @@ inline runVenueStep() {
   :: IS_REPLAYING -> receivePage(pages[incarnation])
   :: venue == 0 && incarnation < RESTARTS -> restartVenue()
   :: MUTANT == WATERMARK_BEFORE_REPLAY && IS_CLOSED && IS_UNKNOWN -> advanceWatermark()
+  /* A watermark that lists the group as pending changes nothing, except in these mutants. */
+  :: MUTANT == FORGET_PENDING && phase == COMMIT_DECIDED && !IS_REPLAYING -> advanceWatermark()
+  :: MUTANT == REPLAY_OMITS_PENDING && phase == COMMIT_DECIDED -> ledgerListsPending = true
   :: MUTANT == ABORT_BELOW_WATERMARK && IS_FORGOTTEN -> venueAbortSent = true
   :: MUTANT == RESERVE_BELOW_WATERMARK && IS_FORGOTTEN -> voteYes()
   :: MUTANT == STALE_PAGE && IS_REPLAYING -> receivePage(pages[incarnation - 1])
@@ -189,7 +194,7 @@ inline runVenueStep() {
 inline sendPage(requester) {
   if
   :: phase == UNUSED -> pages[requester] = pages[requester] | ABOVE_BOUNDARY
-  :: HAS_COMMIT_OUTCOME && MUTANT != PAGE_WITHOUT_FILLS ->
+  :: HAS_COMMIT_OUTCOME && MUTANT != PAGE_WITHOUT_FILLS && !ledgerListsPending ->
     pages[requester] = pages[requester] | WITH_FILLS
   :: else -> pages[requester] = pages[requester] | BELOW_BOUNDARY
   fi

@@ -140,7 +140,7 @@ public final class Participant implements Actor {
 
   /** Returns what this venue has seen of a shard, for the reply to its {@code logon}. */
   public ShardProgress getProgress(Logon logon) {
-    return shards.get(logon.shard()).getProgress(logon.undecidedSequences());
+    return shards.get(logon.shard()).getProgress(logon);
   }
 
   /**
@@ -149,7 +149,7 @@ public final class Participant implements Actor {
    */
   public void requestRepairPage(ReplayRequest request, long minWatermark, boolean isRetry) {
     Shard shard = shards.get(request.shard());
-    if (shard.replay.isComplete() && shard.getProgress(List.of()).watermark() >= minWatermark) {
+    if (shard.replay.isComplete() && shard.getLowWatermark() >= minWatermark) {
       shard.link.send(request, isRetry);
     }
   }

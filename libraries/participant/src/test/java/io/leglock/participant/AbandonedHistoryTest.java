@@ -11,6 +11,7 @@ import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -48,7 +49,9 @@ class AbandonedHistoryTest extends GroupScript {
   void reportsTheHistoryOfItsWatermarkAndStopsIfTheShardLacksIt() {
     venue.completeReplay(WATERMARK);
     venue.deliver(
-        LEADER, new Logon(0, 1, 0, 5_000, List.of(), List.of(), ScriptedVenue.NODES, 0, 0, 77));
+        LEADER,
+        new Logon(
+            0, 1, 0, 5_000, WatermarkExceptions.NONE, List.of(), ScriptedVenue.NODES, 0, 0, 77));
     for (int startCount = 0; startCount < 3; startCount++) {
       venue.restart(venue.log.crash());
       ReplayRequest request = venue.lastReplayRequest;
@@ -76,9 +79,11 @@ class AbandonedHistoryTest extends GroupScript {
     venue.completeReplay(WATERMARK);
     executeGroup(WATERMARK);
     venue.deliver(
-        LEADER, new Logon(0, 1, 6, 0, List.of(), List.of(), ScriptedVenue.NODES, 0, 11, 0));
+        LEADER,
+        new Logon(0, 1, 6, 0, WatermarkExceptions.NONE, List.of(), ScriptedVenue.NODES, 0, 11, 0));
     venue.deliver(
-        LEADER, new Logon(0, 1, 5, 0, List.of(), List.of(), ScriptedVenue.NODES, 0, 12, 0));
+        LEADER,
+        new Logon(0, 1, 5, 0, WatermarkExceptions.NONE, List.of(), ScriptedVenue.NODES, 0, 12, 0));
 
     assertThat(venue.deliver(LEADER, new Confirm(0, WATERMARK)))
         .containsExactly(new Resolved(0, WATERMARK, Verdict.COMMIT, 5));

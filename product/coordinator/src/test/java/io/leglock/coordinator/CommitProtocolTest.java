@@ -28,6 +28,7 @@ import io.leglock.protocol.message.replica.Relay;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
 import java.util.List;
@@ -143,14 +144,16 @@ class CommitProtocolTest {
     script.commitLog();
     acknowledgeExecution(0);
     script.advanceTime(500);
-    assertThat(script.lastLogonByVenue.get(0).watermark()).isZero();
+    assertThat(script.lastLogonByVenue.get(0).exceptions())
+        .isEqualTo(new WatermarkExceptions(List.of(), List.of(0L)));
 
     script.commitLog();
     for (int heartbeat = 0; heartbeat < 10; heartbeat++) {
       script.advanceTime(50);
     }
     assertThat(script.lastLogonByVenue.get(0).watermark()).isEqualTo(1);
-    assertThat(script.lastLogonByVenue.get(0).unsettledSequences()).containsExactly(0L);
+    assertThat(script.lastLogonByVenue.get(0).exceptions().unsettledSequences())
+        .containsExactly(0L);
     assertThat(script.lastLogonByVenue.get(1).watermark()).isZero();
     assertThat(script.lastLogonByVenue.get(2).watermark()).isEqualTo(1);
   }

@@ -77,7 +77,8 @@ class OneVenueGroupTest {
     assertThat(script.lastLogonByVenue.get(1).watermark()).isZero();
     advanceToWitnessLogon(500);
     assertThat(script.lastLogonByVenue.get(1).watermark()).isEqualTo(1);
-    assertThat(script.lastLogonByVenue.get(1).unsettledSequences()).containsExactly(0L);
+    assertThat(script.lastLogonByVenue.get(1).exceptions().unsettledSequences())
+        .containsExactly(0L);
   }
 
   /** A disconnected venue gets a logon with every heartbeat. */

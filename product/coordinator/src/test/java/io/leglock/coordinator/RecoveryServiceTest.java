@@ -177,7 +177,7 @@ class RecoveryServiceTest {
     }
 
     assertThat(readWatermark()).isGreaterThan(WHOLE_GROUP.sequence());
-    assertThat(script.lastLogonByVenue.get(1).unsettledSequences()).isEmpty();
+    assertThat(script.lastLogonByVenue.get(1).exceptions().unsettledSequences()).isEmpty();
   }
 
   private long readWatermark() {

@@ -20,6 +20,7 @@ import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.ReplayRequest;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.sdk.Venue;
 import io.leglock.sdk.VenueHost;
@@ -140,7 +141,8 @@ class VenueHostTest {
     try (FileLog log =
         FileLog.open(ledger.directory(), ledger.getLabel(), () -> {}, new DiskFaults())) {
       LedgerWriter writer = new LedgerWriter(0, log, () -> 1, () -> 1);
-      writer.startSegment(() -> writer.appendWatermark(0, new HistoryMark(0, 1), List.of()));
+      writer.startSegment(
+          () -> writer.appendWatermark(0, new HistoryMark(0, 1), WatermarkExceptions.NONE));
       writer.flush();
     }
     Files.delete(ledger.directory().resolve("000000000000.log"));

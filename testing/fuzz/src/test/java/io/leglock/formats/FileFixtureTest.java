@@ -42,6 +42,7 @@ import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
@@ -154,7 +155,11 @@ class FileFixtureTest {
                     writer.appendAcceptor(
                         9, 300, Acceptor.INITIAL.joinBallot(BALLOT, Verdict.ABORT));
             case WATERMARK ->
-                () -> writer.appendWatermark(9, new HistoryMark(77, 256), List.of(250L));
+                () ->
+                    writer.appendWatermark(
+                        9,
+                        new HistoryMark(77, 256),
+                        new WatermarkExceptions(List.of(250L), List.of(240L, 243L)));
             case VERDICT_WORD -> () -> writer.appendVerdictWord(9, 256, 0b1001);
           };
       appender.run();

@@ -3,6 +3,7 @@ package io.leglock.participant.ledger;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.paxos.Acceptor;
 import java.util.List;
 
@@ -82,9 +83,12 @@ public final class LedgerDecoder {
           visitor.onTerms(type, shard, sequence, LockTermsCodec.decode(in, venue));
       case ACCEPTOR -> visitor.onAcceptor(shard, sequence, Acceptor.decode(in));
       case WATERMARK -> {
-        List<Long> unsettledSequences = in.readList(Decoder::readLong);
+        WatermarkExceptions exceptions =
+            version >= 3
+                ? WatermarkExceptions.decode(in)
+                : WatermarkExceptions.ofUnsettled(in.readList(Decoder::readLong));
         long historyId = version >= 3 ? in.readLong() : HistoryMark.NO_HISTORY_ID;
-        visitor.onWatermark(shard, new HistoryMark(historyId, sequence), unsettledSequences);
+        visitor.onWatermark(shard, new HistoryMark(historyId, sequence), exceptions);
       }
       case VERDICT_WORD -> visitor.onVerdictWord(shard, sequence, in.readFixedLong());
       default -> visitor.onKey(type, shard, sequence);

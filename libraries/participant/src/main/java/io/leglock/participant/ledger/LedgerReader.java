@@ -3,6 +3,7 @@ package io.leglock.participant.ledger;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ public final class LedgerReader {
       new Int2ObjectHashMap<>();
   private final Map<Integer, Long> nextSequenceByShard = new HashMap<>();
   private final Map<Integer, Long> watermarkByShard = new HashMap<>();
-  private final Map<Integer, List<Long>> unsettledSequencesByShard = new HashMap<>();
+  private final Map<Integer, WatermarkExceptions> exceptionsByShard = new HashMap<>();
 
   /** For each shard, the highest watermark of each history ID. */
   private final Map<Integer, Map<Long, Long>> watermarksByShard = new HashMap<>();
@@ -48,9 +49,9 @@ public final class LedgerReader {
     return nextSequenceByShard.getOrDefault(shard, 0L);
   }
 
-  /** Returns the highest watermark of {@code shard} read so far. */
+  /** Returns the highest watermark of {@code shard} read so far, or its lowest pending group. */
   public long getWatermark(int shard) {
-    return watermarkByShard.getOrDefault(shard, 0L);
+    return getExceptions(shard).computeLowWatermark(watermarkByShard.getOrDefault(shard, 0L));
   }
 
   /** Returns the highest watermark of each history of {@code shard} read so far. */
@@ -67,8 +68,12 @@ public final class LedgerReader {
 
   /** Returns whether a watermark has closed the group, given that it involves this venue. */
   public boolean isForgotten(int shard, long sequence) {
-    return sequence < getWatermark(shard)
-        && !unsettledSequencesByShard.getOrDefault(shard, List.of()).contains(sequence);
+    return sequence < watermarkByShard.getOrDefault(shard, 0L)
+        && !getExceptions(shard).containsSequence(sequence);
+  }
+
+  private WatermarkExceptions getExceptions(int shard) {
+    return exceptionsByShard.getOrDefault(shard, WatermarkExceptions.NONE);
   }
 
   private final class EventVisitor implements LedgerVisitor {
@@ -79,15 +84,15 @@ public final class LedgerReader {
     }
 
     @Override
-    public void onWatermark(int shard, HistoryMark mark, List<Long> unsettledSequences) {
+    public void onWatermark(int shard, HistoryMark mark, WatermarkExceptions exceptions) {
       long watermark = mark.watermark();
       watermarksByShard
           .computeIfAbsent(shard, unused -> new TreeMap<>())
           .merge(mark.historyId(), watermark, Math::max);
       nextSequenceByShard.merge(shard, watermark, Math::max);
-      if (watermark >= getWatermark(shard)) {
+      if (watermark >= watermarkByShard.getOrDefault(shard, 0L)) {
         watermarkByShard.put(shard, watermark);
-        unsettledSequencesByShard.put(shard, unsettledSequences);
+        exceptionsByShard.put(shard, exceptions);
       }
     }
 

@@ -1,6 +1,7 @@
 package io.leglock.participant.ledger;
 
 import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.paxos.Acceptor;
 import java.util.List;
 
@@ -18,7 +19,7 @@ public interface LedgerVisitor {
 
   default void onAcceptor(int shard, long sequence, Acceptor acceptor) {}
 
-  default void onWatermark(int shard, HistoryMark mark, List<Long> unsettledSequences) {}
+  default void onWatermark(int shard, HistoryMark mark, WatermarkExceptions exceptions) {}
 
   default void onVerdictWord(int shard, long firstSequence, long word) {}
 }

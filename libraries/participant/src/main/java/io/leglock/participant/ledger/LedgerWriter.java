@@ -4,6 +4,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.storage.log.DurableLog;
 import java.util.List;
@@ -92,9 +93,9 @@ public final class LedgerWriter {
     batch.write(acceptor);
   }
 
-  public void appendWatermark(int shard, HistoryMark mark, List<Long> unsettledSequences) {
+  public void appendWatermark(int shard, HistoryMark mark, WatermarkExceptions exceptions) {
     appendKey(EntryType.WATERMARK, shard, mark.watermark());
-    batch.writeLongList(unsettledSequences).writeLong(mark.historyId());
+    batch.write(exceptions).writeLong(mark.historyId());
   }
 
   public void appendVerdictWord(int shard, long firstSequence, long word) {

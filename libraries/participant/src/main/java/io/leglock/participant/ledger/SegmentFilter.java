@@ -2,6 +2,7 @@ package io.leglock.participant.ledger;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.storage.log.MemoryLog;
 import java.util.HashSet;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFilter implements LedgerVisitor {
   private record GroupKey(int shard, long sequence) {}
 
-  private record Watermark(HistoryMark mark, List<Long> unsettledSequences) {}
+  private record Watermark(HistoryMark mark, WatermarkExceptions exceptions) {}
 
   boolean hasKeptGroup;
   boolean hasDroppedGroup;
@@ -45,7 +46,7 @@ final class SegmentFilter implements LedgerVisitor {
     lastWatermarks.forEach(
         (shard, watermarkById) -> {
           for (Watermark last : watermarkById.values()) {
-            getWriter().appendWatermark(shard, last.mark(), last.unsettledSequences());
+            getWriter().appendWatermark(shard, last.mark(), last.exceptions());
           }
         });
     getWriter().flush();
@@ -89,10 +90,10 @@ final class SegmentFilter implements LedgerVisitor {
   }
 
   @Override
-  public void onWatermark(int shard, HistoryMark mark, List<Long> unsettledSequences) {
+  public void onWatermark(int shard, HistoryMark mark, WatermarkExceptions exceptions) {
     lastWatermarks
         .computeIfAbsent(shard, unused -> new LinkedHashMap<>())
-        .put(mark.historyId(), new Watermark(mark, unsettledSequences));
+        .put(mark.historyId(), new Watermark(mark, exceptions));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -26,10 +27,16 @@ public final class Replay {
   private long nextRequestNs;
 
   public Replay(
-      int shard, long incarnation, long watermark, HistoryMark ledgerMark, ShardLink link) {
+      int shard,
+      long incarnation,
+      long watermark,
+      HistoryMark ledgerMark,
+      List<Long> pendingSequences,
+      ShardLink link) {
     this.link = link;
     this.request =
-        new ReplayRequest(shard, incarnation, watermark, ReplayRequest.FIRST_PAGE, ledgerMark);
+        new ReplayRequest(
+            shard, incarnation, watermark, ReplayRequest.FIRST_PAGE, ledgerMark, pendingSequences);
   }
 
   public boolean isComplete() {
@@ -64,7 +71,12 @@ public final class Replay {
     if (!complete) {
       request =
           new ReplayRequest(
-              request.shard(), request.incarnation(), request.watermark(), page.nextPosition());
+              request.shard(),
+              request.incarnation(),
+              request.watermark(),
+              page.nextPosition(),
+              request.ledgerMark(),
+              request.pendingSequences());
       link.sendVia(sender, request);
       nextRequestNs = nowNs + RETRY_INTERVAL_NS;
     }

@@ -10,6 +10,7 @@ import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.storage.log.DurableLog;
 import java.util.Arrays;
@@ -67,9 +68,7 @@ public final class Checkpoint implements LedgerVisitor {
   public static void writeState(List<Shard> shards, LedgerWriter ledger) {
     for (Shard shard : shards) {
       ledger.appendWatermark(
-          shard.index,
-          shard.finishedGroups.getMark(),
-          shard.finishedGroups.listUnsettledSequences());
+          shard.index, shard.finishedGroups.getMark(), shard.finishedGroups.getExceptions());
       shard.finishedGroups.forEachWord(
           (firstSequence, word) -> ledger.appendVerdictWord(shard.index, firstSequence, word));
       for (long sequence : shard.finishedGroups.listAbortIntents()) {
@@ -141,8 +140,8 @@ public final class Checkpoint implements LedgerVisitor {
   }
 
   @Override
-  public void onWatermark(int shard, HistoryMark mark, List<Long> unsettledSequences) {
-    getShard(shard).finishedGroups().advanceWatermark(mark, unsettledSequences);
+  public void onWatermark(int shard, HistoryMark mark, WatermarkExceptions exceptions) {
+    getShard(shard).finishedGroups().advanceWatermark(mark, exceptions);
     if (shardsWithWatermark.add(shard)) {
       getShard(shard).recentExecutions().excludeSequencesBelow(mark.watermark());
     }

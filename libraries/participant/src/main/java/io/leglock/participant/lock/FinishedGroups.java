@@ -2,6 +2,8 @@ package io.leglock.participant.lock;
 
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.WatermarkExceptions;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
@@ -12,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The verdicts of one shard's groups at or above its watermark, two bits each. Pages are allocated
  * on demand, because the watermark of an empty disk is far below the shard's sequence numbers.
  *
- * <p>Below the watermark, only the unsettled groups are kept: those that executed here but that
- * another venue has not acknowledged. So a dead peer does not make this state grow.
+ * <p>Below the watermark, only its {@link WatermarkExceptions} are kept. So a dead peer does not
+ * make this state grow.
  *
  * <p>The abort intents that this venue stores as a witness are forgotten by the same rule. Their
  * groups have no leg here, so no node asks for their verdicts.
@@ -26,8 +28,8 @@ public final class FinishedGroups {
   private static final long ABORT_BIT = 2;
 
   private final Long2ObjectHashMap<long[]> pages = new Long2ObjectHashMap<>();
-  private final LongHashSet unsettledSequences = new LongHashSet();
   private final LongHashSet abortIntents = new LongHashSet();
+  private WatermarkExceptions exceptions = WatermarkExceptions.NONE;
   private long watermark;
   private long historyId;
   private long nextVerdictSequence;
@@ -49,8 +51,8 @@ public final class FinishedGroups {
     return (long) pages.size() * WORDS_PER_PAGE * Long.BYTES;
   }
 
-  List<Long> listUnsettledSequences() {
-    return List.copyOf(unsettledSequences);
+  WatermarkExceptions getExceptions() {
+    return exceptions;
   }
 
   List<Long> listAbortIntents() {
@@ -66,12 +68,17 @@ public final class FinishedGroups {
   }
 
   public boolean isForgotten(long sequence) {
-    return sequence < watermark && !unsettledSequences.contains(sequence);
+    return sequence < watermark && !exceptions.containsSequence(sequence);
+  }
+
+  /** Returns whether a watermark has shown that the group has an outcome. */
+  boolean isPassed(long sequence) {
+    return sequence < watermark && !exceptions.isPending(sequence);
   }
 
   /** Returns the verdict, or null if the group is unfinished or forgotten. */
   public @Nullable Verdict findVerdict(long sequence) {
-    if (sequence < watermark) {
+    if (isPassed(sequence)) {
       return isForgotten(sequence) ? null : Verdict.COMMIT;
     }
     long[] page = pages.get(sequence / GROUPS_PER_PAGE);
@@ -100,30 +107,59 @@ public final class FinishedGroups {
         Math.max(nextVerdictSequence, sequence - sequence % GROUPS_PER_WORD + groupCount);
   }
 
-  void advanceWatermark(HistoryMark mark, List<Long> newUnsettledSequences) {
-    long newWatermark = mark.watermark();
-    long firstPage = newWatermark / GROUPS_PER_PAGE;
-    if (firstPage > watermark / GROUPS_PER_PAGE) {
-      pages.keySet().removeIf(page -> page < firstPage);
+  /** Returns whether {@code newWatermark} passes a group that the current one does not. */
+  boolean isAdvancedBy(long newWatermark, WatermarkExceptions newExceptions) {
+    return newWatermark > watermark
+        || (newWatermark == watermark
+            && !exceptions.pendingSequences().stream().allMatch(newExceptions::isPending));
+  }
+
+  /** Returns {@code newExceptions}, in which a delayed logon makes no group pending again. */
+  WatermarkExceptions mergeExceptions(WatermarkExceptions newExceptions) {
+    List<Long> unsettledSequences = new ArrayList<>(newExceptions.unsettledSequences());
+    List<Long> pendingSequences = new ArrayList<>();
+    for (long sequence : newExceptions.pendingSequences()) {
+      if (!isPassed(sequence)) {
+        pendingSequences.add(sequence);
+      } else if (!isForgotten(sequence)) {
+        unsettledSequences.add(sequence);
+      }
     }
-    watermark = newWatermark;
+    return new WatermarkExceptions(unsettledSequences, pendingSequences);
+  }
+
+  void advanceWatermark(HistoryMark mark, WatermarkExceptions newExceptions) {
+    watermark = mark.watermark();
     historyId = mark.historyId();
-    unsettledSequences.clear();
-    unsettledSequences.addAll(newUnsettledSequences);
+    exceptions = newExceptions;
+    LongHashSet pendingPages = collectPendingIndexes(GROUPS_PER_PAGE);
+    pages
+        .keySet()
+        .removeIf(page -> page < watermark / GROUPS_PER_PAGE && !pendingPages.contains(page));
     abortIntents.removeIf(this::isForgotten);
   }
 
   /** Passes the first sequence number and the bits of each word that holds a live verdict. */
   void forEachWord(LongLongConsumer consumer) {
+    LongHashSet pendingWords = collectPendingIndexes(GROUPS_PER_WORD);
     pages.forEachLong(
         (pageIndex, page) -> {
           for (int index = 0; index < WORDS_PER_PAGE; index++) {
             long firstSequence = (pageIndex * WORDS_PER_PAGE + index) * GROUPS_PER_WORD;
-            if (page[index] != 0 && firstSequence + GROUPS_PER_WORD > watermark) {
+            if (page[index] != 0
+                && (firstSequence + GROUPS_PER_WORD > watermark
+                    || pendingWords.contains(firstSequence / GROUPS_PER_WORD))) {
               consumer.accept(firstSequence, page[index]);
             }
           }
         });
+  }
+
+  /** Returns the indexes of the ranges of {@code groupCount} groups that have a pending one. */
+  private LongHashSet collectPendingIndexes(int groupCount) {
+    LongHashSet indexes = new LongHashSet();
+    exceptions.pendingSequences().forEach(sequence -> indexes.add(sequence / groupCount));
+    return indexes;
   }
 
   private static int getWordIndex(long sequence) {

@@ -67,7 +67,7 @@ public final class Learner {
             "shard %d does not have the history of its watermark %d"
                 .formatted(shard.index, shard.finishedGroups.getWatermark()));
       }
-      shard.recentExecutions.requireSameHistory(page, shard.finishedGroups.getWatermark());
+      shard.recentExecutions.requireSameHistory(page, shard.finishedGroups);
       for (Execution execution : page.executions()) {
         adoptExecution(shard, execution, nowNs);
       }
@@ -103,14 +103,11 @@ public final class Learner {
     }
   }
 
-  /** A watermark is FORGOTTEN for every group below it, except the unsettled ones. */
+  /** A watermark is FORGOTTEN for every group below it, but for its exceptions. */
   public void onWatermark(Shard shard, Logon logon, long nowNs) {
     if (shard.replay.isComplete()) {
       lockTable.advanceWatermark(
-          shard,
-          new HistoryMark(logon.historyId(), logon.watermark()),
-          logon.unsettledSequences(),
-          nowNs);
+          shard, new HistoryMark(logon.historyId(), logon.watermark()), logon.exceptions(), nowNs);
     }
   }
 

@@ -9,6 +9,7 @@ import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import java.util.List;
@@ -136,15 +137,20 @@ public final class LockTable {
   /**
    * Forgets the groups below {@code mark}. The shard's replay must be complete: every committed
    * group below the watermark has then executed here, so a lock that is still open has aborted,
-   * unless its trade date is dropped.
+   * unless it is pending or its trade date is dropped.
    */
-  void advanceWatermark(Shard shard, HistoryMark mark, List<Long> unsettledSequences, long nowNs) {
+  void advanceWatermark(Shard shard, HistoryMark mark, WatermarkExceptions exceptions, long nowNs) {
     long watermark = mark.watermark();
-    if (watermark <= shard.finishedGroups.getWatermark() || nowNs < shard.nextWatermarkNs) {
+    if (nowNs < shard.nextWatermarkNs
+        || !shard.finishedGroups.isAdvancedBy(watermark, exceptions)) {
       return;
     }
     shard.nextWatermarkNs = nowNs + WATERMARK_INTERVAL_NS;
+    WatermarkExceptions merged = shard.finishedGroups.mergeExceptions(exceptions);
     for (Lock lock : shard.openLocks.listLocksBelow(watermark)) {
+      if (merged.isPending(lock.sequence)) {
+        continue;
+      }
       if (lock.isTradeDateDropped) {
         discardLock(lock, nowNs);
       } else {
@@ -152,8 +158,8 @@ public final class LockTable {
         finishLock(lock, Verdict.ABORT, nowNs);
       }
     }
-    shard.finishedGroups.advanceWatermark(mark, unsettledSequences);
-    ledger.appendWatermark(shard.index, mark, unsettledSequences);
+    shard.finishedGroups.advanceWatermark(mark, merged);
+    ledger.appendWatermark(shard.index, mark, merged);
   }
 
   /**

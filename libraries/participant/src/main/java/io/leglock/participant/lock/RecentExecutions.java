@@ -46,8 +46,10 @@ final class RecentExecutions {
     return Math.min(watermark, Math.max(firstSequence, watermark - SEQUENCE_COUNT));
   }
 
-  /** Throws if {@code page} has an execution that a ledger with {@code watermark} cannot lack. */
-  void requireSameHistory(ReplayPage page, long watermark) {
+  /**
+   * Throws if {@code page} has an execution that a ledger with {@code finishedGroups} cannot lack.
+   */
+  void requireSameHistory(ReplayPage page, FinishedGroups finishedGroups) {
     for (Execution execution : page.executions()) {
       GroupId id = execution.order().id();
       // A recovery can store groups that no ledger has. It reports them, and ends with a gap.
@@ -55,7 +57,7 @@ final class RecentExecutions {
           page.nextSequence() - execution.sequence() >= ReplayPage.MIN_SEQUENCE_GAP;
       if (!mayPrecedeRecovery
           && !page.droppedEpochDays().contains(id.epochDay())
-          && isMissing(execution.sequence(), id, watermark)) {
+          && isMissing(execution.sequence(), id, finishedGroups)) {
         throw createAbandonedException(
             "shard %d committed \"%s\" as sequence %d, which the ledger has passed without it"
                 .formatted(page.shard(), id.text(), execution.sequence()));
@@ -70,11 +72,13 @@ final class RecentExecutions {
             + ". Move this data directory aside and keep it, then start the venue on its current or an empty one");
   }
 
-  private boolean isMissing(long sequence, GroupId id, long watermark) {
+  private boolean isMissing(long sequence, GroupId id, FinishedGroups finishedGroups) {
     int slot = getSlot(sequence);
     return sequences[slot] == sequence
         ? idHashes[slot] != id.computeHash()
-        : sequences[slot] < sequence && sequence >= firstSequence && sequence < watermark;
+        : sequences[slot] < sequence
+            && sequence >= firstSequence
+            && finishedGroups.isPassed(sequence);
   }
 
   private static int getSlot(long sequence) {

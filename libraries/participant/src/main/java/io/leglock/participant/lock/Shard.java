@@ -8,8 +8,8 @@ import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.ShardProgress;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a venue knows about one coordinator shard and its groups. */
@@ -44,13 +44,26 @@ public final class Shard {
             incarnation,
             recentExecutions.getReplayStart(finishedGroups.getWatermark()),
             finishedGroups.getMark(),
+            finishedGroups.getExceptions().pendingSequences(),
             link);
   }
 
-  public ShardProgress getProgress(List<Long> undecidedSequences) {
-    long watermark = finishedGroups.getWatermark();
-    for (long sequence : undecidedSequences) {
-      if (finishedGroups.findVerdict(sequence) == Verdict.COMMIT) {
+  public long getLowWatermark() {
+    return finishedGroups.getExceptions().computeLowWatermark(finishedGroups.getWatermark());
+  }
+
+  public ShardProgress getProgress(Logon logon) {
+    long watermark = getLowWatermark();
+    // A later leader may have closed a group that the logon of an earlier term lists.
+    boolean isCurrentTerm = logon.term() >= link.getTerm();
+    for (long sequence : logon.undecidedSequences()) {
+      if (finishedGroups.findVerdict(sequence) == Verdict.COMMIT
+          || (isCurrentTerm && finishedGroups.isForgotten(sequence))) {
+        watermark = Math.max(watermark, sequence + 1);
+      }
+    }
+    for (long sequence : logon.exceptions().pendingSequences()) {
+      if (isCurrentTerm && finishedGroups.isForgotten(sequence)) {
         watermark = Math.max(watermark, sequence + 1);
       }
     }

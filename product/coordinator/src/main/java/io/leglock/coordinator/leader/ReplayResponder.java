@@ -13,7 +13,9 @@ import io.leglock.storage.archive.ArchivedGroup;
 import io.leglock.storage.archive.GroupPage;
 import io.leglock.storage.log.CorruptLogException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +72,8 @@ final class ReplayResponder {
   private ReplayPage readPage(VenueLink link, ReplayRequest request) {
     ShardState state = context.state();
     long endPosition = state.getReplayEnd(link.getVenue());
-    long position =
-        request.position() >= 0 ? request.position() : state.getReplayStart(request.watermark());
+    long position = request.position() >= 0 ? request.position() : computeStartPosition(request);
+    Set<Long> pendingSequences = new HashSet<>(request.pendingSequences());
     List<Execution> executions = new ArrayList<>();
     long byteCount = 0;
     for (int readCount = 0;
@@ -86,11 +88,13 @@ final class ReplayResponder {
               .archive()
               .readGroups(group -> group.position() >= startPosition, endPosition, READ_GROUPS);
       for (ArchivedGroup group : page.groups()) {
-        collectExecution(
-            state.getCompletedGroups().resolveGroup(group.finalGroup()),
-            request.watermark(),
-            link.getVenue(),
-            executions);
+        long sequence = group.finalGroup().sequence();
+        if (sequence >= request.watermark() || pendingSequences.contains(sequence)) {
+          collectExecution(
+              state.getCompletedGroups().resolveGroup(group.finalGroup()),
+              link.getVenue(),
+              executions);
+        }
         byteCount += group.byteCount();
       }
       position = page.nextPosition();
@@ -108,12 +112,25 @@ final class ReplayResponder {
         context.archive().listDroppedEpochDays());
   }
 
-  private void collectExecution(
-      FinalGroup archived, long watermark, int venue, List<Execution> executions) {
+  /**
+   * A pending group had no outcome when the shard reached the watermark, so it is archived at most
+   * one position before the watermark's start. But a recovery stores outcomes in another order.
+   */
+  private long computeStartPosition(ReplayRequest request) {
+    ShardState state = context.state();
+    long position = state.getReplayStart(request.watermark());
+    if (request.pendingSequences().isEmpty()) {
+      return position;
+    }
+    boolean hasRecovered = state.getFeedOffset() != 0;
+    return request.pendingSequences().stream()
+        .filter(sequence -> hasRecovered && state.isClosed(sequence))
+        .map(state::getReplayStart)
+        .reduce(Math.max(0, position - 1), Math::min);
+  }
 
-    if (archived.sequence() >= watermark
-        && archived.outcome().isCommitted()
-        && archived.group().listVenues().contains(venue)) {
+  private void collectExecution(FinalGroup archived, int venue, List<Execution> executions) {
+    if (archived.outcome().isCommitted() && archived.group().listVenues().contains(venue)) {
       executions.add(Execution.of(context.shard(), archived, venue));
     }
   }

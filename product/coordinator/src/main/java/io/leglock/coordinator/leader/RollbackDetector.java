@@ -231,6 +231,10 @@ final class RollbackDetector {
 
   /** Returns whether {@code reply} may open or renew this leader's sessions at {@code venue}. */
   boolean checkLogonReply(int venue, LogonReply reply) {
+    if (reply.term() < term) {
+      // Its progress refers to the groups that an earlier leader listed, which may have closed.
+      return false;
+    }
     ShardProgress bound = boundByVenue.get(venue);
     long nextSequence = context.state().getNextSequence();
     String evidence =

@@ -31,7 +31,7 @@ final class Settlement {
    */
   private static final long OUTCOME_QUERY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Younger groups hold back the watermarks, so that a logon normally lists none as unsettled. */
+  /** Younger groups hold back the watermarks, so that a logon normally has no exceptions. */
   private static final long MIN_UNSETTLED_AGE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final int shard;
@@ -140,7 +140,9 @@ final class Settlement {
 
   private void addOpenGroup(Watermarks watermarks, Attempt attempt) {
     boolean isOld = lane.getNowNs() - attempt.getTimeNs(Time.ADMITTED) >= MIN_UNSETTLED_AGE_NS;
-    boolean isUnsettled = isOld && attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED;
+    boolean hasOutcome = attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED;
+    // The first logon lists an inherited group, so that a venue can report having forgotten it.
+    boolean isPending = !hasOutcome && (isOld || attempt.hasFlag(Flag.INHERITED));
     if (attempt.getParticipantCount() == 1) {
       watermarks.addWitnessedGroup(attempt.getVenue(0), attempt.getSequence(), isOld);
     }
@@ -149,7 +151,9 @@ final class Settlement {
       if (attempt.hasFlag(Flag.INHERITED) && attempt.getProposal() == Attempt.Proposal.BEGIN) {
         watermarks.addUndecidedGroup(venue, attempt.getSequence());
       }
-      if (isUnsettled && attempt.hasMark(Mark.ACKNOWLEDGED, participant)) {
+      if (isPending) {
+        watermarks.addPendingGroup(venue, attempt.getSequence());
+      } else if (isOld && hasOutcome && attempt.hasMark(Mark.ACKNOWLEDGED, participant)) {
         watermarks.addUnsettledGroup(venue, attempt.getSequence());
       } else {
         watermarks.addOpenGroup(venue, attempt.getSequence());

@@ -16,6 +16,7 @@ import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.replica.Relay;
+import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.SessionMessage;
@@ -251,10 +252,12 @@ public final class VenueLink {
             term,
             epoch,
             watermarks.getWatermark(getVenue()),
-            watermarks.getUnsettledSequences(getVenue()),
+            watermarks.getExceptions(getVenue()),
             watermarks.getUndecidedSequences(getVenue()),
             replicaNodes,
-            lane.getNowNs());
+            lane.getNowNs(),
+            0,
+            HistoryMark.NO_HISTORY_ID);
     sendThrough(venue, logon);
     if (needsRelay()) {
       relays.listRelays(lane.getNowNs()).forEach(relay -> sendThrough(relay, logon));

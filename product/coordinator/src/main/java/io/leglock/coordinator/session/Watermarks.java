@@ -1,5 +1,6 @@
 package io.leglock.coordinator.session;
 
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.paxos.Witnesses;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,15 +10,15 @@ import org.agrona.collections.Int2ObjectHashMap;
 /**
  * What each venue may forget: its groups below the lowest one that is still open.
  *
- * <p>A committed group stays open for as long as one of its venues is down. If that held back the
- * others' watermarks, their state would grow with every later group. So a watermark passes a group
- * that its own venue has acknowledged, and the logon lists that group as unsettled.
+ * <p>A group stays open for as long as one of its venues is down. If that held back the others'
+ * watermarks, their state and their next replay would grow with every later group. So a watermark
+ * passes an old group that has no outcome, or that its own venue has acknowledged, and the logon
+ * lists it among the {@link WatermarkExceptions}.
  */
 public final class Watermarks {
-  private static final int MAX_UNSETTLED_PER_VENUE = 4_096;
-
   private final long[] watermarkByVenue;
   private final Int2ObjectHashMap<List<Long>> unsettledByVenue = new Int2ObjectHashMap<>();
+  private final Int2ObjectHashMap<List<Long>> pendingByVenue = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<List<Long>> undecidedByVenue = new Int2ObjectHashMap<>();
 
   Watermarks(int venueCount, long nextSequence) {
@@ -31,12 +32,12 @@ public final class Watermarks {
 
   /** Adds an open group that {@code venue} has acknowledged as COMMITTED, or only witnesses. */
   public void addUnsettledGroup(int venue, long sequence) {
-    List<Long> sequences = unsettledByVenue.computeIfAbsent(venue, unused -> new ArrayList<>());
-    if (sequences.size() < MAX_UNSETTLED_PER_VENUE) {
-      sequences.add(sequence);
-    } else {
-      addOpenGroup(venue, sequence);
-    }
+    unsettledByVenue.computeIfAbsent(venue, unused -> new ArrayList<>()).add(sequence);
+  }
+
+  /** Adds an old group that has no outcome. */
+  public void addPendingGroup(int venue, long sequence) {
+    pendingByVenue.computeIfAbsent(venue, unused -> new ArrayList<>()).add(sequence);
   }
 
   /**
@@ -75,7 +76,9 @@ public final class Watermarks {
     return watermarkByVenue[venue];
   }
 
-  List<Long> getUnsettledSequences(int venue) {
-    return unsettledByVenue.getOrDefault(venue, List.of());
+  WatermarkExceptions getExceptions(int venue) {
+    return new WatermarkExceptions(
+        unsettledByVenue.getOrDefault(venue, List.of()),
+        pendingByVenue.getOrDefault(venue, List.of()));
   }
 }

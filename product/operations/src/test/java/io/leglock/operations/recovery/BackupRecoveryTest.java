@@ -15,6 +15,7 @@ import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -114,7 +115,9 @@ class BackupRecoveryTest {
     target
         .getLedger(0)
         .appendWatermark(
-            0, new HistoryMark(77, source.shards.get(0).readState().nextSequence()), List.of());
+            0,
+            new HistoryMark(77, source.shards.get(0).readState().nextSequence()),
+            WatermarkExceptions.NONE);
 
     target.recoverShards(source.saveBackup(() -> {}));
 
@@ -125,7 +128,7 @@ class BackupRecoveryTest {
   void refusesALedgerThatEndsBeforeAGroupThatWasOpenDuringTheBackup() throws IOException {
     source.beginGroup(GROUP);
     Backup backup = source.saveBackup(() -> {});
-    target.getLedger(2).appendWatermark(0, new HistoryMark(77, 1), List.of());
+    target.getLedger(2).appendWatermark(0, new HistoryMark(77, 1), WatermarkExceptions.NONE);
 
     assertThatThrownBy(() -> target.recoverShards(backup))
         .hasMessageContaining("ends before sequence 0");

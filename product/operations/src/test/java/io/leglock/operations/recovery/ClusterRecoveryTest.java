@@ -14,6 +14,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.WatermarkExceptions;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,7 +92,7 @@ class ClusterRecoveryTest {
   @Test
   void refusesALedgerWithTheOnlyLockOfAGroupThatItsWitnessSawFinish() {
     cluster.appendLock(0, 0, ONE_VENUE_GROUP);
-    cluster.getLedger(1).appendWatermark(0, new HistoryMark(77, 1), List.of());
+    cluster.getLedger(1).appendWatermark(0, new HistoryMark(77, 1), WatermarkExceptions.NONE);
 
     assertThatThrownBy(() -> cluster.recoverShards(null))
         .hasMessageContainingAll("group \"single\"", "--accept-incomplete V00`");
@@ -104,7 +105,9 @@ class ClusterRecoveryTest {
   @Test
   void acceptsAnOpenLockOfAGroupThatItsWitnessListsAsOpen() {
     cluster.appendLock(0, 0, ONE_VENUE_GROUP);
-    cluster.getLedger(1).appendWatermark(0, new HistoryMark(77, 1), List.of(0L));
+    cluster
+        .getLedger(1)
+        .appendWatermark(0, new HistoryMark(77, 1), WatermarkExceptions.ofUnsettled(List.of(0L)));
 
     cluster.recoverShards(null);
 
@@ -115,7 +118,7 @@ class ClusterRecoveryTest {
   void reportsAnUndecidedGroupBelowTheWatermarkOfAnotherLedger() {
     cluster.appendLock(0, 0, GROUP);
     cluster.appendLock(1, 0, GROUP);
-    cluster.getLedger(2).appendWatermark(0, new HistoryMark(77, 1), List.of());
+    cluster.getLedger(2).appendWatermark(0, new HistoryMark(77, 1), WatermarkExceptions.NONE);
 
     cluster.recoverShards(null);
 

@@ -12,8 +12,6 @@ import java.util.List;
  *
  * @param epoch grows with each term and each restart of the venue
  * @param watermark the venue's groups below this sequence number can be forgotten
- * @param unsettledSequences the exceptions to {@code watermark}: groups that this venue has
- *     executed, and about which a peer may still ask
  * @param undecidedSequences groups of an earlier leader that this one is waiting to abort
  * @param replicaNodes the nodes that relay to the leader
  * @param sentNs the leader's clock, echoed in the reply
@@ -25,7 +23,7 @@ public record Logon(
     int term,
     long epoch,
     long watermark,
-    List<Long> unsettledSequences,
+    WatermarkExceptions exceptions,
     List<Long> undecidedSequences,
     List<Integer> replicaNodes,
     long sentNs,
@@ -47,7 +45,7 @@ public record Logon(
         term,
         epoch,
         watermark,
-        unsettledSequences,
+        WatermarkExceptions.ofUnsettled(unsettledSequences),
         undecidedSequences,
         replicaNodes,
         sentNs,
@@ -66,7 +64,7 @@ public record Logon(
         .writeInt(term)
         .writeLong(epoch)
         .writeLong(watermark)
-        .writeLongList(unsettledSequences)
+        .write(exceptions)
         .writeLongList(undecidedSequences)
         .writeIntList(replicaNodes)
         .writeLong(sentNs)
@@ -80,7 +78,7 @@ public record Logon(
         in.readInt(),
         in.readLong(),
         in.readLong(),
-        in.readList(Decoder::readLong),
+        WatermarkExceptions.decode(in),
         in.readList(Decoder::readLong),
         in.readIntList(),
         in.readLong(),
