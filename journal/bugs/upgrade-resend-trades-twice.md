@@ -8,6 +8,9 @@
   the same legs, the file is rejected, or the list gets `UNKNOWN`, with a text that says to omit the date or to change
   the ID. A resend and a reuse are the same bytes, so neither is guessed. The first feed page of a shard tells whether
   it has outcomes of 0.1.0, so other clusters stop the lookups.
+- **Failed attempt:** An empty first page counted as evidence of 0.1.0, but it is also empty for a token that has none of
+  its outcomes. A model that tested the clients had a trader's file rejected on a new cluster while a venue was down. A
+  second read, with `since`, now tells the two apart (`FirstReleaseOutcomesTest`).
 - **Cost and limits:** On a cluster with such outcomes, each dated group of these interfaces needs a status read at a
   second shard. If a shard has not answered since the client started, the group starts unchecked after 3 s (CSV) or 250
   ms (FIX): otherwise one unavailable shard would stop dated groups on every cluster. A group that was still open at the

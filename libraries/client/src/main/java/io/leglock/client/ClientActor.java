@@ -67,7 +67,8 @@ public final class ClientActor implements Actor {
 
   /** Starts {@code group} within {@code startTimeoutNs}, or waits for it if its ID is known. */
   public void submit(Group group, long startTimeoutNs, ResultCallback callback, long nowNs) {
-    startIfWithinLimit(createSubmitRequest(group, "", startTimeoutNs, callback, nowNs), nowNs);
+    startIfWithinLimit(
+        createSubmitRequest(group, "", OrderDetails.NONE, startTimeoutNs, callback, nowNs), nowNs);
   }
 
   /**
@@ -138,11 +139,16 @@ public final class ClientActor implements Actor {
 
   /** Thread-safe, like {@link #createStatusRequest}: it uses only final, thread-safe fields. */
   Request createSubmitRequest(
-      Group group, String tokenName, long startTimeoutNs, ResultCallback callback, long nowNs) {
+      Group group,
+      String tokenName,
+      OrderDetails details,
+      long startTimeoutNs,
+      ResultCallback callback,
+      long nowNs) {
     int callId = 1 + (int) (callCounter.getAndIncrement() % Submitter.MAX_CALL_ID);
     return new SubmitRequest(
         group,
-        new Submitter(tokenName, callId),
+        new Submitter(tokenName, callId, details),
         startTimeoutNs,
         resultTimeoutNs,
         statusReads,

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 
 /**
  * Detects the resend of a group that release 0.1.0 received. That release ignored the trade date of
@@ -22,13 +21,17 @@ import java.util.function.IntFunction;
  * Each shard is asked once whether it has any such outcome. It is thread-safe.
  */
 final class FirstReleaseOutcomes {
+  interface FirstPageReader {
+    CompletableFuture<FeedPage> readPage(int shard, long sinceMs);
+  }
+
   private final Map<Integer, CompletableFuture<Boolean>> probesByShard = new ConcurrentHashMap<>();
   private final Set<Integer> failedShards = ConcurrentHashMap.newKeySet();
-  private final IntFunction<CompletableFuture<FeedPage>> firstPageReader;
+  private final FirstPageReader firstPageReader;
   private final Function<GroupId, CompletableFuture<GroupResult>> statusReader;
 
   FirstReleaseOutcomes(
-      IntFunction<CompletableFuture<FeedPage>> firstPageReader,
+      FirstPageReader firstPageReader,
       Function<GroupId, CompletableFuture<GroupResult>> statusReader) {
     this.firstPageReader = firstPageReader;
     this.statusReader = statusReader;
@@ -42,7 +45,9 @@ final class FirstReleaseOutcomes {
         probesByShard.computeIfAbsent(
             shard,
             unused ->
-                firstPageReader.apply(shard).thenApply(FirstReleaseOutcomes::mayHaveOutcomes));
+                firstPageReader
+                    .readPage(shard, 0)
+                    .thenCompose(page -> mayHaveOutcomes(shard, page)));
     boolean isProbed = probe.isDone();
     if (probe.isCompletedExceptionally()) {
       failedShards.add(shard);
@@ -58,10 +63,16 @@ final class FirstReleaseOutcomes {
   }
 
   /** The outcomes of 0.1.0 have no provenance, and precede all others. */
-  private static boolean mayHaveOutcomes(FeedPage firstPage) {
-    return firstPage.groups().isEmpty()
-        ? !firstPage.atEnd()
-        : firstPage.groups().get(0).outcome().provenance() == null;
+  private CompletableFuture<Boolean> mayHaveOutcomes(int shard, FeedPage firstPage) {
+    if (!firstPage.groups().isEmpty()) {
+      return completedFuture(firstPage.groups().get(0).outcome().provenance() == null);
+    }
+    // The token may see none of this page. A read from any time skips the outcomes of 0.1.0.
+    return firstPage.atEnd()
+        ? completedFuture(false)
+        : firstPageReader
+            .readPage(shard, 1)
+            .thenApply(page -> page.nextPosition() != firstPage.nextPosition());
   }
 
   private CompletableFuture<Optional<String>> lookUpGroup(Group group, boolean needsAnswer) {

@@ -3,7 +3,10 @@ package io.leglock.client;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.StatusReply;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     no order. The client's own retries are one submission, and a status read is none.
  * @param lookedUp whether the shard's leader, with a quorum, found that the group of a refused or
  *     rejected submission had not begun. If not, an earlier submission of the ID may have traded.
+ * @param clientOrderIds the ClOrdIDs with which FIX began the group, or none
  */
 public record GroupResult(
     GroupId id,
@@ -26,14 +30,42 @@ public record GroupResult(
     @Nullable ErrorCode errorCode,
     String detail,
     boolean replayed,
-    boolean lookedUp) {
+    boolean lookedUp,
+    List<String> clientOrderIds) {
+
+  public GroupResult(
+      GroupId id,
+      GroupStatus status,
+      @Nullable Group group,
+      @Nullable Outcome outcome,
+      @Nullable ErrorCode errorCode,
+      String detail,
+      boolean replayed,
+      boolean lookedUp) {
+    this(id, status, group, outcome, errorCode, detail, replayed, lookedUp, List.of());
+  }
 
   static GroupResult ofKnownGroup(Group group, @Nullable Outcome outcome, boolean replayed) {
+    Provenance provenance = outcome == null ? null : outcome.provenance();
+    OrderDetails details =
+        provenance == null ? OrderDetails.NONE : provenance.submitter().details();
+    return ofKnownGroup(group, outcome, replayed, details);
+  }
+
+  static GroupResult ofStatus(StatusReply reply) {
+    return reply.outcome() == null
+        ? ofKnownGroup(reply.group(), null, false, reply.pendingDetails())
+        : ofKnownGroup(reply.group(), reply.outcome(), false);
+  }
+
+  private static GroupResult ofKnownGroup(
+      Group group, @Nullable Outcome outcome, boolean replayed, OrderDetails details) {
     GroupStatus status = GroupStatus.PENDING;
     if (outcome != null) {
       status = outcome.isCommitted() ? GroupStatus.COMMITTED : GroupStatus.ABORTED;
     }
-    return new GroupResult(group.id(), status, group, outcome, null, "", replayed, false);
+    return new GroupResult(
+        group.id(), status, group, outcome, null, "", replayed, false, details.clientOrderIds());
   }
 
   public static GroupResult ofError(

@@ -70,7 +70,7 @@ public final class LeglockClient implements AutoCloseable {
 
   private final FirstReleaseOutcomes firstReleaseOutcomes =
       new FirstReleaseOutcomes(
-          shard -> readFeedPage(shard, 0, 0, TradeDates.NONE), this::getStatus);
+          (shard, sinceMs) -> readFeedPage(shard, 0, sinceMs, TradeDates.NONE), this::getStatus);
 
   /** 0 until it is first needed. It never changes in a cluster. */
   private volatile int shardCount;
@@ -108,7 +108,7 @@ public final class LeglockClient implements AutoCloseable {
    * On the client's own thread it acts as {@link #trySubmit}.
    */
   public CompletableFuture<GroupResult> submit(Group group, Duration startTimeout) {
-    return submitGroup(group, "", ActorHost.getNowNs(), startTimeout, true);
+    return submitGroup(group, "", OrderDetails.NONE, ActorHost.getNowNs(), startTimeout, true);
   }
 
   /** Never blocks: while {@code maxInFlight} requests are open, it refuses with OVERLOADED. */
@@ -125,6 +125,7 @@ public final class LeglockClient implements AutoCloseable {
     return submitGroup(
         group,
         Objects.requireNonNull(tokenName, "tokenName"),
+        OrderDetails.NONE,
         ActorHost.getNowNs(),
         startTimeout,
         false);
@@ -138,11 +139,17 @@ public final class LeglockClient implements AutoCloseable {
    */
   public CompletableFuture<GroupResult> trySubmitBefore(
       String tokenName, Group group, long startDeadlineNs) {
+    return trySubmitBefore(tokenName, group, OrderDetails.NONE, startDeadlineNs);
+  }
+
+  /** For a FIX gateway. The cluster ignores {@code details} if {@code tokenName} is empty. */
+  public CompletableFuture<GroupResult> trySubmitBefore(
+      String tokenName, Group group, OrderDetails details, long startDeadlineNs) {
     // In this order, a pause between the two readings can only make the deadline earlier.
     long nowNs = ActorHost.getNowNs();
     Duration startTimeout = Duration.ofNanos(Math.max(0, startDeadlineNs - System.nanoTime()));
     return submitGroup(
-        group, Objects.requireNonNull(tokenName, "tokenName"), nowNs, startTimeout, false);
+        group, Objects.requireNonNull(tokenName, "tokenName"), details, nowNs, startTimeout, false);
   }
 
   /** Reads a group's status. It never blocks: at {@code maxInFlight} the status is UNKNOWN. */
@@ -405,7 +412,12 @@ public final class LeglockClient implements AutoCloseable {
   }
 
   private CompletableFuture<GroupResult> submitGroup(
-      Group group, String tokenName, long nowNs, Duration startTimeout, boolean mayBlock) {
+      Group group,
+      String tokenName,
+      OrderDetails details,
+      long nowNs,
+      Duration startTimeout,
+      boolean mayBlock) {
     // A null must fail on the caller's thread, and a retry must send the same legs.
     Objects.requireNonNull(group.id().text(), "id");
     Group snapshot = new Group(group.id(), List.copyOf(group.legs()), group.maxNetCost());
@@ -414,7 +426,8 @@ public final class LeglockClient implements AutoCloseable {
     return startGroupRequest(
         mayBlock ? startTimeoutNs : 0,
         callback ->
-            thread.actor.createSubmitRequest(snapshot, tokenName, startTimeoutNs, callback, nowNs));
+            thread.actor.createSubmitRequest(
+                snapshot, tokenName, details, startTimeoutNs, callback, nowNs));
   }
 
   private CompletableFuture<GroupResult> startGroupRequest(

@@ -51,8 +51,7 @@ final class StatusRequest extends Request {
 
   @Override
   void reportReply(ClientReply reply, long nowNs) {
-    StatusReply status = (StatusReply) reply;
-    reportResult(GroupResult.ofKnownGroup(status.group(), status.outcome(), false), nowNs);
+    reportResult(GroupResult.ofStatus((StatusReply) reply), nowNs);
   }
 
   /** A read that fails says nothing about the group, so it is never reported as REFUSED. */

@@ -65,6 +65,7 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
   public final Map<Integer, ErrorCode> haltErrorsByShard = new ConcurrentHashMap<>();
   public final List<Integer> unhaltedShards = new CopyOnWriteArrayList<>();
   public final Map<GroupId, Group> groups = new ConcurrentHashMap<>();
+  public final Map<GroupId, OrderDetails> detailsById = new ConcurrentHashMap<>();
   public final Semaphore submissions = new Semaphore(0);
   public final Topology topology;
 
@@ -174,7 +175,10 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
     if (request instanceof StatusQuery query && groups.containsKey(query.id())) {
       FinalGroup finalGroup = finalGroups.get(query.id());
       return new StatusReply(
-          requestId, groups.get(query.id()), finalGroup == null ? null : finalGroup.outcome());
+          requestId,
+          groups.get(query.id()),
+          finalGroup == null ? null : finalGroup.outcome(),
+          detailsById.getOrDefault(query.id(), OrderDetails.NONE));
     }
     return new Rejection(requestId, ErrorCode.NOT_FOUND, "no such group");
   }
@@ -197,6 +201,7 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
     }
     if (storesGroups) {
       groups.put(id, submit.group());
+      detailsById.putIfAbsent(id, submit.submitter().details());
       if (submit.startDeadlineNs() > ActorHost.getNowNs()) {
         timelyIds.add(id.text());
       }

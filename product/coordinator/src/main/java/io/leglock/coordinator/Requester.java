@@ -10,7 +10,6 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.StatusReply;
 import io.leglock.protocol.message.client.SubmitReply;
-import org.jspecify.annotations.Nullable;
 
 /** The connection and request ID that a reply goes to. */
 public record Requester(Network network, Address client, long requestId) {
@@ -22,8 +21,12 @@ public record Requester(Network network, Address client, long requestId) {
     sendReply(new SubmitReply(requestId, outcome));
   }
 
-  public void sendStatus(Group group, @Nullable Outcome outcome) {
+  public void sendStatus(Group group, Outcome outcome) {
     sendReply(new StatusReply(requestId, group, outcome));
+  }
+
+  public void sendPendingStatus(Group group, OrderDetails details) {
+    sendReply(new StatusReply(requestId, group, null, details));
   }
 
   public void sendError(ErrorCode code, String detail) {

@@ -3,6 +3,7 @@ package io.leglock.protocol.group;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.codec.MalformedDataException;
 
 /**
  * The origin of a submission.
@@ -10,7 +11,7 @@ import io.leglock.protocol.codec.Encoder;
  * @param callId the same in every attempt of one call of the client library, which can therefore
  *     tell its own outcome from that of an earlier submission
  */
-public record Submitter(String tokenName, int callId) implements Encodable {
+public record Submitter(String tokenName, int callId, OrderDetails details) implements Encodable {
   /** The submitter of a group that release 0.1.0 began, or that was rebuilt from ledgers. */
   public static final Submitter UNKNOWN = new Submitter("", 0);
 
@@ -18,6 +19,13 @@ public record Submitter(String tokenName, int callId) implements Encodable {
 
   /** The largest {@code callId}, which takes four bytes. */
   public static final int MAX_CALL_ID = (1 << 28) - 1;
+
+  /** Set in the encoded {@code callId}, which is otherwise an int, if {@code details} follow. */
+  private static final long DETAILS_FLAG = 1L << 31;
+
+  public Submitter(String tokenName, int callId) {
+    this(tokenName, callId, OrderDetails.NONE);
+  }
 
   /** Marks a group that was rebuilt with only the legs whose indexes are in {@code legMask}. */
   public static Submitter ofPartialGroup(int legMask) {
@@ -47,10 +55,22 @@ public record Submitter(String tokenName, int callId) implements Encodable {
 
   @Override
   public void encode(Encoder out) {
-    out.writeString(tokenName).writeInt(callId);
+    if (details.equals(OrderDetails.NONE)) {
+      out.writeString(tokenName).writeInt(callId);
+    } else {
+      out.writeString(tokenName).writeLong(callId | DETAILS_FLAG).write(details);
+    }
   }
 
   public static Submitter decode(Decoder in) {
-    return new Submitter(in.readString(), in.readInt());
+    String tokenName = in.readString();
+    long code = in.readLong();
+    if (code < 0 || code >= 2 * DETAILS_FLAG) {
+      throw new MalformedDataException("callId " + code + " does not fit in 32 bits");
+    }
+    return new Submitter(
+        tokenName,
+        (int) (code & ~DETAILS_FLAG),
+        code < DETAILS_FLAG ? OrderDetails.NONE : OrderDetails.decode(in));
   }
 }

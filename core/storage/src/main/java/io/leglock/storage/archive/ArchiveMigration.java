@@ -77,7 +77,7 @@ public final class ArchiveMigration {
       GroupHeader header = GroupHeader.read(source);
       if (header != null) {
         header.requireKnownVersion(path);
-        if (header.version() == GroupHeader.VERSION) {
+        if (header.version() >= GroupHeader.FIRST_LABELLED_VERSION) {
           return;
         }
       }

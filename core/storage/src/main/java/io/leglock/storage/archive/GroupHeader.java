@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
  * | CRC32C of these (4)
  * </pre>
  *
- * @param labelHash the shard's index in the versions before {@link #VERSION}
+ * @param labelHash the shard's index in the versions before {@link #FIRST_LABELLED_VERSION}
  */
 record GroupHeader(int version, int labelHash, long keyMultiplier, long syncedBytes) {
-  static final int VERSION = 4;
+  static final int VERSION = 5;
+
+  /** Its records are a subset of the next version's, so the next sync only raises the number. */
+  static final int FIRST_LABELLED_VERSION = 4;
 
   private static final int OLDEST_VERSION = 2;
   private static final int MAGIC = 0x4C474152;
@@ -49,11 +52,11 @@ record GroupHeader(int version, int labelHash, long keyMultiplier, long syncedBy
   }
 
   boolean hasLabel(FileLabel label) {
-    return equals(of(label, keyMultiplier, syncedBytes));
+    return version >= FIRST_LABELLED_VERSION && labelHash == (int) label.computeHash();
   }
 
   GroupHeader withSyncedBytes(long byteCount) {
-    return new GroupHeader(version, labelHash, keyMultiplier, byteCount);
+    return new GroupHeader(VERSION, labelHash, keyMultiplier, byteCount);
   }
 
   byte[] encode() {

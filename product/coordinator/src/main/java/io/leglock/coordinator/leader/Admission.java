@@ -306,7 +306,7 @@ final class Admission {
     if (!lane.hasDiskSpace()) {
       return DISK_FULL;
     }
-    Refusal refusal = PreTradeLimits.checkGroup(group, lane.getPolicy());
+    Refusal refusal = PreTradeLimits.checkGroup(group, submitter.details(), lane.getPolicy());
     return refusal != null ? refusal : scheduler.findOutage(group);
   }
 }

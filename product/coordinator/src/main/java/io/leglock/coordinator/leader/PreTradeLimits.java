@@ -25,7 +25,7 @@ final class PreTradeLimits {
   private PreTradeLimits() {}
 
   /** Checks a new group at its limit prices, and a net-priced leg at its reference price. */
-  static @Nullable Refusal checkGroup(Group group, AccessPolicy policy) {
+  static @Nullable Refusal checkGroup(Group group, OrderDetails details, AccessPolicy policy) {
     Markets markets = policy.markets();
     int account = group.id().account();
     TradingStatus accountStatus = markets.getAccountStatus(account);
@@ -38,7 +38,8 @@ final class PreTradeLimits {
     }
     AccountLimits limits = policy.getLimits(account);
     for (int index = 0; index < group.legs().size(); index++) {
-      Refusal refusal = checkLeg(group, group.legs().get(index), markets, limits);
+      Refusal refusal =
+          checkLeg(group.legs().get(index), details.isUnpriced(index), markets, limits);
       if (refusal != null) {
         return new Refusal(refusal.code(), "legs[" + index + "]." + refusal.detail());
       }
@@ -49,7 +50,9 @@ final class PreTradeLimits {
     List<Fill> limitFills = new ArrayList<>(group.legs().size());
     for (Leg leg : group.legs()) {
       long ticks =
-          group.isNetPriced(leg) ? markets.getInstrument(leg).referenceTicks() : leg.limitTicks();
+          details.isUnpriced(limitFills.size())
+              ? markets.getInstrument(leg).referenceTicks()
+              : leg.limitTicks();
       limitFills.add(new Fill(limitFills.size(), leg.quantity(), ticks, markets.getUnits(leg)));
     }
     return checkNotional(group, limitFills, markets, limits);
@@ -81,7 +84,7 @@ final class PreTradeLimits {
   }
 
   private static @Nullable Refusal checkLeg(
-      Group group, Leg leg, Markets markets, AccountLimits limits) {
+      Leg leg, boolean isUnpriced, Markets markets, AccountLimits limits) {
     TradingStatus venueStatus = markets.getVenueStatus(leg.venue());
     if (venueStatus != TradingStatus.ACTIVE) {
       return createStatusRefusal("venue", markets.formatVenue(leg.venue()), venueStatus);
@@ -99,7 +102,7 @@ final class PreTradeLimits {
                   markets.getQuantity(leg).toPlainString(),
                   limits.maxLegQuantity().toPlainString()));
     }
-    if (!group.isNetPriced(leg) && isOutsideCollar(leg.limitTicks(), instrument, limits)) {
+    if (!isUnpriced && isOutsideCollar(leg.limitTicks(), instrument, limits)) {
       long collarTicks = computeCollarTicks(instrument, limits);
       Units units = instrument.contract().units();
       return new Refusal(

@@ -3,11 +3,13 @@ package io.leglock.coordinator.leader;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.Attempt.Flag;
+import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.storage.log.CorruptLogException;
+import java.util.Objects;
 
 /** Reads groups linearizably, so that no client sees PENDING or NOT_FOUND after an outcome. */
 final class StatusReader {
@@ -75,7 +77,8 @@ final class StatusReader {
           ErrorCode.UNKNOWN,
           "the group was open when the shard's replicas restarted, and its venues have not answered yet");
     } else if (attempt != null && attempt.hasFlag(Flag.BEGUN)) {
-      requester.sendStatus(attempt.getGroup(), null);
+      OpenGroup open = Objects.requireNonNull(context.state().findOpenGroup(attempt.getSequence()));
+      requester.sendPendingStatus(attempt.getGroup(), open.getSubmitter().details());
     } else if (!rollbackDetector.canReportNotFound()) {
       requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
     } else {

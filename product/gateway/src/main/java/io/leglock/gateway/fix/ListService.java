@@ -131,6 +131,7 @@ final class ListService {
       return answerFailure(list, terms, /* isValid= */ false, failure, eventLoop);
     }
     OrderTerms terms = parsed.createTerms(group, this::getMarkets);
+    OrderDetails details = new OrderDetails(list.clientOrderIds(), parsed.computeUnpricedLegMask());
     Instant expiryTime = Collections.min(originTimes).plus(settings.maxListAge());
     GroupResult clockError = findClockError(id, Collections.max(originTimes));
     if (clockError != null) {
@@ -159,7 +160,8 @@ final class ListService {
                                     return createError(id, ErrorCode.UNKNOWN, conflict.get());
                                   }
                                   return isFresh
-                                      ? client.trySubmitBefore(grant.name(), group, startDeadlineNs)
+                                      ? client.trySubmitBefore(
+                                          grant.name(), group, details, startDeadlineNs)
                                       : findOutcome(id, terms);
                                 })))
         .thenCompose(
@@ -227,9 +229,20 @@ final class ListService {
     return ListReports.createGroupStatus(
         ListStatusType.RESPONSE,
         group,
-        recentLists.findClientOrderIds(group, getMarkets()),
+        findClientOrderIds(group, result),
         result.outcome(),
         getMarkets());
+  }
+
+  /** A group that FIX did not begin, or that a recovery rebuilt, has those of a later copy. */
+  private List<String> findClientOrderIds(Group group, GroupResult stored) {
+    return hasStoredOrderIds(group, stored)
+        ? stored.clientOrderIds()
+        : recentLists.findClientOrderIds(group, getMarkets());
+  }
+
+  private static boolean hasStoredOrderIds(Group group, GroupResult stored) {
+    return stored.clientOrderIds().size() == group.legs().size();
   }
 
   /** Every result passes through here just before it is reported. */
@@ -378,7 +391,7 @@ final class ListService {
     }
     Group group = Objects.requireNonNull(stored.group());
     String fullDetail = "the first group with this ID is " + stored.status() + ": " + detail;
-    List<String> orderIds = recentLists.findClientOrderIds(group, getMarkets());
+    List<String> orderIds = findClientOrderIds(group, stored);
     return list.reports()
         .createConflict(
             code,
@@ -386,7 +399,7 @@ final class ListService {
             group,
             stored.outcome(),
             orderIds,
-            recentLists.hasOriginal(group.id()),
+            hasStoredOrderIds(group, stored) || recentLists.hasOriginal(group.id()),
             getMarkets());
   }
 

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quickfix.Message;
 import quickfix.field.ClOrdID;
@@ -37,6 +38,14 @@ final class MultilegOrder extends OrderMessage {
   MultilegOrder(
       Message message, FixFields header, Supplier<String> defaultAccount, Markets markets) {
     super(message, header, NoLegs.FIELD, defaultAccount, markets);
+  }
+
+  @Override
+  int computeUnpricedLegMask() {
+    return IntStream.range(0, legs.size())
+        .filter(index -> !legs.get(index).hasTag(LegPrice.FIELD))
+        .map(index -> 1 << index)
+        .sum();
   }
 
   @Override

@@ -69,6 +69,11 @@ abstract sealed class OrderMessage permits OrderList, MultilegOrder {
 
   abstract OrderSummary createSummary();
 
+  /** Returns the bits of the legs that have no price of their own. */
+  int computeUnpricedLegMask() {
+    return 0;
+  }
+
   final OrderSummary createSummary(List<String> clientOrderIds, GroupReports reports) {
     return new OrderSummary(
         header.hasFlag(PossDupFlag.FIELD) || header.hasFlag(PossResend.FIELD),

@@ -7,7 +7,7 @@ import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The latest lists of a token, with their ClOrdIDs, which the cluster does not store. */
+/** The latest lists of a token, with the ClOrdIDs of copies that the cluster may not store. */
 final class RecentLists {
   private static final int CAPACITY = 8_192;
 

@@ -7,6 +7,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.metrics.Metrics;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
@@ -55,6 +56,25 @@ class RepeatedListTest extends FixGatewayFixture {
     try (FixPeer peer = openSession("A")) {
       peer.runScript(COMMIT_SCRIPT);
       peer.sendMessage("35=E|34=3|" + CHANGED_ORDERS);
+      peer.runScript("< 11=b1|39=8; < 11=b2|39=8; < 35=N|431=6|11=a1|11=a2");
+    }
+  }
+
+  @Test
+  void anotherGatewayReportsTheClientOrderIdsThatStartedTheList() throws Exception {
+    try (FixPeer peer = openSession("A")) {
+      peer.runScript(COMMIT_SCRIPT);
+      coordinator.submissions.drainPermits();
+      peer.sendMessage(
+          "35=E|34=3|" + TWO_ORDERS.replace("66=a", "66=hold").replace("11=a", "11=h"));
+      coordinator.submissions.acquire();
+    }
+    gateway.close();
+    gateway = new FixGateway(settings, client, new Metrics());
+    try (FixPeer peer = openSession("A")) {
+      peer.runScript("> 35=M|34=2|66=a; < 35=N|431=6|11=a1|11=a2");
+      peer.runScript("> 35=M|34=3|66=hold; < 35=N|431=3|11=h1|11=h2");
+      peer.sendMessage("35=E|34=4|" + CHANGED_ORDERS);
       peer.runScript("< 11=b1|39=8; < 11=b2|39=8; < 35=N|431=6|11=a1|11=a2");
     }
   }

@@ -49,6 +49,18 @@ class ArchiveFixtureTest {
   }
 
   @Test
+  void raisesTheVersionOfAGroupFileOfVersionFourAtItsNextSync() throws IOException {
+    Path path =
+        Files.write(directory.resolve("shard-9.groups"), Fixtures.readBytes("group-file-v4"));
+    try (LockedDirectory locked = LockedDirectory.open(directory, new DiskFaults());
+        GroupFile file = new GroupFile(locked, path, LABEL, new Random(2), new FileCache(2, 1))) {
+      file.syncPrefix(file.getSyncedBytes());
+    }
+
+    Fixtures.assertBytes("group-file", Files.readAllBytes(path));
+  }
+
+  @Test
   void writesAMarker() throws IOException {
     Path path = directory.resolve("shard-9.joined");
     new MarkerFile(path, LABEL).writeValue(3);

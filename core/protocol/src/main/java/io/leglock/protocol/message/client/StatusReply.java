@@ -8,8 +8,13 @@ import io.leglock.protocol.message.MessageType;
 import org.jspecify.annotations.Nullable;
 
 /** A known group. Its {@code outcome} is null while it is pending. */
-public record StatusReply(long requestId, Group group, @Nullable Outcome outcome)
+public record StatusReply(
+    long requestId, Group group, @Nullable Outcome outcome, OrderDetails pendingDetails)
     implements ClientReply {
+
+  public StatusReply(long requestId, Group group, @Nullable Outcome outcome) {
+    this(requestId, group, outcome, OrderDetails.NONE);
+  }
 
   @Override
   public MessageType getType() {
@@ -19,9 +24,16 @@ public record StatusReply(long requestId, Group group, @Nullable Outcome outcome
   @Override
   public void encode(Encoder out) {
     out.writeLong(requestId).write(group).writeNullable(outcome);
+    if (outcome == null) {
+      out.write(pendingDetails);
+    }
   }
 
   public static StatusReply decode(Decoder in) {
-    return new StatusReply(in.readLong(), Group.decode(in), in.readNullable(Outcome::decode));
+    long requestId = in.readLong();
+    Group group = Group.decode(in);
+    Outcome outcome = in.readNullable(Outcome::decode);
+    return new StatusReply(
+        requestId, group, outcome, outcome == null ? OrderDetails.decode(in) : OrderDetails.NONE);
   }
 }
