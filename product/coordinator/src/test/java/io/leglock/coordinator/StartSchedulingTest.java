@@ -9,6 +9,7 @@ import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
@@ -55,6 +56,27 @@ class StartSchedulingTest {
     submitGroups(3, 1);
     advanceWithHeartbeats(10);
     assertThat(takeStartedAccounts()).containsExactly(3, 2, 1);
+  }
+
+  @Test
+  void refusalOfAWaitingCallLeavesAnotherCallOfTheIdWaiting() {
+    Grant grant = new Grant(ScriptedShard.SUBMITTER.tokenName(), List.of(AccountRange.ALL), false);
+    script.lane.setPolicy(new AccessPolicy(Map.of("hash", grant), List.of()));
+    setWindowLimit(1);
+    Group group = createGroup(1, "a");
+    script.submitGroup(group);
+    for (boolean needsOutcome : List.of(false, true)) {
+      script.shard.submitGroup(
+          script.createRequester(),
+          new Submit(1, group, Long.MAX_VALUE, needsOutcome, new Submitter("new", 8)));
+    }
+
+    script.lane.setPolicy(new AccessPolicy(Map.of(), List.of()));
+    setWindowLimit(500);
+    advanceWithHeartbeats(10);
+
+    assertThat(takeStartedAccounts()).containsExactly(1);
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.FORBIDDEN);
   }
 
   @Test

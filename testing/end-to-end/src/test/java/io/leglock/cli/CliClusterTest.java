@@ -13,7 +13,9 @@ class CliClusterTest {
   @Test
   void reservesThePortsOfAStoppedClusterAgainstParallelTests(@TempDir Path directory) {
     CliCluster cluster = new CliCluster(directory);
-    cluster.runCommand("cluster init " + CliCluster.SIZE_OPTIONS);
+    try (cluster) {
+      cluster.runCommand("cluster up --nodes 1 --replicas 1 " + CliCluster.SIZE_OPTIONS);
+    }
     int port = cluster.directory.readConfig().coordinators().get(0).port();
 
     assertThatThrownBy(() -> new DatagramSocket(port, InetAddress.getLoopbackAddress()).close())

@@ -502,7 +502,8 @@ final class RaftReplica implements Replica {
   private @Nullable String findWaitReason() {
     if (isWaitingForPlacement()) {
       return WaitReasons.CONFIRMING_PLACEMENT;
-    } else if (probe.isProbing()) {
+    }
+    if (probe.isProbing()) {
       return WaitReasons.describeProbe(
           probe.findMissingNodes(exchange.summarizeLog(), desiredNodes));
     } else if (!core.isVoter(context.getNode())) {

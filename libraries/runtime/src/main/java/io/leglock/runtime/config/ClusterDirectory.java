@@ -8,11 +8,13 @@ import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.control.ConfigRecord;
 import io.leglock.runtime.control.RecordFile;
+import io.leglock.storage.disk.DurableFiles;
 import io.leglock.transport.AuthorityFiles;
 import io.leglock.transport.TlsSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -313,6 +315,18 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
   public Path getDataDirectory(ProcessConfig process) {
     return root.resolve(
         Objects.requireNonNullElse(process.dataDirectory(), "data/" + process.name()));
+  }
+
+  /** Processes on different hosts can have the same {@code dataDirectory}. */
+  public boolean hasDataOfAnotherProcess(ProcessConfig process) {
+    Path identityFile = getDataDirectory(process).resolve(DurableFiles.IDENTITY_FILE);
+    try {
+      return Files.isReadable(identityFile)
+          && Files.readAllLines(identityFile, StandardCharsets.ISO_8859_1).stream()
+              .anyMatch(line -> line.startsWith("name=") && !line.equals("name=" + process.name()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public Path getLogFile(String name) {

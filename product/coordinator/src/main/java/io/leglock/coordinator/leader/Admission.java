@@ -185,7 +185,7 @@ final class Admission {
     } else if (needsPermit) {
       waitingById.put(submit.group().id(), submission);
       ratePermits.requestPermit(
-          submit.group().id().account(), result -> onPermitResult(submission, submit, result));
+          submit.group().id().account(), result -> onPermitResult(submission, result));
     } else if (queue != null) {
       metrics.countQueuedGroup();
       waitingById.put(submit.group().id(), submission);
@@ -195,15 +195,15 @@ final class Admission {
     }
   }
 
-  private void onPermitResult(Submission submission, Submit submit, @Nullable Refusal refusal) {
+  private void onPermitResult(Submission submission, @Nullable Refusal refusal) {
     waitingById.remove(submission.group.id());
     if (refusal != null) {
       refuseSubmission(submission, refusal);
       return;
     }
     // The submission has kept the ID out of the archive, but every other check may now fail.
-    submission.requesters.forEach(
-        requester -> submitGroup(requester, submit, /* needsPermit= */ false));
+    submission.forEachRequest(
+        (requester, submit) -> submitGroup(requester, submit, /* needsPermit= */ false));
   }
 
   /** Begins, refuses or redirects a submission that has left its queue. */
@@ -232,8 +232,15 @@ final class Admission {
     if (submission.needsOutcome && canLogAbort(submission.group)) {
       proposeBegin(submission).setFlag(Flag.REFUSED, true);
     } else {
-      submission.requesters.forEach(
-          requester -> refuseRequest(requester, submission.group, refusal));
+      // Another call has its own token and deadline.
+      submission.forEachRequest(
+          (requester, submit) -> {
+            if (submit.submitter().equals(submission.submitter)) {
+              refuseRequest(requester, submission.group, refusal);
+            } else {
+              submitGroup(requester, submit);
+            }
+          });
     }
   }
 

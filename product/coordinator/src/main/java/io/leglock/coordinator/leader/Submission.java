@@ -6,6 +6,7 @@ import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.Submit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** A new group until its BEGIN is proposed or it is refused. Only one that waits is retained. */
 final class Submission {
@@ -14,7 +15,12 @@ final class Submission {
   final long startDeadlineNs;
   final long receivedNs;
   final List<Requester> requesters = new ArrayList<>(1);
-  boolean needsOutcome;
+
+  /** Whether an attempt of the first call was unanswered when this submission arrived. */
+  final boolean needsOutcome;
+
+  /** For each requester, the first request of its call, with which its retries are refused. */
+  private final List<Submit> firstSubmits = new ArrayList<>(1);
 
   /** Orders the submissions that wait to start. */
   long arrivalIndex;
@@ -24,14 +30,25 @@ final class Submission {
     submitter = submit.submitter();
     startDeadlineNs = submit.startDeadlineNs();
     receivedNs = nowNs;
+    needsOutcome = submit.needsOutcome();
     addRequester(requester, submit);
   }
 
   void addRequester(Requester requester, Submit submit) {
     requesters.add(requester);
-    // A retry that joins a waiting submission is refused together with its earlier attempts. A
-    // client that still has an unanswered attempt then asks again.
-    needsOutcome |=
-        submit.needsOutcome() && (requesters.size() == 1 || !submit.submitter().equals(submitter));
+    for (Submit earlier : firstSubmits) {
+      if (earlier.submitter().equals(submit.submitter())) {
+        firstSubmits.add(earlier);
+        return;
+      }
+    }
+    firstSubmits.add(submit);
+  }
+
+  /** Passes each requester with the first request of its call. */
+  void forEachRequest(BiConsumer<Requester, Submit> consumer) {
+    for (int index = 0; index < requesters.size(); index++) {
+      consumer.accept(requesters.get(index), firstSubmits.get(index));
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.leglock.gateway.fix;
 import io.leglock.client.FeedBatch;
 import io.leglock.client.LeglockClient;
 import io.leglock.client.RequestFailedException;
+import io.leglock.gateway.http.FeedReadQueue;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.group.FinalGroup;
@@ -38,6 +39,7 @@ final class DropCopy {
 
   private final ArrayDeque<FinalGroup> unsentGroups = new ArrayDeque<>();
   private final LeglockClient client;
+  private final FeedReadQueue feedReads;
   private final Grant grant;
   private final PolicySource accessPolicy;
   private String cursor = LeglockClient.FIRST_CURSOR;
@@ -57,7 +59,8 @@ final class DropCopy {
   /** When the first of the current run of reads failed. */
   private @Nullable Long firstFailureNs;
 
-  DropCopy(LeglockClient client, Grant grant, PolicySource accessPolicy) {
+  DropCopy(LeglockClient client, FeedReadQueue feedReads, Grant grant, PolicySource accessPolicy) {
+    this.feedReads = feedReads;
     this.accessPolicy = accessPolicy;
     this.client = client;
     this.grant = grant;
@@ -136,7 +139,8 @@ final class DropCopy {
       recordFailure(PolicySource.NO_LEASE_REASON);
     } else if (read == null) {
       isIdle = false;
-      pendingRead = client.readFeed(Objects.requireNonNullElse(requestedCursor, cursor));
+      String readCursor = Objects.requireNonNullElse(requestedCursor, cursor);
+      pendingRead = feedReads.runRead(() -> client.readFeed(readCursor));
     } else if (read.isDone()) {
       pendingRead = null;
       try {
@@ -147,7 +151,9 @@ final class DropCopy {
           requestedCursor = null;
           throw failure;
         }
-        recordFailure(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        if (!feedReads.isCausedByLoad(e.getCause())) {
+          recordFailure(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        }
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.client.LeglockClient;
+import io.leglock.gateway.http.FeedReadQueue;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
@@ -25,6 +26,7 @@ final class SessionRegistry {
   private static final int MAX_SESSIONS_PER_TOKEN = 16;
 
   private final Map<String, TokenSessions> sessionsByTokenHash = new HashMap<>();
+  private final FeedReadQueue feedReads = FeedReadQueue.createForHeap();
   private final FixSettings settings;
   private final LeglockClient client;
   private final Metrics metrics;
@@ -74,7 +76,7 @@ final class SessionRegistry {
             compId,
             () -> isGrantCurrent(tokenHash, owner.grant()),
             owner.lists(),
-            () -> new DropCopy(client, owner.grant(), settings.accessPolicy()),
+            () -> new DropCopy(client, feedReads, owner.grant(), settings.accessPolicy()),
             metrics);
     owner.byCompId().put(key, session);
     return session;

@@ -8,12 +8,13 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the feed reads of all tokens together, because each holds megabytes of heap. The others
  * wait in arrival order, and the quotas of their tokens bound their number. It is thread-safe.
  */
-final class FeedReadQueue {
+public final class FeedReadQueue {
   private static final long HEAP_BYTES_PER_READ = 256 << 20;
   private static final int MIN_ACTIVE_COUNT = 2;
   private static final int MAX_ACTIVE_COUNT = 16;
@@ -21,20 +22,26 @@ final class FeedReadQueue {
   private final Queue<CompletableFuture<Boolean>> waitingReads = new ArrayDeque<>();
   private final Duration waitTimeout;
   private int permitCount;
+  private volatile boolean hasLastReadFailed;
 
-  FeedReadQueue(int maxActiveCount, Duration waitTimeout) {
+  public FeedReadQueue(int maxActiveCount, Duration waitTimeout) {
     permitCount = maxActiveCount;
     this.waitTimeout = waitTimeout;
   }
 
-  static FeedReadQueue createForHeap() {
+  public static FeedReadQueue createForHeap() {
     long count = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_READ;
     return new FeedReadQueue(
         (int) Math.max(MIN_ACTIVE_COUNT, Math.min(MAX_ACTIVE_COUNT, count)),
         Duration.ofSeconds(10));
   }
 
-  <T> CompletableFuture<T> runRead(Supplier<CompletableFuture<T>> read) {
+  /** Returns whether {@code failure} says only that reads which succeed were ahead in the queue. */
+  public boolean isCausedByLoad(@Nullable Throwable failure) {
+    return failure instanceof ProblemException && !hasLastReadFailed;
+  }
+
+  public <T> CompletableFuture<T> runRead(Supplier<CompletableFuture<T>> read) {
     return acquirePermit()
         .thenCompose(
             hasPermit -> {
@@ -48,7 +55,11 @@ final class FeedReadQueue {
               // An asynchronous start keeps a series of failed reads from growing the stack.
               return CompletableFuture.completedFuture(read)
                   .thenComposeAsync(Supplier::get)
-                  .whenComplete((result, failure) -> releasePermit());
+                  .whenComplete(
+                      (result, failure) -> {
+                        hasLastReadFailed = failure != null;
+                        releasePermit();
+                      });
             })
         .copy(); // Cancelling the original would skip its action, and lose the permit.
   }

@@ -2,6 +2,9 @@ package io.leglock.gateway.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.gateway.http.FeedReadQueue;
+import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
@@ -9,6 +12,7 @@ import io.leglock.protocol.group.Side;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +46,28 @@ class DropCopyTest extends FixGatewayFixture {
         peer.expectMessage("97=Y|17=" + execId);
       }
     }
+  }
+
+  @Test
+  void waitsForTheFeedReadsOfOtherSessions() throws Exception {
+    commitGroups(0, 1);
+    FeedReadQueue feedReads = new FeedReadQueue(1, Duration.ofMillis(20));
+    CompletableFuture<String> otherRead = new CompletableFuture<>();
+    CompletableFuture<String> otherResult = feedReads.runRead(() -> otherRead);
+    Grant grant = new Grant("trader", List.of(AccountRange.ALL), false);
+    DropCopy dropCopy = new DropCopy(client, feedReads, grant, settings.accessPolicy());
+    for (int pollCount = 0; pollCount < 100; pollCount++) {
+      assertThat(dropCopy.pollReports(2)).isEmpty();
+      Thread.sleep(10);
+    }
+
+    otherRead.complete("page");
+    assertThat(otherResult.join()).isEqualTo("page");
+    List<OutgoingMessage> reports;
+    do {
+      reports = dropCopy.pollReports(2);
+    } while (reports.isEmpty());
+    assertThat(reports).hasSameSizeAs(LEGS);
   }
 
   @Test

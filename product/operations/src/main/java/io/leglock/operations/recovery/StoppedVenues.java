@@ -88,7 +88,9 @@ public final class StoppedVenues implements AutoCloseable {
   /** Returns false if another process has the lock. */
   private boolean tryLockDataDirectory(ProcessConfig venue) throws IOException {
     Path dataPath = directory.getDataDirectory(venue);
-    if (lockByVenue.containsKey(venue.name()) || !Files.isWritable(dataPath)) {
+    if (lockByVenue.containsKey(venue.name())
+        || !Files.isWritable(dataPath)
+        || directory.hasDataOfAnotherProcess(venue)) {
       return true;
     }
     FileChannel channel =

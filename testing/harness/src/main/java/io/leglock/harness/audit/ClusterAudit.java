@@ -103,8 +103,11 @@ public final class ClusterAudit {
 
   /** Returns the ledgers that exist on this host. */
   public static List<StoredLedger> listLocalLedgers(ClusterDirectory cluster) {
+    ClusterConfig config = cluster.readConfig();
     return listLedgers(cluster).stream()
         .filter(ledger -> Files.isDirectory(ledger.directory()))
+        .filter(
+            ledger -> !cluster.hasDataOfAnotherProcess(config.getProcess(ledger.getVenueName())))
         .toList();
   }
 }
