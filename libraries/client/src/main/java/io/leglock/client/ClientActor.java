@@ -8,6 +8,7 @@ import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;

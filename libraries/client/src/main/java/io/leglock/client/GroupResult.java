@@ -2,6 +2,7 @@ package io.leglock.client;
 
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.message.client.ErrorCode;

@@ -7,6 +7,7 @@ import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ClientReply;

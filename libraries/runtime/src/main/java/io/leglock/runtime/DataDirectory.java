@@ -29,13 +29,19 @@ import java.util.stream.Stream;
  */
 final class DataDirectory implements AutoCloseable {
   /** Also covers {@code GroupId.computeHash}: under another hash, a stored ID would run again. */
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+
+  /** Opening only raises its number, so that the earlier release refuses the later files. */
+  private static final int LABELLED_VERSION = 3;
 
   /** The version whose files have no labels. Opening upgrades it. */
   private static final int UNLABELLED_VERSION = 2;
 
   /** The identity's first line during that upgrade, so that earlier releases refuse the data. */
-  private static final String UPGRADE_LINE = "upgradingTo=" + FORMAT_VERSION;
+  private static final String UPGRADE_LINE = "upgradingTo=" + LABELLED_VERSION;
+
+  private static final List<Integer> KNOWN_VERSIONS =
+      List.of(FORMAT_VERSION, LABELLED_VERSION, UNLABELLED_VERSION);
 
   private static final long LOCK_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -117,16 +123,17 @@ final class DataDirectory implements AutoCloseable {
     if (checksum.equals(formatChecksum(stored))) {
       stored.remove(UPGRADE_LINE);
       int version =
-          stored.contains("formatVersion=" + UNLABELLED_VERSION)
-              ? UNLABELLED_VERSION
-              : FORMAT_VERSION;
+          KNOWN_VERSIONS.stream()
+              .filter(known -> stored.contains("formatVersion=" + known))
+              .findFirst()
+              .orElse(FORMAT_VERSION);
       requireEqual(stored, formatIdentity(version, config, name));
       return version;
     }
     if (!Files.exists(file) && listDataEntries().isEmpty()) {
       return FORMAT_VERSION;
     }
-    for (int version : List.of(FORMAT_VERSION, UNLABELLED_VERSION)) {
+    for (int version : KNOWN_VERSIONS) {
       // Another identity differs in a field and in the checksum.
       List<String> expected = formatIdentity(version, config, name);
       if (text.contains(formatChecksum(expected))

@@ -7,6 +7,7 @@ import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -15,6 +16,7 @@ import io.leglock.protocol.message.client.Submit;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 
 /** A sale at the lowest price in a group with a net limit, for an account with a price collar. */
@@ -29,7 +31,12 @@ class OrderDetailsTest {
 
   private final ScriptedShard script =
       new ScriptedShard(
-              new AccountLimits(new AccountRange(1, 1), null, Map.of(), BigDecimal.valueOf(2), 0))
+              new AccountLimits(
+                  new AccountRange(1, 1),
+                  null,
+                  Map.of(),
+                  BigDecimal.valueOf(2),
+                  AccountLimits.UNLIMITED.maxGroupsPerSecond()))
           .electLeader();
 
   @Test
@@ -43,7 +50,12 @@ class OrderDetailsTest {
   void detailsOfAnUnpricedLegAreInThePendingStatusAndInTheArchivedOutcome() {
     script.shard.submitGroup(
         script.createRequester(),
-        new Submit(1, GROUP, Long.MAX_VALUE, false, new Submitter("desk", 7, SECOND_LEG_UNPRICED)));
+        new Submit(
+            1,
+            GROUP,
+            script.lane.nowNs + 1_000_000_000,
+            false,
+            new Submitter("desk", 7, SECOND_LEG_UNPRICED)));
     script.commitLog();
     assertThat(readStatus().pendingDetails()).isEqualTo(SECOND_LEG_UNPRICED);
 
@@ -55,6 +67,9 @@ class OrderDetailsTest {
   private StatusReply readStatus() {
     script.discardMessages();
     script.shard.readStatus(script.createRequester(), GROUP.id());
-    return (StatusReply) script.takeConfirmedReplies().get(0);
+    return assertThat(script.takeConfirmedReplies())
+        .singleElement()
+        .asInstanceOf(InstanceOfAssertFactories.type(StatusReply.class))
+        .actual();
   }
 }

@@ -38,6 +38,13 @@ class IdentityFixtureTest {
         .hasMessageContaining("is of an earlier release");
   }
 
+  @Test
+  void raisesVersionThree(@TempDir Path directory) throws IOException {
+    Files.writeString(directory.resolve("identity"), Fixtures.readText("identity-v3.txt"));
+
+    writesAnIdentityFile(directory);
+  }
+
   /** An earlier release refuses an identity with a valid checksum and another first line. */
   @Test
   void marksAnInterruptedUpgradeAndResumesIt(@TempDir Path directory) throws IOException {

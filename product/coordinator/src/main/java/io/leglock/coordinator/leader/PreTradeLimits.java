@@ -7,6 +7,7 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Units;
 import io.leglock.protocol.market.Contract;
 import io.leglock.protocol.market.Instrument;

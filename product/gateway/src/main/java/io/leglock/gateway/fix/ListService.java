@@ -15,6 +15,7 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;

@@ -3,6 +3,7 @@ package io.leglock.protocol.message.client;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.MessageType;
 import org.jspecify.annotations.Nullable;
