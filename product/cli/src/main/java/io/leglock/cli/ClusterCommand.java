@@ -86,11 +86,14 @@ final class ClusterCommand {
       if (selection.selectsAll()) {
         startAllProcesses(cluster);
       } else {
-        List<String> names = selection.selectNames(config, process -> !process.drained());
+        List<String> names = selection.selectNames(config, cluster::isNeeded);
         boolean isFirstStart =
             config.listProcesses().stream()
                 .map(directory::getDataDirectory)
                 .noneMatch(Files::exists);
+        if (!selection.hasHost()) {
+          cluster.requireOwnHost(names);
+        }
         cluster.requireNoForeignProcess(names);
         names.forEach(cluster::start);
         cluster.awaitListening(names);
