@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * running -> stopped      SIGTERM or SIGINT: hands leaderships away, then closes
  * running -> running      a damaged log: moves only that log aside and starts again
+ * running -> running      an empty start learns that its data has moved: starts again on that data
  * running -> halted       any other failure: exits at once, since a restart is always safe
  * </pre>
  */
@@ -40,6 +41,7 @@ public final class ServerRunner {
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private volatile boolean stopRequested;
   private volatile @Nullable CorruptLogException corruption;
+  private volatile boolean hasDataMoved;
 
   private ServerRunner(Path configFile, String name, String role, Server.Factory factory) {
     this.factory = factory;
@@ -61,7 +63,11 @@ public final class ServerRunner {
     try {
       Thread warmUpThread = new Thread(() -> runWarmUp(warmUp), "warm-up");
       warmUpThread.start();
-      new ServerRunner(configFile, name, role, factory).runUntilStopped(warmUpThread);
+      ServerRunner runner;
+      do {
+        runner = new ServerRunner(configFile, name, role, factory);
+        runner.runUntilStopped(warmUpThread);
+      } while (!runner.stopRequested);
     } catch (IOException | InterruptedException | RuntimeException e) {
       haltProcess(e);
     }
@@ -81,10 +87,10 @@ public final class ServerRunner {
 
   private void runUntilStopped(Thread warmUpThread) throws IOException, InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::stopServer, "shutdown"));
-    try (DataDirectory data =
-        DataDirectory.open(
-            directory.getDataDirectory(self), configStore.getConfig(), self.name())) {
-      while (!stopRequested) {
+    Path dataPath = directory.getDataDirectory(self);
+    LastDataDirectory lastData = new LastDataDirectory(directory, self.name());
+    try (DataDirectory data = openData(dataPath, lastData)) {
+      while (!stopRequested && !hasDataMoved) {
         try {
           serveData(warmUpThread);
         } catch (RuntimeException e) {
@@ -101,6 +107,32 @@ public final class ServerRunner {
     }
   }
 
+  private DataDirectory openData(Path dataPath, LastDataDirectory lastData) throws IOException {
+    lastData.requireNoAbandonedData(self);
+    if (!LastDataDirectory.hasData(dataPath)) {
+      // This host may have missed the revision that names the directory to which the data moved.
+      configStore.setAdoptionCheck(
+          config -> {
+            Path movedPath =
+                config.listProcesses().stream()
+                    .filter(process -> process.name().equals(self.name()))
+                    .map(directory::getDataDirectory)
+                    .findFirst()
+                    .orElse(dataPath);
+            if (!movedPath.equals(dataPath) && LastDataDirectory.hasData(movedPath)) {
+              lastData.recordPath(movedPath);
+              hasDataMoved = true;
+              throw new IllegalStateException(
+                  "revision %d has the dataDirectory %s instead of %s"
+                      .formatted(config.revision(), movedPath, dataPath));
+            }
+          });
+    }
+    DataDirectory data = DataDirectory.open(dataPath, configStore.getConfig(), self.name());
+    lastData.recordPath(dataPath);
+    return data;
+  }
+
   private void serveData(Thread warmUpThread) throws IOException, InterruptedException {
     corruption = null;
     try (ServerContext context =
@@ -113,6 +145,9 @@ public final class ServerRunner {
           self.getEndpoint(),
           configStore.getConfig().getHttpUrl(self));
       while (!stopRequested) {
+        if (hasDataMoved) {
+          return;
+        }
         CorruptLogException failure = corruption;
         if (failure != null) {
           throw failure;
@@ -125,7 +160,9 @@ public final class ServerRunner {
 
   private void onActorFailure(Throwable error) {
     CorruptLogException cause = findCorruption(error);
-    if (cause == null) {
+    if (hasDataMoved) {
+      LOG.warn("{} starts again: {}", self.name(), error.getMessage());
+    } else if (cause == null) {
       haltProcess(error);
     }
     corruption = cause;

@@ -73,6 +73,38 @@ class ConfigFileEndToEndTest {
     assertThat(cluster.directory.getCaFile()).exists();
   }
 
+  @Test
+  void refusesToLeaveItsDataAfterACopyOfTheHostBundle() throws IOException {
+    CliCluster operator = createOperator();
+    cluster.runCommand("cluster down");
+    Files.move(root.resolve("host/data/C0"), root.resolve("host/large-disk"));
+    editFile("- name: C0\n", "- name: C0\n  dataDirectory: large-disk\n");
+    cluster.runCommand("cluster up --only C0");
+    cluster.runCommand("cluster down");
+
+    cluster.directory.writeConfig(operator.directory.readConfig());
+
+    cluster.assertCommandError("cluster up --only C0", "C0 last ran with its data in");
+  }
+
+  @Test
+  void processThatMissedTheMoveOfItsDataContinuesOnThatData() throws IOException {
+    cluster.runCommand("cluster down --only V01");
+    try (CliCluster venueHost = new CliCluster(root.resolve("venue"))) {
+      venueHost.directory.writeConfig(cluster.directory.readConfig().withoutPolicy());
+      Path movedPath = Files.move(root.resolve("host/data/V01"), root.resolve("large-disk"));
+      editFile("- name: V01\n", "- name: V01\n  dataDirectory: " + movedPath + "\n");
+      cluster.runCommand("cluster apply");
+      // The data of another process makes this no first start, which would create a class archive.
+      Files.createDirectories(root.resolve("venue/data/V00"));
+
+      venueHost.runCommand("cluster up --only V01");
+      cluster.runCommand("cluster status --wait");
+
+      assertThat(movedPath.resolve("config")).content().contains("revision: 2");
+    }
+  }
+
   private CliCluster createOperator() throws IOException {
     CliCluster operator = new CliCluster(root.resolve("operator"));
     operator.directory.writeConfig(cluster.directory.readConfig());

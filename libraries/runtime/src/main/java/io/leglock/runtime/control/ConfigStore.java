@@ -53,6 +53,7 @@ public final class ConfigStore implements PolicySource {
   private volatile Set<Integer> awaitedNodes = Set.of();
   private volatile boolean isReportedDeparted;
   private @Nullable ClusterConfig uneditedConfig;
+  private volatile Consumer<ClusterConfig> adoptionCheck = config -> {};
   private Listener listener = config -> {};
 
   ConfigStore(ConfigRecord initial, Consumer<ConfigRecord> recordWriter, MarketStore marketStore) {
@@ -143,6 +144,11 @@ public final class ConfigStore implements PolicySource {
     listener.extendLease(leaseExpiryNs);
   }
 
+  /** {@code check} gets each stored revision, and throws if the process must not continue. */
+  public void setAdoptionCheck(Consumer<ClusterConfig> check) {
+    adoptionCheck = check;
+  }
+
   public Moves getMoves() {
     return current.moves();
   }
@@ -216,6 +222,7 @@ public final class ConfigStore implements PolicySource {
     ConfigRecord adopted = isMigration ? next.withConfig(getConfig()) : next;
     if (adopted.isCommitted()) {
       recordWriter.accept(adopted);
+      adoptionCheck.accept(adopted.config());
       LOG.info("applying config {}", adopted.toVersion().formatText());
     }
 
