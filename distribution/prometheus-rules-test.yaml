@@ -38,3 +38,22 @@ tests:
       - {series: 'leglock_groups_failed_at_venue_total{job="leglock",venue="V01"}', values: 0x20 1x20}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS[10m])', eval_time: 10m, exp_samples: []}
+  - name: each error of the health check is critical
+    interval: 15s
+    input_series:
+      - {series: 'leglock_thread_stalled{job="leglock"}', values: 0x20 1x60}
+      - {series: 'leglock_wire_version{job="leglock",instance="node"}', values: 6x80}
+      - {series: 'leglock_wire_version{job="leglock",instance="venue"}', values: 6x20 7x60}
+      - {series: 'leglock_ca_key_checksum{job="leglock",instance="node",certificate="ca"}', values: 1x80}
+      - {series: 'leglock_ca_key_checksum{job="leglock",instance="node",certificate="venue-ca"}', values: 2x80}
+      - {series: 'leglock_ca_key_checksum{job="leglock",instance="venue",certificate="venue-ca"}', values: 2x20 3x60}
+      - {series: 'leglock_max_index_runs{job="leglock",instance="node"}', values: 0x80}
+      - {series: 'leglock_clock_timestamp_seconds{job="leglock",instance="node"}', values: 0+15x20 0+15x60}
+      - {series: 'leglock_clock_timestamp_seconds{job="leglock",instance="venue"}', values: 0x80}
+      - {series: 'leglock_kill_switches{job="leglock",instance="node",shard="0"}', values: 1x80}
+      - {series: 'leglock_kill_switches{job="leglock",instance="follower",shard="0"}', values: 0x80}
+      - {series: 'leglock_kill_switches{job="leglock",instance="node",shard="1"}', values: 1x20 0x60}
+      - {series: 'leglock_certificate_expiry_timestamp_seconds{job="leglock"}', values: 400x80}
+    promql_expr_test:
+      - {expr: 'ALERTS{severity="critical"}', eval_time: 4m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing",severity="critical"})', eval_time: 15m, exp_samples: [{labels: "{}", value: 6}]}

@@ -52,6 +52,19 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.log }} of {{ $labels.instance }} is full or makes no progress."}
+      - alert: LeglockThreadStalled
+        expr: leglock_thread_stalled > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.thread }} of {{ $labels.instance }} makes no progress."}
+      - alert: LeglockWireVersionsDiffer
+        expr: max by (job) (leglock_wire_version) != min by (job) (leglock_wire_version)
+        labels: {severity: critical}
+        annotations: {summary: "Processes have different wire versions. `leglock cluster status` names them."}
+      - alert: LeglockAuthoritiesDiffer
+        expr: max by (job, certificate) (leglock_ca_key_checksum) != min by (job, certificate) (leglock_ca_key_checksum)
+        labels: {severity: critical}
+        annotations: {summary: "Processes have different {{ $labels.certificate }}.pem files. `leglock cluster status` names them."}
       - alert: LeglockVenueUnreachable
         expr: leglock_venue_unreachable_shards > 0
         for: 30s
@@ -62,6 +75,18 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."}
+      # Only a coordinator node has index runs.
+      - alert: LeglockNodeClockSkew
+        expr: abs(leglock_clock_timestamp_seconds - timestamp(leglock_clock_timestamp_seconds)) > 5
+          and on (job, instance) leglock_max_index_runs
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The clock of the node {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."}
+      - alert: LeglockKillSwitchPartial
+        expr: max by (job) (leglock_kill_switches) != min by (job) (max by (job, shard) (leglock_kill_switches))
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A kill switch is on at only some shards."}
       - alert: LeglockKillSwitchOn
         expr: max by (job) (leglock_kill_switches) > 0
         labels: {severity: warning}
@@ -75,6 +100,10 @@ groups:
         expr: leglock_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.certificate }} certificate expires within 30 days."}
+      - alert: LeglockCertificateExpired
+        expr: leglock_certificate_expiry_timestamp_seconds < time()
+        labels: {severity: critical}
+        annotations: {summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} has expired."}
       - alert: LeglockStorageDamaged
         expr: increase(leglock_events_total{event=~"archive_page_repaired|raft_log_lost"}[15m]) > 0 or leglock_quarantined_files + leglock_damaged_log_files > 0
         labels: {severity: warning}

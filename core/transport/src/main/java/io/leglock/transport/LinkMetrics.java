@@ -33,6 +33,7 @@ final class LinkMetrics {
     writeCount = metrics.getCounter("link_writes");
     droppedMessageCount = metrics.getCounter("link_dropped_messages");
     connectionCount = metrics.getGauge("link_connections");
+    metrics.getGauge("wire_version").set(Handshake.VERSION);
     List.of(LinkError.values()).forEach(this::getErrorCounter);
   }
 

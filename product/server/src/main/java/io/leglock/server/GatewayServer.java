@@ -98,7 +98,9 @@ public final class GatewayServer {
             context.configStore,
             localOutcomes,
             FixSettings.DEFAULT_MAX_LIST_AGE);
-    context.addResource(new FixGateway(settings, context.connectClient(), context.metrics));
+    context
+        .addResource(new FixGateway(settings, context.connectClient(), context.metrics))
+        .registerThreads(context.monitor::watchThread);
     LOG.info("the FIX gateway listens on {}", settings.listen());
   }
 }

@@ -21,7 +21,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -156,6 +158,14 @@ public final class ArchiveStore implements AutoCloseable {
         () ->
             gauge.set(
                 openArchives.values().stream().mapToInt(FileArchive::getRunCount).max().orElse(0)));
+  }
+
+  /**
+   * Passes the name of each thread that stores outcomes, and an executor for one probe at a time.
+   */
+  public void registerThreads(BiConsumer<String, Executor> watcher) {
+    watcher.accept("archive writer", writer::runProbe);
+    watcher.accept("archive indexer", indexer::runProbe);
   }
 
   /** Closes the open archives too, so their owners must have stopped. */

@@ -4,6 +4,7 @@ import io.leglock.storage.disk.BackgroundExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Runs background tasks in order, and none after the first that fails. */
@@ -22,6 +23,7 @@ final class ArchiveWorker implements AutoCloseable {
   private static final long IDLE_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final BackgroundExecutor executor;
+  private final AtomicReference<@Nullable Runnable> pendingProbe = new AtomicReference<>();
   private volatile @Nullable RuntimeException failure;
 
   ArchiveWorker(BackgroundExecutor executor) {
@@ -31,6 +33,12 @@ final class ArchiveWorker implements AutoCloseable {
   /** Queues {@code task}. Each archive bounds what it queues. */
   void submitTask(Task task) {
     executor.execute(() -> runTask(task));
+  }
+
+  /** Runs {@code probe} before the next task, so a long queue does not delay it. One can wait. */
+  void runProbe(Runnable probe) {
+    pendingProbe.set(probe);
+    submitTask(() -> {});
   }
 
   void repeatEverySecond(Task task) {
@@ -71,6 +79,10 @@ final class ArchiveWorker implements AutoCloseable {
   }
 
   private void runTask(Task task) {
+    Runnable probe = pendingProbe.getAndSet(null);
+    if (probe != null) {
+      probe.run();
+    }
     try {
       if (failure == null) {
         task.run();

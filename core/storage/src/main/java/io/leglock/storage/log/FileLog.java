@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log on disk. One writer thread syncs, as one frame, all that was flushed during its previous
@@ -39,6 +41,7 @@ public final class FileLog extends SegmentedLog {
 
   private volatile boolean isClosing;
   private volatile boolean hasFailed;
+  private final AtomicReference<@Nullable Runnable> pendingProbe = new AtomicReference<>();
   private volatile long lastSyncNs = System.nanoTime();
 
   private int maxCallerSyncBytes = -1;
@@ -97,6 +100,11 @@ public final class FileLog extends SegmentedLog {
     return isCallerSyncDue && hasPendingSync();
   }
 
+  /** Runs {@code probe} on the writer thread, which wakes every second. One probe can wait. */
+  public void runWriterProbe(Runnable probe) {
+    pendingProbe.set(probe);
+  }
+
   /** Waits until the flushed records are synced, and unlocks the directory. */
   @Override
   public void close() {
@@ -147,6 +155,10 @@ public final class FileLog extends SegmentedLog {
   private void syncUntilClosed() {
     while (!hasFailed && (!isClosing || hasPendingSync())) {
       runFileOperation(directory::refreshFreeSpace);
+      Runnable probe = pendingProbe.getAndSet(null);
+      if (probe != null) {
+        probe.run();
+      }
       if (hasPendingSync()) {
         syncPendingWrites();
         wakeUp.run();

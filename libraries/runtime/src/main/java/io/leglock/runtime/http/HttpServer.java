@@ -59,6 +59,7 @@ public final class HttpServer implements AutoCloseable {
 
   public void bindPort(HttpSettings settings, NodeInfo node, List<Route> routes) {
     bindPort(settings, node.accessPolicy(), node.metrics(), routes);
+    server.registerThreads(node.monitor()::watchThread);
   }
 
   public void bindPort(

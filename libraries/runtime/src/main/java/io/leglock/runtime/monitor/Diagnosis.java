@@ -127,6 +127,7 @@ public record Diagnosis(
         selectNames(
             statusesByName, markets, status -> status.streamValues("damaged_log_files").sum() > 0));
     alerts.addAll(listTimeAlerts(statusesByName, markets, startTime, endTime));
+    alerts.addAll(Mismatches.listAlerts(statusesByName, markets));
     alerts.sort(Comparator.comparing(Alert::level));
     return new Diagnosis(
         alerts,

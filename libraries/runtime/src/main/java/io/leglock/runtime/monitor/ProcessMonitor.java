@@ -4,7 +4,7 @@ import io.leglock.protocol.cluster.OverdueLock;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.Quarantine;
-import io.leglock.storage.log.DurableLog;
+import io.leglock.storage.log.FileLog;
 import io.leglock.transport.AuthorityFiles;
 import io.leglock.transport.TlsErrors;
 import io.leglock.transport.TlsIdentity;
@@ -24,9 +24,11 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +71,8 @@ public final class ProcessMonitor implements AutoCloseable {
         () -> {
           try {
             task.run();
+          } catch (RejectedExecutionException e) {
+            LOG.debug("a watched thread has stopped", e);
           } catch (RuntimeException e) {
             LOG.warn("a monitoring task failed: {}", e.toString());
           }
@@ -87,7 +91,9 @@ public final class ProcessMonitor implements AutoCloseable {
     return overdueLocks.get();
   }
 
-  public void watchLog(String logName, DurableLog log, Executor actorThread) {
+  public void watchLog(String logName, FileLog log, Executor actorThread) {
+    // An actor that syncs its own small writes makes progress without the writer thread.
+    watchThread(logName + " writer", log::runWriterProbe);
     StallDetector detector = new StallDetector(log, actorThread);
     stallDetectorsByLog.put(logName, detector);
     repeatEverySecond(
@@ -102,7 +108,11 @@ public final class ProcessMonitor implements AutoCloseable {
   public void watchThread(String name, Executor thread) {
     StallDetector detector = new StallDetector(null, thread);
     stallDetectorsByLog.put(name, detector);
-    repeatEverySecond(detector::sendProbe);
+    repeatEverySecond(
+        () -> {
+          metrics.getGauge("thread_stalled", "thread", name).set(detector.isStalled() ? 1 : 0);
+          detector.sendProbe();
+        });
   }
 
   /** Returns a fault that the actors cannot report themselves. */
@@ -160,12 +170,19 @@ public final class ProcessMonitor implements AutoCloseable {
    */
   public void watchCertificates(Path certificateFile, AuthorityFiles authorities) {
     processCertificate = recordCertificateExpiry("process", certificateFile);
-    recordCertificateExpiry("ca", authorities.coordinatorCaFile());
-    recordCertificateExpiry("venue-ca", authorities.venueCaFile());
+    recordAuthority("ca", authorities.coordinatorCaFile());
+    recordAuthority("venue-ca", authorities.venueCaFile());
     Optional<String> error = findCertificateError();
     if (error.isPresent()) {
       throw new IllegalArgumentException(certificateFile + ": " + error.get());
     }
+  }
+
+  /** A renewal keeps a CA's key, so all processes of a cluster report one checksum. */
+  private void recordAuthority(String label, Path file) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(recordCertificateExpiry(label, file).getPublicKey().getEncoded());
+    metrics.getGauge("ca_key_checksum", "certificate", label).set(checksum.getValue());
   }
 
   private X509Certificate recordCertificateExpiry(String label, Path file) {

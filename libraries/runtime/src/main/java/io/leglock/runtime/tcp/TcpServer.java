@@ -14,10 +14,12 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Locale;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -86,6 +88,14 @@ public final class TcpServer implements AutoCloseable {
       throw new UncheckedIOException(new IOException(message, binding.cause()));
     }
     port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+  }
+
+  /** Passes the name and the executor of each event loop. */
+  public void registerThreads(BiConsumer<String, Executor> watcher) {
+    int loopNumber = 0;
+    for (EventExecutor loop : eventLoops) {
+      watcher.accept(protocol + " event loop " + ++loopNumber, loop);
+    }
   }
 
   public int getPort() {

@@ -217,6 +217,39 @@ class DiagnosisTest {
             "The kill switch for A0008 is on at only some shards, so turn it on or off again. Shards that can still trade: 1");
   }
 
+  @Test
+  void namesTheProcessesOfEachWireVersion() {
+    metrics.getGauge("wire_version").set(6);
+    assertThat(analyzeWithVenue(List.of()).alerts()).isEmpty();
+
+    venueMetrics.getGauge("link_connections");
+    assertThat(analyzeWithVenue(List.of()).alerts())
+        .singleElement()
+        .extracting(Alert::text)
+        .asString()
+        .contains("wire versions", "version 5 or lower at NASDAQ (V00)", "version 6 at C0");
+
+    venueMetrics.getGauge("wire_version").set(6);
+    assertThat(analyzeWithVenue(List.of()).alerts()).isEmpty();
+  }
+
+  @Test
+  void namesTheProcessesOfEachCa() {
+    metrics.getGauge("ca_key_checksum", "certificate", "ca").set(1);
+    metrics.getGauge("ca_key_checksum", "certificate", "venue-ca").set(2);
+    venueMetrics.getGauge("ca_key_checksum", "certificate", "ca").set(1);
+    venueMetrics.getGauge("ca_key_checksum", "certificate", "venue-ca").set(3);
+
+    Diagnosis diagnosis = analyzeWithVenue(List.of());
+
+    assertThat(diagnosis.hasError()).isTrue();
+    assertThat(diagnosis.alerts())
+        .singleElement()
+        .extracting(Alert::text)
+        .asString()
+        .contains("venue-ca.pem", "key 00000002 at C0", "key 00000003 at NASDAQ (V00)");
+  }
+
   private static ShardStatus createReplica(
       int shard, long appliedIndex, List<Integer> haltedAccounts) {
     return new ShardStatus(

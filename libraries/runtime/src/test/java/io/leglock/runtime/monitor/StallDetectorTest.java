@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,35 @@ class StallDetectorTest {
         Thread.sleep(50);
       }
       assertThat(monitor.findWaitReason().orElseThrow()).contains("gateway client 1");
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void hungLogWriterFailsReadinessAlthoughNoRecordWaits(@TempDir Path directory) throws Exception {
+    Semaphore resumption = new Semaphore(0);
+    try (FileLog hungLog =
+            FileLog.open(
+                directory,
+                new FileLabel("test"),
+                resumption::acquireUninterruptibly,
+                new DiskFaults());
+        ProcessMonitor monitor = new ProcessMonitor(new Metrics())) {
+      try {
+        hungLog.append(out -> out.writeInt(1));
+        hungLog.flush();
+        monitor.watchLog("idle", log, Runnable::run);
+        monitor.watchLog("ledger", hungLog, Runnable::run);
+        while (!monitor.findWaitReason().orElse("").contains("ledger writer")) {
+          Thread.sleep(50);
+        }
+      } finally {
+        resumption.release(1_000);
+      }
+      while (monitor.findWaitReason().isPresent()) {
+        Thread.sleep(50);
+      }
+      assertThat(hungLog.getDurablePosition()).isPositive();
     }
   }
 

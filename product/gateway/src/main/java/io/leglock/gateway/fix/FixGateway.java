@@ -4,6 +4,8 @@ import io.leglock.client.LeglockClient;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.tcp.TcpServer;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 
 /**
  * A FIX 4.4 acceptor. QuickFIX/J provides the session layer, the parser and the dictionary. Netty
@@ -39,6 +41,11 @@ public final class FixGateway implements AutoCloseable {
                   new FixFrameDecoder(),
                   new FixConnection(channel, usage, sessions, metrics));
         });
+  }
+
+  /** Passes the name and the executor of each event loop. */
+  public void registerThreads(BiConsumer<String, Executor> watcher) {
+    server.registerThreads(watcher);
   }
 
   public int getPort() {
