@@ -11,7 +11,7 @@ public interface RecoveryFence {
   /**
    * What a node tells its peers, in Unix milliseconds.
    *
-   * @param validSinceMs when its data directory was created, or last took part in a recovery
+   * @param validSinceMs the last recovery that its replicas took part in, or were created after
    * @param recoveredAtMs the last recovery that it knows to be complete
    */
   record Times(long validSinceMs, long recoveredAtMs) {

@@ -12,15 +12,25 @@ import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** Stores a node's {@link RecoveryFence.Times}, and quarantines replicas that miss a recovery. */
+/**
+ * Stores a node's {@link RecoveryFence.Times}, and quarantines replicas that miss a recovery. A
+ * recovery's time follows that of every recovery that a node or a venue knows, whatever the clocks.
+ */
 public final class RecoveryMarkers implements RecoveryFence {
-  /** A recovery posts its time here on every node, and only then to {@link #COMPLETE_PATH}. */
+  /** A recovery posts its host's time here on every node, and gets the node's latest marker. */
+  public static final String PREPARE_PATH = "/v1/recovery/prepare";
+
+  /** It then posts its time here on every node, and only then to {@link #COMPLETE_PATH}. */
   public static final String JOIN_PATH = "/v1/recovery/join";
 
   public static final String COMPLETE_PATH = "/v1/recovery/complete";
 
-  /** Less than a recovery takes, so that the times of two recoveries are in order. */
+  static final String RECOVERED_AT_FILE = "recovered-at";
+
+  /** Less than a recovery takes, so that the clock orders two of which no disk has the first. */
   private static final long MAX_CLOCK_SKEW_MS = 5_000;
+
+  private static final long NOT_NEW = -1;
 
   private static final Pattern REPLICA_DIRECTORY =
       Pattern.compile("log-\\d+|config-log|" + ServerContext.ARCHIVE_DIRECTORY);
@@ -29,6 +39,11 @@ public final class RecoveryMarkers implements RecoveryFence {
   private final MarkerFile recoveredAt;
   private final Runnable restarter;
   private volatile Times times;
+
+  /** If this process started without replicas, the latest recovery that they cannot predate. */
+  private final long createdAtMs;
+
+  private boolean hasMetPeer;
 
   /**
    * Call it before any replica opens.
@@ -39,20 +54,18 @@ public final class RecoveryMarkers implements RecoveryFence {
       throws IOException {
     this.restarter = restarter;
     validSince = new MarkerFile(dataPath.resolve("valid-since"), label);
-    recoveredAt = new MarkerFile(dataPath.resolve("recovered-at"), label);
+    recoveredAt = new MarkerFile(dataPath.resolve(RECOVERED_AT_FILE), label);
     long recoveredAtMs = readOrCreate(recoveredAt, 0);
     List<Path> replicaPaths =
         DurableFiles.listEntries(dataPath).stream()
             .filter(
                 entry -> REPLICA_DIRECTORY.matcher(String.valueOf(entry.getFileName())).matches())
             .toList();
-    // Replicas without a marker are only as recent as the last recovery that they know. That time
-    // comes from another host's clock, and may be later than nowMs.
-    long defaultValidSinceMs =
-        replicaPaths.isEmpty() ? Math.max(nowMs, recoveredAtMs) : recoveredAtMs;
-    if (readOrCreate(validSince, defaultValidSinceMs)
+    createdAtMs = replicaPaths.isEmpty() ? nowMs : NOT_NEW;
+    // No reading of this node's clock is stored, since a fast one would outrank later recoveries.
+    if (readOrCreate(validSince, recoveredAtMs)
         > Math.max(nowMs + MAX_CLOCK_SKEW_MS, recoveredAtMs)) {
-      // A clock that was ahead wrote it.
+      // An earlier release stored a fast clock, or a recovery was interrupted.
       validSince.writeValue(recoveredAtMs);
     }
     times = new Times(validSince.readValue(), recoveredAtMs);
@@ -71,16 +84,17 @@ public final class RecoveryMarkers implements RecoveryFence {
     return times;
   }
 
-  /**
-   * Refuses a time far from this node's. A later one would let a copy of the directory outrank the
-   * next recovery, and an earlier one would fence no recent directory.
-   */
-  void joinRecovery(long timeMs, long nowMs) {
+  /** Returns the time that a new recovery must follow. Refuses a clock far from this node's. */
+  long prepareRecovery(long timeMs, long nowMs) {
     if (Math.abs(timeMs - nowMs) > MAX_CLOCK_SKEW_MS) {
       throw new IllegalArgumentException(
           "the recovery's time %s differs from this node's %s: correct the clocks, and repeat it"
               .formatted(Instant.ofEpochMilli(timeMs), Instant.ofEpochMilli(nowMs)));
     }
+    return Math.max(times.validSinceMs(), times.recoveredAtMs());
+  }
+
+  void joinRecovery(long timeMs) {
     advanceValidSince(timeMs);
   }
 
@@ -91,17 +105,30 @@ public final class RecoveryMarkers implements RecoveryFence {
     }
   }
 
-  /** Ignores a future time, with which one stale peer would quarantine every current replica. */
   @Override
   public synchronized void recordRecovery(long recoveredAtMs) {
-    if (recoveredAtMs > times.recoveredAtMs()
-        && recoveredAtMs - System.currentTimeMillis() <= MAX_CLOCK_SKEW_MS) {
+    // New replicas have no entry of a recovered cluster before this, and none of another if this is
+    // their first peer.
+    if (createdAtMs != NOT_NEW && (!hasMetPeer || recoveredAtMs <= createdAtMs)) {
+      advanceValidSince(recoveredAtMs);
+    }
+    hasMetPeer = true;
+    if (recoveredAtMs > times.recoveredAtMs() && !mayBeOfLostRecovery(recoveredAtMs)) {
       writeMarker(recoveredAt, recoveredAtMs);
       times = new Times(times.validSinceMs(), recoveredAtMs);
       if (times.predates(times)) {
         restarter.run();
       }
     }
+  }
+
+  /**
+   * Returns whether {@code timeMs} may be of a recovery with fast clocks, of which this node's
+   * recovery found no trace. One stale peer would then quarantine every current replica.
+   */
+  private boolean mayBeOfLostRecovery(long timeMs) {
+    long expectedMs = Math.max(System.currentTimeMillis(), times.validSinceMs());
+    return times.recoveredAtMs() != 0 && timeMs - expectedMs > MAX_CLOCK_SKEW_MS;
   }
 
   /** A damaged marker counts as absent. */

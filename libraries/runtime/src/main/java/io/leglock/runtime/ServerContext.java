@@ -153,7 +153,10 @@ public final class ServerContext implements AutoCloseable {
             .withBindHost(getBindHost())
             .withTls(tls)
             .withLinkFaults(linkFaults)
-            .withRecoveryFence(recoveryMarkers)
+            .withRecoveryFence(
+                self.isCoordinator()
+                    ? recoveryMarkers
+                    : new VenueRecoveryMarker(dataPath, clusterLabel.resolve(self.name())))
             .withUnixSockets();
     ActorHost host = new ActorHost(settings, metrics, fatalHandler);
     host.setRefusedNodes(configStore::isRefused);
@@ -212,8 +215,11 @@ public final class ServerContext implements AutoCloseable {
     if (recoveryMarkers != null) {
       RecoveryMarkers markers = recoveryMarkers;
       commands.put(
-          RecoveryMarkers.JOIN_PATH,
-          createTimeRoute(timeMs -> markers.joinRecovery(timeMs, System.currentTimeMillis())));
+          RecoveryMarkers.PREPARE_PATH,
+          (token, body) ->
+              Long.toString(markers.prepareRecovery(parseTime(body), System.currentTimeMillis()))
+                  .getBytes(StandardCharsets.UTF_8));
+      commands.put(RecoveryMarkers.JOIN_PATH, createTimeRoute(markers::joinRecovery));
       commands.put(RecoveryMarkers.COMPLETE_PATH, createTimeRoute(markers::recordRecovery));
     }
     commands.replaceAll(
@@ -313,8 +319,11 @@ public final class ServerContext implements AutoCloseable {
   }
 
   private static NodeInfo.AdminHandler createTimeRoute(LongConsumer handler) {
-    return createRoute(
-        body -> handler.accept(Long.parseLong(new String(body, StandardCharsets.UTF_8))));
+    return createRoute(body -> handler.accept(parseTime(body)));
+  }
+
+  private static long parseTime(byte[] body) {
+    return Long.parseLong(new String(body, StandardCharsets.UTF_8));
   }
 
   private static NodeInfo.AdminHandler createRoute(Consumer<byte[]> handler) {

@@ -18,6 +18,8 @@ class RecoveryMarkersTest {
   private static final List<String> REPLICA_NAMES =
       List.of("log-0", "log-1", "config-log", "archive");
 
+  private static final long FUTURE_MS = 100_000_000_000_000L;
+
   @TempDir Path dataPath;
   private int restartCount;
 
@@ -41,7 +43,7 @@ class RecoveryMarkersTest {
   @Test
   void keepsReplicasThatJoinedTheRecoveryEvenIfTheMarkerIsDamaged() throws IOException {
     RecoveryMarkers markers = openMarkers(100);
-    markers.joinRecovery(200, 100);
+    markers.joinRecovery(200);
     markers.recordRecovery(200);
     Files.writeString(dataPath.resolve("valid-since"), "damaged");
 
@@ -53,7 +55,7 @@ class RecoveryMarkersTest {
   @Test
   void keepsReplicasIfTheMarkerIsDamagedAndTheClockIsBehindTheRecovery() throws IOException {
     RecoveryMarkers markers = openMarkers(100);
-    markers.joinRecovery(200, 100);
+    markers.joinRecovery(200);
     markers.recordRecovery(200);
     Files.writeString(dataPath.resolve("valid-since"), "damaged");
 
@@ -80,13 +82,11 @@ class RecoveryMarkersTest {
 
   @Test
   void keepsADirectoryThatWasCreatedAfterTheRecovery() throws IOException {
-    for (String name : REPLICA_NAMES) {
-      Files.delete(dataPath.resolve(name));
-    }
+    deleteReplicas();
 
     openMarkers(300).recordRecovery(200);
 
-    assertThat(openMarkers(400).getTimes()).isEqualTo(new Times(300, 200));
+    assertThat(openMarkers(400).getTimes()).isEqualTo(new Times(200, 200));
     assertThat(restartCount).isZero();
   }
 
@@ -94,7 +94,7 @@ class RecoveryMarkersTest {
   void refusesARecoveryFromTheFuture() throws IOException {
     RecoveryMarkers markers = openMarkers(100);
 
-    assertThatThrownBy(() -> markers.joinRecovery(60_000, 100))
+    assertThatThrownBy(() -> markers.prepareRecovery(60_000, 100))
         .hasMessageContaining("1970-01-01T00:01:00Z differs from this node's");
     assertThat(markers.getTimes()).isEqualTo(new Times(0, 0));
   }
@@ -103,20 +103,63 @@ class RecoveryMarkersTest {
   void refusesARecoveryFromThePast() throws IOException {
     RecoveryMarkers markers = openMarkers(60_000);
 
-    assertThatThrownBy(() -> markers.joinRecovery(100, 60_000))
+    assertThatThrownBy(() -> markers.prepareRecovery(100, 60_000))
         .hasMessageContaining("correct the clocks");
   }
 
   @Test
   void ignoresAPeersRecoveryFromTheFuture() throws IOException {
-    openMarkers(100).recordRecovery(Long.MAX_VALUE);
-
+    RecoveryMarkers markers = openMarkers(100);
+    markers.joinRecovery(200);
+    markers.recordRecovery(200);
+    markers.recordRecovery(Long.MAX_VALUE);
     assertThat(restartCount).isZero();
   }
 
   @Test
+  void quarantinesReplicasWhoseFirstStartHadAFastClock() throws IOException {
+    deleteReplicas();
+    openMarkers(60_000).recordRecovery(0);
+    createReplicas();
+
+    openMarkers(70_000).recordRecovery(200);
+    assertThat(restartCount).isEqualTo(1);
+  }
+
+  @Test
+  void newDirectoryJoinsAClusterWhoseRecoveryHadAFastClock() throws IOException {
+    deleteReplicas();
+    RecoveryMarkers markers = openMarkers(100);
+    markers.recordRecovery(FUTURE_MS);
+
+    assertThat(markers.getTimes()).isEqualTo(new Times(FUTURE_MS, FUTURE_MS));
+    assertThat(restartCount).isZero();
+  }
+
+  @Test
+  void nextRecoveryFollowsOneWithAFastClock(@TempDir Path venuePath) throws IOException {
+    RecoveryMarkers markers = openMarkers(100);
+    markers.joinRecovery(FUTURE_MS);
+    markers.recordRecovery(FUTURE_MS);
+    FileLabel venueLabel = new FileLabel("test/V00");
+    new VenueRecoveryMarker(venuePath, venueLabel).recordRecovery(FUTURE_MS);
+    new VenueRecoveryMarker(venuePath, venueLabel).recordRecovery(200);
+
+    assertThat(new VenueRecoveryMarker(venuePath, venueLabel).readTimeMs()).isEqualTo(FUTURE_MS);
+    assertThat(openMarkers(100).prepareRecovery(100, 100)).isEqualTo(FUTURE_MS);
+    openMarkers(100).recordRecovery(FUTURE_MS + 1);
+    assertThat(restartCount).isEqualTo(1);
+  }
+
+  private void deleteReplicas() throws IOException {
+    for (String name : REPLICA_NAMES) {
+      Files.delete(dataPath.resolve(name));
+    }
+  }
+
+  @Test
   void quarantinesOldReplicasWhoseMarkerIsFromTheFuture() throws IOException {
-    openMarkers(60_000).joinRecovery(60_000, 60_000);
+    openMarkers(60_000).joinRecovery(60_000);
 
     openMarkers(300).recordRecovery(200);
 

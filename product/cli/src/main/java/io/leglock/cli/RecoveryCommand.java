@@ -231,7 +231,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
               () -> config.venues().forEach(venue -> ledgerSet.requireCurrentLedger(venue, admin)));
       requireProcessStates(config);
       // An interrupted command must not leave serving shards that accept an earlier data directory.
-      admin.recordRecovery(System.currentTimeMillis());
+      admin.recordRecovery(ledgers.listDirectories(directory, config));
       recovery.resumeShards(controls);
       System.err.println(
           "Recovered every shard, with the kill switch on. Start the venues, and run `leglock reconcile`.");

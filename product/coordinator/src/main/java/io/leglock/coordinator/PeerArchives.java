@@ -5,6 +5,7 @@ import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.message.client.HistoryPath;
 import io.leglock.storage.archive.ArchivedGroup;
 import io.leglock.storage.archive.ShardArchive;
 import io.leglock.storage.log.CorruptLogException;
@@ -19,24 +20,28 @@ final class PeerArchives {
 
   private final Map<Integer, Long> uncheckedSizesByEpochDay = new HashMap<>();
 
-  /**
-   * Encodes a checksum of the last of {@code outcomeCount} applied outcomes, and the partition
-   * sizes.
-   */
-  static byte[] encodeProgress(ShardArchive archive, long outcomeCount) {
-    Encoder out =
-        new Encoder().writeLong(outcomeCount).writeLong(computeLastChecksum(archive, outcomeCount));
+  /** Encodes the applied history, a checksum of a recent outcome, and the partition sizes. */
+  static byte[] encodeProgress(ShardArchive archive, ShardState state) {
+    // An archive whose log is lost is described too, since it may be a former replica's from before
+    // a recovery.
+    long outcomeCount = Math.max(state.getOutcomeCount(), archive.getSize());
+    Encoder out = new Encoder().write(state.getHistory().getPath());
+    out.writeLong(outcomeCount).writeLong(computeLastChecksum(archive, outcomeCount));
     archive.forEachPartition(
         (epochDay, partition) -> out.writeInt(epochDay).writeLong(partition.getSize()));
     return out.toByteArray();
   }
 
   /**
-   * Returns false if {@code archive} has another outcome at the position of the peer's last. One of
-   * the two disks is then from a history that a rollback of every replica abandoned.
+   * Returns false if one of the two disks is from a history that a rollback of every replica
+   * abandoned. The checksum covers disks of releases without history IDs, and an archive whose log
+   * is lost.
    */
-  boolean tryAddProgress(ShardArchive archive, byte[] progress) {
+  boolean tryAddProgress(ShardArchive archive, ShardState state, byte[] progress) {
     Decoder in = new Decoder(progress);
+    if (state.getHistory().getPath().divergesFrom(HistoryPath.decode(in))) {
+      return false;
+    }
     long ownChecksum = computeLastChecksum(archive, in.readLong());
     long peerChecksum = in.readLong();
     if (ownChecksum != NO_CHECKSUM && peerChecksum != NO_CHECKSUM && ownChecksum != peerChecksum) {

@@ -13,6 +13,7 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.HistoryPath;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryFragment;
 import io.leglock.protocol.message.client.RecoveryReply;
@@ -44,7 +45,12 @@ record RecoveryService(ShardContext context) {
       context.replica().readLinearizably(reply);
     } else if (change == null) {
       long feedOffset = context.lane().getRandom().nextLong(1L << 48, 1L << 62);
-      proposeCommands(requester, List.of(new Command.BeginRecovery(feedOffset)), reply);
+      proposeCommands(
+          requester,
+          List.of(
+              Command.StartHistory.createRandom(context.lane().getRandom()),
+              new Command.BeginRecovery(feedOffset)),
+          reply);
     } else {
       runOrRedirect(requester, () -> proposeChange(requester, change, reply));
     }
@@ -98,13 +104,15 @@ record RecoveryService(ShardContext context) {
         .forEach(group -> groups.add(state.getCompletedGroups().resolveGroup(group.finalGroup())));
     List<FinalGroup> openGroups = new ArrayList<>();
     int answeredIdCount = findGroups(request.ids(), groups, openGroups);
+    boolean readsControls =
+        request.position() == Long.MAX_VALUE
+            && request.ids().isEmpty()
+            && request.fragment() == null;
     requester.sendReply(
         new RecoveryReply(
             requester.requestId(),
             state.getStop(),
-            request.position() == Long.MAX_VALUE
-                    && request.ids().isEmpty()
-                    && request.fragment() == null
+            readsControls
                 ? new ShardControls(state.listHalts(), state.listTradeDates())
                 : ShardControls.NONE,
             groups,
@@ -116,7 +124,8 @@ record RecoveryService(ShardContext context) {
                 .filter(open -> open.getPhase() != OpenGroup.Phase.COMMITTED)
                 .mapToLong(OpenGroup::getSequence)
                 .min()
-                .orElse(state.getNextSequence())));
+                .orElse(state.getNextSequence()),
+            readsControls ? state.getHistory().getPath() : HistoryPath.NONE));
   }
 
   /** Adds the groups of a prefix of {@code ids} that fits one reply, and returns its length. */

@@ -484,12 +484,12 @@ final class ShardReplica implements ReplicatedStateMachine {
 
   @Override
   public byte[] encodeProgress() {
-    return PeerArchives.encodeProgress(archive, state.getOutcomeCount());
+    return PeerArchives.encodeProgress(archive, state);
   }
 
   @Override
   public boolean onPeerProgress(byte[] progress) {
-    boolean isSameHistory = peerArchives.tryAddProgress(archive, progress);
+    boolean isSameHistory = peerArchives.tryAddProgress(archive, state, progress);
     if (!isSameHistory) {
       lane.getMetrics().countEvent("peer_archive_differs");
     }

@@ -247,6 +247,7 @@ class AdmissionTest {
   @Test
   void duplicateOnDoesNotRestoreALiftedHalt() {
     ScriptedShard script = new ScriptedShard().electLeader();
+    script.commitLog();
     HaltRequest on = createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID);
     HaltRequest onWithId = createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7);
     assertHaltsAfterRequest(script, on, new Halt(1, 1));

@@ -4,6 +4,8 @@ import static io.leglock.coordinator.ScriptedShard.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.cluster.ShardStop;
+import io.leglock.storage.archive.ArchiveStore;
+import io.leglock.storage.archive.ShardArchive;
 import org.junit.jupiter.api.Test;
 
 /** Every log has lost its last entries, whose outcomes remain only in a follower's archive. */
@@ -60,6 +62,16 @@ class PeerArchivesTest {
 
     assertThat(script.shard.onPeerProgress(oldProgress)).isTrue();
     assertThat(script.shard.onPeerProgress(follower.shard.encodeProgress())).isFalse();
+  }
+
+  @Test
+  void rejectsAPeerThatHasLostItsLogAndHasAShorterArchiveOfAnotherHistory() {
+    ShardArchive staleArchive = ArchiveStore.createInMemory().openArchive(0);
+    abortGroup(new ScriptedShard(staleArchive).electLeader(), "stale");
+    abortGroup(abortGroup(script.electLeader(), "first"), "second");
+
+    assertThat(script.shard.onPeerProgress(new ScriptedShard(staleArchive).shard.encodeProgress()))
+        .isFalse();
   }
 
   private static ScriptedShard abortGroup(ScriptedShard leader, String id) {

@@ -6,6 +6,7 @@ import io.leglock.runtime.ClusterHttpClient;
 import io.leglock.runtime.HttpStatusException;
 import io.leglock.runtime.LedgerDigest;
 import io.leglock.runtime.RecoveryMarkers;
+import io.leglock.runtime.VenueRecoveryMarker;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
@@ -14,6 +15,7 @@ import io.leglock.runtime.control.Moves;
 import io.leglock.runtime.control.RecordFile;
 import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.monitor.NodeStatus;
+import io.leglock.storage.disk.FileLabel;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -119,13 +121,33 @@ public final class AdminClient {
     sendCommand(name, FaultRequest.PATH, YamlFiles.formatValue(request));
   }
 
-  /** Has the nodes refuse every data directory from before {@code timeMs}, except their own. */
-  public void recordRecovery(long timeMs) throws IOException {
+  /**
+   * Has the nodes refuse every earlier data directory, except their own.
+   *
+   * @param venueDirectories the venues' data directories, which know the recoveries that emptied
+   *     nodes do not
+   */
+  public void recordRecovery(List<Path> venueDirectories) throws IOException {
+    List<ProcessConfig> nodes =
+        config.coordinators().stream().filter(node -> !node.drained()).toList();
+    long latestMs = 0;
+    for (ProcessConfig node : nodes) {
+      byte[] reply =
+          http.sendCommandWithRetry(
+              node, RecoveryMarkers.PREPARE_PATH, Long.toString(System.currentTimeMillis()));
+      latestMs = Math.max(latestMs, Long.parseLong(new String(reply, StandardCharsets.UTF_8)));
+    }
+    for (int venue = 0; venue < venueDirectories.size(); venue++) {
+      FileLabel label =
+          FileLabel.ofCluster(config.clusterId()).resolve(NameFormat.VENUE.format(venue));
+      latestMs =
+          Math.max(
+              latestMs, new VenueRecoveryMarker(venueDirectories.get(venue), label).readTimeMs());
+    }
+    long timeMs = Math.max(System.currentTimeMillis(), latestMs + 1);
     for (String path : List.of(RecoveryMarkers.JOIN_PATH, RecoveryMarkers.COMPLETE_PATH)) {
-      for (ProcessConfig node : config.coordinators()) {
-        if (!node.drained()) {
-          http.sendCommandWithRetry(node, path, Long.toString(timeMs));
-        }
+      for (ProcessConfig node : nodes) {
+        http.sendCommandWithRetry(node, path, Long.toString(timeMs));
       }
     }
   }

@@ -47,6 +47,7 @@ class TokenEndToEndTest {
             ConfigRoutes.REINSTATE_PATH,
             ConfigRoutes.MARKET_TABLE_PATH,
             ConfigRoutes.MARKET_TABLE_PULL_PATH,
+            RecoveryMarkers.PREPARE_PATH,
             RecoveryMarkers.JOIN_PATH,
             RecoveryMarkers.COMPLETE_PATH)) {
       assertThat(

@@ -109,7 +109,8 @@ final class ReplayResponder {
         state.getNextSequence(),
         link.getEpoch(),
         executions,
-        context.archive().listDroppedEpochDays());
+        context.archive().listDroppedEpochDays(),
+        state.getHistory().isAbandoned(request.ledgerMark()));
   }
 
   /**

@@ -92,6 +92,9 @@ public final class ShardLeader implements GroupListener {
     this.log = new CommandLog(context, term);
     this.rollbackDetector =
         new RollbackDetector(context, log, term, isColdStart, this::abortInheritedGroups);
+    if (isColdStart) {
+      log.append(Command.StartHistory.createRandom(lane.getRandom()));
+    }
     this.venueLinks = new VenueLinks(context, term, rollbackDetector::listUnverifiedVenues);
     this.attempts = new Attempts(context, venueLinks);
     this.metrics = new LeaderMetrics(lane.getMetrics(), context.shard());
@@ -350,6 +353,13 @@ public final class ShardLeader implements GroupListener {
     lane.getMetrics()
         .getGauge("stored_trade_dates", "shard", Integer.toString(context.shard()))
         .set(tradeDates.getStoredDateCount());
+    long oldestNs =
+        attempts
+            .streamAttempts()
+            .mapToLong(attempt -> attempt.getTimeNs(Time.ADMITTED))
+            .min()
+            .orElse(lane.getNowNs());
+    metrics.setOldestGroupAge(lane.getNowNs() - oldestNs);
     metrics.setGauges(attempts.size(), log.getDelayNs(), context.state().getKillSwitchCount());
   }
 
@@ -370,6 +380,7 @@ public final class ShardLeader implements GroupListener {
   public void close() {
     context.state().setListener(GroupListener.NONE);
     metrics.setGauges(0, 0, 0);
+    metrics.setOldestGroupAge(0);
     admission.close();
     attempts
         .streamAttempts()

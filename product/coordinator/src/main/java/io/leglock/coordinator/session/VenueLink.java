@@ -1,6 +1,7 @@
 package io.leglock.coordinator.session;
 
 import io.leglock.coordinator.LaneContext;
+import io.leglock.coordinator.state.ShardHistory;
 import io.leglock.coordinator.throttle.AnswerTimes;
 import io.leglock.coordinator.throttle.Priority;
 import io.leglock.coordinator.throttle.SessionBudget;
@@ -16,7 +17,6 @@ import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.replica.Relay;
-import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.SessionMessage;
@@ -245,7 +245,8 @@ public final class VenueLink {
     return isLateFor(0) || !backlog.isEmpty() || hasRelay();
   }
 
-  void sendLogon(Watermarks watermarks, List<Integer> replicaNodes) {
+  void sendLogon(
+      Watermarks watermarks, List<Integer> replicaNodes, long leadershipId, ShardHistory history) {
     Logon logon =
         new Logon(
             shard,
@@ -256,8 +257,8 @@ public final class VenueLink {
             watermarks.getUndecidedSequences(getVenue()),
             replicaNodes,
             lane.getNowNs(),
-            0,
-            HistoryMark.NO_HISTORY_ID);
+            leadershipId,
+            history.findHistoryId(watermarks.getWatermark(getVenue())));
     sendThrough(venue, logon);
     if (needsRelay()) {
       relays.listRelays(lane.getNowNs()).forEach(relay -> sendThrough(relay, logon));

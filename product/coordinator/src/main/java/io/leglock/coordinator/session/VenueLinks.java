@@ -22,6 +22,7 @@ public final class VenueLinks {
 
   private final ShardContext context;
   private final int term;
+  private final long leadershipId;
   private final Supplier<Set<Integer>> unverifiedVenues;
   private final List<VenueLink> links = new ArrayList<>();
   private final long heartbeatIntervalNs;
@@ -34,6 +35,7 @@ public final class VenueLinks {
     this.context = context;
     Topology topology = context.lane().getTopology();
     this.term = term;
+    this.leadershipId = context.lane().getRandom().nextLong(Long.MAX_VALUE);
     addLinks(topology.catalog().venueCount());
     long fanOut = Math.max(links.size(), topology.shards().size());
     this.heartbeatIntervalNs =
@@ -103,7 +105,7 @@ public final class VenueLinks {
     List<Integer> replicaNodes = context.replica().getStatus().votingNodes();
     for (VenueLink link : links) {
       if (filter.test(link)) {
-        link.sendLogon(watermarks, replicaNodes);
+        link.sendLogon(watermarks, replicaNodes, leadershipId, context.state().getHistory());
       }
     }
   }

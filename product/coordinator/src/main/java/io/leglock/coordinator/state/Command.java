@@ -19,6 +19,7 @@ import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.paxos.Ballot;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /** One change to a {@link ShardState}. A command that lost a race is applied as a no-op. */
@@ -51,6 +52,9 @@ public sealed interface Command extends Encodable {
       case SetHalted.VERSION_1_CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean(), 0);
       case SetHalted.CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean(), in.readLong());
       case SkipSequences.CODE -> new SkipSequences(in.readLong());
+      case Recover.VERSION_2_CODE ->
+          new Recover(in.readLong(), RecoveryChange.decodeWithoutHistory(in), in.readLong());
+      case StartHistory.CODE -> new StartHistory(in.readLong());
       case Recover.CODE -> new Recover(in.readLong(), RecoveryChange.decode(in), in.readLong());
       case BeginRecovery.CODE -> new BeginRecovery(in.readLong());
       case CompleteGroups.CODE -> new CompleteGroups(in.readList(FinalGroup::decode));
@@ -175,6 +179,30 @@ public sealed interface Command extends Encodable {
     }
   }
 
+  /** Starts a branch of the {@link ShardHistory}. */
+  record StartHistory(long historyId) implements Command {
+    private static final int CODE = 30;
+
+    public static StartHistory createRandom(Random random) {
+      return new StartHistory(random.nextLong(1, Long.MAX_VALUE));
+    }
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.getHistory().startBranch(historyId, state.getNextSequence());
+    }
+
+    @Override
+    public boolean appliesWhileStopped() {
+      return true;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeLong(historyId);
+    }
+  }
+
   /** Removes the bound of {@code venue}, whose logon reply was within it. */
   record VerifyVenue(int venue) implements Command {
     private static final int CODE = 9;
@@ -274,13 +302,16 @@ public sealed interface Command extends Encodable {
    */
   record Recover(long expectedOutcomeCount, RecoveryChange change, long gapLength)
       implements Command {
-    private static final int CODE = 14;
+    private static final int VERSION_2_CODE = 14;
+    private static final int CODE = 31;
 
     @Override
     public void applyTo(ShardState state, int term) {
       if (state.getStop() == null || state.getOutcomeCount() != expectedOutcomeCount) {
         return;
       }
+      state.liftControls(change.controls(), change.backupHistory());
+      change.ledgerMarks().forEach(state.getHistory()::addRecoveredMark);
       change.controls().halts().forEach(halt -> state.restoreHalt(halt.account()));
       change.controls().tradeDates().forEach(state::restoreTradeDate);
       change.groups().forEach(state::restoreOutcome);

@@ -10,7 +10,7 @@ public record CommandBatch(int term, long unixTimeMs, List<Command> commands) im
   /** The time of an entry of format version 1. */
   static final long NO_TIME = -1;
 
-  private static final FormatVersion FORMAT = new FormatVersion("shard log entry", 1, 2);
+  private static final FormatVersion FORMAT = new FormatVersion("shard log entry", 1, 3);
 
   @Override
   public void encode(Encoder out) {

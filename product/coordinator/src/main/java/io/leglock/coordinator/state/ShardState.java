@@ -19,6 +19,8 @@ import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltChange;
+import io.leglock.protocol.message.client.HistoryPath;
+import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
@@ -30,8 +32,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +72,9 @@ public final class ShardState {
   private TradeDateTable tradeDates = new TradeDateTable();
   private final Map<Integer, Long> changeSequenceByEpochDay = new HashMap<>();
   private long snapshotSequence;
+  private ShardHistory history = new ShardHistory();
+  private ControlEntries haltEntries = new ControlEntries();
+  private ControlEntries closeEntries = new ControlEntries();
   private CompletedGroups completedGroups = new CompletedGroups();
   private long feedOffset;
   private boolean hasDivergedArchive;
@@ -105,6 +112,7 @@ public final class ShardState {
         command.applyTo(this, batch.term());
       }
     }
+    history.finishEntry();
   }
 
   /** A loop that only loads lets the cache misses overlap. */
@@ -256,6 +264,30 @@ public final class ShardState {
         group.outcome().provenance(), new Provenance(0, Submitter.UNKNOWN));
   }
 
+  /**
+   * Lifts each account's halt and each close that a backup's history had set, and has lifted since.
+   * One that was set after the backup, or after a rollback, is in no entry of that history.
+   */
+  void liftControls(ShardControls backupControls, HistoryPath backupHistory) {
+    long sharedCount = history.getPath().countSharedEntries(backupHistory);
+    if (sharedCount == 0) {
+      return;
+    }
+    Set<Integer> accounts = new TreeSet<>(haltByAccount.keySet());
+    backupControls.halts().forEach(halt -> accounts.remove(halt.account()));
+    accounts.removeIf(
+        account -> account == ALL_ACCOUNTS || !haltEntries.isShared(account, sharedCount));
+    accounts.forEach(account -> setHalted(account, false, 0));
+
+    Set<Integer> epochDays =
+        new TreeSet<>(new ShardControls(List.of(), listTradeDates()).listClosedEpochDays());
+    epochDays.removeAll(backupControls.listClosedEpochDays());
+    epochDays.removeAll(backupControls.listDroppedEpochDays());
+    epochDays.removeIf(epochDay -> !closeEntries.isShared(epochDay, sharedCount));
+    epochDays.forEach(
+        epochDay -> changeTradeDate(new TradeDateChange(epochDay, TradeDateStatus.State.OPEN, 0)));
+  }
+
   void restoreTradeDate(TradeDateStatus date) {
     if (date.state() != TradeDateStatus.State.OPEN) {
       changeTradeDate(new TradeDateChange(date.epochDay(), TradeDateStatus.State.CLOSED, 0));
@@ -285,6 +317,7 @@ public final class ShardState {
   }
 
   void setHalted(int account, boolean halted, long haltId) {
+    haltEntries.recordChange(account, halted, history.getEntryNumber());
     if (halted) {
       haltByAccount.put(account, new Halt(account, haltId));
       lastHaltId = Math.max(lastHaltId, haltId);
@@ -299,6 +332,10 @@ public final class ShardState {
         listOpenGroups().stream().anyMatch(open -> open.getId().epochDay() == change.epochDay());
     changeSequenceByEpochDay.put(change.epochDay(), nextSequence);
     if (tradeDates.tryApplyChange(change, hasOpenGroup)) {
+      closeEntries.recordChange(
+          change.epochDay(),
+          change.state() == TradeDateStatus.State.CLOSED,
+          history.getEntryNumber());
       dropPartitions();
     }
   }
@@ -357,6 +394,10 @@ public final class ShardState {
         > tradeDates.computePartitionSizes(outcomeCount).values().stream()
             .mapToLong(Long::longValue)
             .sum();
+  }
+
+  public ShardHistory getHistory() {
+    return history;
   }
 
   public VenueBounds getVenueBounds() {
@@ -507,7 +548,8 @@ public final class ShardState {
     out.writeInt(replayEndByVenue.length);
     Arrays.stream(replayEndByVenue).forEach(out::writeLong);
     out.writeNullable(stop).write(venueBounds).write(gaps).write(haltHistory);
-    return out.writeLong(feedOffset).write(completedGroups).write(haltCalls).toByteArray();
+    out.writeLong(feedOffset).write(completedGroups).write(haltCalls);
+    return out.write(history).write(haltEntries).write(closeEntries).toByteArray();
   }
 
   /** Returns the size that each partition needs before {@code snapshot} is restored. */
@@ -555,5 +597,8 @@ public final class ShardState {
     feedOffset = version >= 4 ? in.readLong() : 0;
     completedGroups = version >= 4 ? CompletedGroups.decode(in) : new CompletedGroups();
     haltCalls = HaltCalls.decode(in, version);
+    history = version >= 6 ? ShardHistory.decode(in) : new ShardHistory();
+    haltEntries = version >= 6 ? ControlEntries.decode(in) : new ControlEntries();
+    closeEntries = version >= 6 ? ControlEntries.decode(in) : new ControlEntries();
   }
 }

@@ -6,6 +6,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.message.client.HistoryPath;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.runtime.control.RecordFile;
@@ -35,8 +36,9 @@ public record Backup(Path directory, String clusterId) {
    * What a shard's file has besides its outcomes.
    *
    * @param endSequence follows those outcomes, and the sequence numbers that are known to have none
+   * @param history the entries that produced {@code controls}
    */
-  record Summary(ShardControls controls, long endSequence) {}
+  record Summary(ShardControls controls, long endSequence, HistoryPath history) {}
 
   /**
    * Copies {@code shard}, which must not be stopped. Its file has its name only once it is complete
@@ -54,7 +56,12 @@ public record Backup(Path directory, String clusterId) {
         new DataOutputStream(
             new GZIPOutputStream(Files.newOutputStream(partialFile), BUFFER_BYTES))) {
       out.writeUTF(formatHeader(FORMAT_VERSION, shard.index()));
-      writeBlock(out, new Encoder().write(state.controls()).writeLong(state.pendingSequence()));
+      writeBlock(
+          out,
+          new Encoder()
+              .write(state.controls())
+              .writeLong(state.pendingSequence())
+              .write(state.history()));
       shard.readOutcomes(groups -> writeBlock(out, new Encoder().writeList(groups)));
       writeBlock(out, new Encoder());
     }
@@ -96,6 +103,10 @@ public record Backup(Path directory, String clusterId) {
       Decoder firstBlock = new Decoder(in.readNBytes(in.readInt()));
       ShardControls controls = ShardControls.decode(firstBlock);
       long endSequence = version >= FIRST_VERSION_WITH_SEQUENCE ? firstBlock.readLong() : 0;
+      HistoryPath history =
+          version >= FIRST_VERSION_WITH_SEQUENCE
+              ? HistoryPath.decode(firstBlock)
+              : HistoryPath.NONE;
       for (int length = in.readInt(); length != 0; length = in.readInt()) {
         List<FinalGroup> groups = new Decoder(in.readNBytes(length)).readList(FinalGroup::decode);
         for (FinalGroup group : groups) {
@@ -107,7 +118,7 @@ public record Backup(Path directory, String clusterId) {
       if (in.read() >= 0) {
         throw new IOException("data follows the last block");
       }
-      return new Summary(controls, endSequence);
+      return new Summary(controls, endSequence, history);
     } catch (IOException | IllegalArgumentException | MalformedDataException e) {
       throw new ClusterException("cannot read " + getFile(shard) + ": " + e, e);
     }

@@ -8,6 +8,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.message.client.HistoryPath;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.protocol.paxos.Witnesses;
@@ -67,11 +68,7 @@ public record ClusterRecovery(
       }
       ledgers.requireWholeLedgers();
 
-      controls =
-          new ControlRecovery(
-              shards,
-              summaries.stream().map(Backup.Summary::controls).toList(),
-              ledgers.getDroppedEpochDays());
+      controls = new ControlRecovery(shards, summaries, ledgers.getDroppedEpochDays());
       for (ShardClient shard : shards) {
         Set<Integer> droppedEpochDays = controls.listDroppedEpochDays(shard);
         reconciler.skipTradeDates(shard, droppedEpochDays);
@@ -111,17 +108,25 @@ public record ClusterRecovery(
    */
   public void resumeShards(ControlRecovery controls) {
     controls.restoreControls(dropReporter);
+    // A shard that serves answers no read until a venue runs.
+    String description = controls.describeControls(markets);
     for (ShardClient shard : shards) {
       shard.applyChange(
-          new RecoveryChange(
-              ShardControls.NONE, List.of(), List.of(), ledgers.listEnds(shard.index())));
+          RecoveryChange.ofLedgers(
+              ledgers.listEnds(shard.index()), ledgers.listMarks(shard.index())));
     }
+    progress.accept(
+        "Warning: no ledger has halts or closed trade dates, and no backup has the history of the kill switches. Before `kill-switch off`, repeat "
+            + (backup == null
+                ? "each halt of an account and each close that the nodes have lost."
+                : "each change since the backup."));
+    progress.accept(description);
   }
 
   /** Reads the shard's whole backup, first only for its checksum. */
   private Backup.Summary checkBackup(ShardClient shard) {
     if (backup == null) {
-      return new Backup.Summary(ShardControls.NONE, 0);
+      return new Backup.Summary(ShardControls.NONE, 0, HistoryPath.NONE);
     }
     backup.readFile(shard.index(), groups -> {});
     return backup.readFile(shard.index(), groups -> groups.forEach(this::requireNames));
@@ -325,6 +330,7 @@ public record ClusterRecovery(
                     .anyMatch(ledgers::isIncomplete));
     String fields =
         (group.isRebuilt() ? ", submitter, maxNetCost" : "")
+            + (group.isRebuilt() || group.hasLostReason() ? ", decidedAt" : "")
             + (group.hasLostReason() ? ", reason" : "")
             + (group.outcome().hasLostLegs() ? ", some legs" : "")
             + (mayLackExecution ? ", whether they executed" : "");

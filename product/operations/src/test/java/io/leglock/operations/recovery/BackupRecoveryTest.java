@@ -11,6 +11,7 @@ import io.leglock.protocol.cluster.TradeDateStatus.State;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.protocol.message.commit.Resolved;
@@ -50,6 +51,21 @@ class BackupRecoveryTest {
 
     target.recoverShards(backup, 1);
     assertThat(target.findings).contains("dated: dropped");
+  }
+
+  @Test
+  void namesTheControlsThatItCannotRestoreAndListsThoseThatItHas() throws IOException {
+    target.recoverShards(null);
+    assertThat(target.progressLines)
+        .anyMatch(line -> line.contains("each halt of an account"))
+        .endsWith("Halted accounts: []. Closed trade dates: [].");
+
+    source.applyChange(
+        0, RecoveryChange.ofControls(new ShardControls(List.of(new Halt(7, 1)), List.of())));
+    setDateState(1, State.CLOSED);
+    target.recoverShards(source.saveBackup(() -> {}));
+    assertThat(target.progressLines)
+        .endsWith("Halted accounts: [A0007]. Closed trade dates: [2027-01-04].");
   }
 
   @Test

@@ -67,7 +67,8 @@ class ClusterRecoveryTest {
     cluster.recoverShards(null, 1);
     assertThat(cluster.listOutcomes()).extracting(FinalGroup::group).containsExactly(GROUP);
     assertThat(cluster.findings)
-        .containsExactly("basket: rebuilt as ABORTED; unknown: reason, whether they executed");
+        .containsExactly(
+            "basket: rebuilt as ABORTED; unknown: decidedAt, reason, whether they executed");
 
     cluster.appendLock(1, 0, GROUP, EntryType.EXECUTED);
     cluster.recoverShards(null);
@@ -134,7 +135,8 @@ class ClusterRecoveryTest {
 
     cluster.recoverShards(null, 1);
     assertThat(cluster.findings)
-        .containsExactly("basket: rebuilt as COMMITTED; unknown: submitter, maxNetCost, some legs");
+        .containsExactly(
+            "basket: rebuilt as COMMITTED; unknown: submitter, maxNetCost, decidedAt, some legs");
   }
 
   @Test

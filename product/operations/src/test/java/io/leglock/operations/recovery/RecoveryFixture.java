@@ -77,6 +77,7 @@ final class RecoveryFixture {
           .mapToObj(index -> new ShardClient(this::sendRecoveryRequest, index))
           .toList();
   final List<String> findings = new ArrayList<>();
+  final List<String> progressLines = new ArrayList<>();
   private final Path root;
   private final MemoryLog log = new MemoryLog();
   private final CoordinatorLane lane;
@@ -209,7 +210,7 @@ final class RecoveryFixture {
             storeLedgers(incompleteVenues),
             this::addFinding,
             groups -> groups.forEach(group -> addFinding(group.group().id(), "dropped")),
-            progress -> {});
+            progressLines::add);
     recovery.resumeShards(recovery.loadShards(() -> {}));
     runElection();
   }

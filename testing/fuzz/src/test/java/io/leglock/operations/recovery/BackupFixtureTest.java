@@ -11,6 +11,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.message.client.HistoryPath;
 import io.leglock.protocol.message.client.ShardControls;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,24 +27,25 @@ class BackupFixtureTest {
 
   @Test
   void readsABackupOfVersion1() throws IOException {
-    assertContent("backup.txt", 6);
+    assertContent("backup.txt", 6, HistoryPath.NONE);
   }
 
   @Test
   void readsABackupOfVersion2OnlyBesideItsConfig() throws IOException {
-    assertThatThrownBy(() -> assertContent("backup-2.txt", 6))
+    assertThatThrownBy(() -> assertContent("backup-2.txt", 6, HistoryPath.NONE))
         .hasMessageContaining("no config file");
     Files.createFile(directory.resolve("config"));
-    assertContent("backup-2.txt", 6);
+    assertContent("backup-2.txt", 6, HistoryPath.NONE);
   }
 
   @Test
   void readsABackupOfVersion3() throws IOException {
     Files.createFile(directory.resolve("config"));
-    assertContent("backup-3.txt", 9);
+    assertContent("backup-3.txt", 9, new HistoryPath(List.of(new HistoryPath.Branch(77, 1, 2)), 3));
   }
 
-  private void assertContent(String fixtureName, long endSequence) throws IOException {
+  private void assertContent(String fixtureName, long endSequence, HistoryPath history)
+      throws IOException {
     byte[] bytes = HexFormat.of().parseHex(Fixtures.readText(fixtureName).strip());
     Files.write(directory.resolve("shard-9.gz"), bytes);
     List<Object> values = new ArrayList<>();
@@ -54,6 +56,7 @@ class BackupFixtureTest {
     Outcome outcome = Outcome.ofCommit(List.of(new Fill(0, 10, 99)));
     assertThat(values)
         .containsExactly(
-            new Backup.Summary(ShardControls.NONE, endSequence), new FinalGroup(5, group, outcome));
+            new Backup.Summary(ShardControls.NONE, endSequence, history),
+            new FinalGroup(5, group, outcome));
   }
 }

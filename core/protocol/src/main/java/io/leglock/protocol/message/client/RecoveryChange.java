@@ -7,6 +7,7 @@ import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.message.session.HistoryMark;
 import java.util.List;
 
 /**
@@ -15,12 +16,17 @@ import java.util.List;
  * @param unsettledGroups committed groups of which some venue still holds a lock
  * @param ledgerEnds empty, or for each venue the next sequence number after its ledger, which lifts
  *     the stop
+ * @param ledgerMarks the watermarks of the ledgers that were read, which the shard then accepts
+ * @param backupHistory the entries that produced {@code controls}. The shard lifts each halt and
+ *     close that one of them set and that {@code controls} lacks.
  */
 public record RecoveryChange(
     ShardControls controls,
     List<FinalGroup> groups,
     List<FinalGroup> unsettledGroups,
-    List<Long> ledgerEnds)
+    List<Long> ledgerEnds,
+    List<HistoryMark> ledgerMarks,
+    HistoryPath backupHistory)
     implements Encodable {
   /** Leaves room for the gaps and the groups that follow. */
   private static final long MAX_SEQUENCE = 1L << 62;
@@ -28,12 +34,30 @@ public record RecoveryChange(
   /** No config has a higher one. */
   private static final int MAX_VENUE_INDEX = 4_095;
 
+  public RecoveryChange(
+      ShardControls controls,
+      List<FinalGroup> groups,
+      List<FinalGroup> unsettledGroups,
+      List<Long> ledgerEnds) {
+    this(controls, groups, unsettledGroups, ledgerEnds, List.of(), HistoryPath.NONE);
+  }
+
   public static RecoveryChange ofControls(ShardControls controls) {
-    return new RecoveryChange(controls, List.of(), List.of(), List.of());
+    return ofBackupControls(controls, HistoryPath.NONE);
+  }
+
+  public static RecoveryChange ofBackupControls(ShardControls controls, HistoryPath history) {
+    return new RecoveryChange(controls, List.of(), List.of(), List.of(), List.of(), history);
+  }
+
+  public static RecoveryChange ofLedgers(List<Long> ends, List<HistoryMark> marks) {
+    return new RecoveryChange(
+        ShardControls.NONE, List.of(), List.of(), ends, marks, HistoryPath.NONE);
   }
 
   public RecoveryChange withGroups(List<FinalGroup> newGroups) {
-    return new RecoveryChange(controls, newGroups, unsettledGroups, ledgerEnds);
+    return new RecoveryChange(
+        controls, newGroups, unsettledGroups, ledgerEnds, ledgerMarks, backupHistory);
   }
 
   /** Throws {@link IllegalArgumentException} for a value that a replica could not apply. */
@@ -52,9 +76,22 @@ public record RecoveryChange(
   @Override
   public void encode(Encoder out) {
     out.write(controls).writeList(groups).writeList(unsettledGroups).writeLongList(ledgerEnds);
+    out.writeList(ledgerMarks).write(backupHistory);
   }
 
   public static RecoveryChange decode(Decoder in) {
+    RecoveryChange start = decodeWithoutHistory(in);
+    return new RecoveryChange(
+        start.controls,
+        start.groups,
+        start.unsettledGroups,
+        start.ledgerEnds,
+        in.readList(HistoryMark::decode),
+        HistoryPath.decode(in));
+  }
+
+  /** Reads the change in a log entry of format version 2. */
+  public static RecoveryChange decodeWithoutHistory(Decoder in) {
     return new RecoveryChange(
         ShardControls.decode(in),
         in.readList(FinalGroup::decode),

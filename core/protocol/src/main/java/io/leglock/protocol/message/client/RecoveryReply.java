@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     fills of its COMMIT decision, or else with an abort
  * @param answeredIdCount how many of the request's IDs this reply covers, which bounds its size
  * @param pendingSequence every group below it has an outcome
+ * @param history the entries that produced {@code controls}, and empty in the same cases
  */
 public record RecoveryReply(
     long requestId,
@@ -27,7 +28,8 @@ public record RecoveryReply(
     int answeredIdCount,
     long nextPosition,
     long nextSequence,
-    long pendingSequence)
+    long pendingSequence,
+    HistoryPath history)
     implements ClientReply {
   @Override
   public MessageType getType() {
@@ -38,7 +40,7 @@ public record RecoveryReply(
   public void encode(Encoder out) {
     out.writeLong(requestId).writeNullable(stop).write(controls).writeList(groups);
     out.writeList(openGroups).writeInt(answeredIdCount);
-    out.writeLong(nextPosition).writeLong(nextSequence).writeLong(pendingSequence);
+    out.writeLong(nextPosition).writeLong(nextSequence).writeLong(pendingSequence).write(history);
   }
 
   public static RecoveryReply decode(Decoder in) {
@@ -51,6 +53,7 @@ public record RecoveryReply(
         in.readInt(),
         in.readLong(),
         in.readLong(),
-        in.readLong());
+        in.readLong(),
+        HistoryPath.decode(in));
   }
 }

@@ -14,8 +14,16 @@ public record ShardControls(List<Halt> halts, List<TradeDateStatus> tradeDates)
   public static final ShardControls NONE = new ShardControls(List.of(), List.of());
 
   public Set<Integer> listDroppedEpochDays() {
+    return listEpochDays(TradeDateStatus.State.DROPPED);
+  }
+
+  public Set<Integer> listClosedEpochDays() {
+    return listEpochDays(TradeDateStatus.State.CLOSED);
+  }
+
+  private Set<Integer> listEpochDays(TradeDateStatus.State state) {
     return tradeDates.stream()
-        .filter(date -> date.state() == TradeDateStatus.State.DROPPED)
+        .filter(date -> date.state() == state)
         .map(TradeDateStatus::epochDay)
         .collect(Collectors.toSet());
   }
