@@ -87,6 +87,11 @@ public final class CoordinatorLane implements Actor {
     context.formerNodes = formerNodes;
   }
 
+  /** Sets the source of each {@code nowNs}, which a leader reads again to check a deadline. */
+  public void setClock(LongSupplier clockNs) {
+    context.clockNs = clockNs;
+  }
+
   /** Hands every present and future leadership of this lane to another node. */
   public void beginShutdown() {
     context.shuttingDown = true;

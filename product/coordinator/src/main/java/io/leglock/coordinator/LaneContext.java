@@ -43,6 +43,9 @@ public final class LaneContext {
   long nowNs;
   boolean shuttingDown;
 
+  /** The monotonic clock. A host on which no time passes within an event keeps this default. */
+  LongSupplier clockNs = () -> nowNs;
+
   /** A test replaces it to get collisions. */
   ToLongFunction<GroupId> idHasher = GroupId::computeSeededHash;
 
@@ -157,6 +160,11 @@ public final class LaneContext {
 
   public long getNowNs() {
     return nowNs;
+  }
+
+  /** Returns the present time, which is later than {@link #getNowNs} by any pause in the event. */
+  public long readClockNs() {
+    return clockNs.getAsLong();
   }
 
   /** Returns the wall-clock time, which only timestamps outcomes. No decision depends on it. */

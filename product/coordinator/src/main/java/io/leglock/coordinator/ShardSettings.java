@@ -19,7 +19,9 @@ public record ShardSettings(int lockTtlMs, int ringSize, ConsensusSettings conse
   private static final int MAX_NODE_ROW_COUNT = 16 * DEFAULT_RING_SIZE;
 
   private static final long MAX_CLOCK_DRIFT_PPM = 1_000;
-  private static final long LOG_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** How long after its lease a COMMIT may still be proposed. */
+  public static final long LOG_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   public ShardSettings {
     requireRange("lockTtlMs", lockTtlMs, Reserve.MIN_TTL_MS, Reserve.MAX_TTL_MS);
@@ -38,7 +40,10 @@ public record ShardSettings(int lockTtlMs, int ringSize, ConsensusSettings conse
     return Math.min(ringSize, Integer.highestOneBit(MAX_NODE_ROW_COUNT / shardCount));
   }
 
-  /** Returns how long after sending RESERVE a lock is provably live, and COMMIT may be proposed. */
+  /**
+   * Returns how long after sending RESERVE a vote counts. Every lock is provably live for {@link
+   * #LOG_MARGIN_NS} more.
+   */
   public long getLeaseNs() {
     long ttlNs = TimeUnit.MILLISECONDS.toNanos(lockTtlMs);
     return ttlNs - ttlNs * MAX_CLOCK_DRIFT_PPM / 1_000_000 - LOG_MARGIN_NS;

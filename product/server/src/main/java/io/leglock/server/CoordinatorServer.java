@@ -101,6 +101,7 @@ final class CoordinatorServer implements Server {
                         System::currentTimeMillis,
                         nowNs);
                 actor.setPolicyExpiry(0);
+                actor.setClock(ActorHost::getNowNs);
                 actor.setFormerNodes(
                     shard -> context.configStore.getMoves().listFormerNodes(shard));
                 return actor;

@@ -36,7 +36,9 @@ class ReleaseAtTtlTest {
                 "participant.lock.LockTimers",
                 "startRecovery(lock, nowNs);",
                 "context.lockTable().finishLock(lock, io.leglock.protocol.group.Verdict.ABORT, nowNs);"),
-            // The venue would otherwise stop at the first broken group.
+            // The shard and the venue would otherwise stop at the first broken group.
+            new SourcePatch(
+                "coordinator.leader.RollbackDetector", "if (evidence != null)", "if (false)"),
             new SourcePatch(
                 "participant.lock.Learner", "recorded != null && recorded != verdict", "false"),
             new SourcePatch(

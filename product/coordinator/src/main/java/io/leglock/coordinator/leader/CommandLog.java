@@ -1,10 +1,12 @@
 package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.ShardSettings;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.actor.Actor;
+import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import java.util.ArrayDeque;
@@ -30,10 +32,16 @@ final class CommandLog {
   private static final long SPACING_NS_PER_COMMAND = 50_000;
   private static final long MAX_SPACING_NS = TimeUnit.MICROSECONDS.toNanos(3_500);
 
+  /** Returns {@code commit}, or the command that replaces it for good. */
+  interface LeaseChecker {
+    Command checkLease(Command.DecideCommit commit, long proposalNs);
+  }
+
   private static final class Batch {
     final long createdNs;
     final List<Runnable> callbacks = new ArrayList<>();
     int commandCount;
+    long firstLeaseDeadlineNs = Long.MAX_VALUE;
 
     /** Null while this is the open batch. */
     @Nullable Encoded<Command> commands;
@@ -51,6 +59,7 @@ final class CommandLog {
   private final ArrayDeque<Batch> proposedBatches = new ArrayDeque<>();
   private final AtomicLong entryCounter;
   private final AtomicLong entryMicrosCounter;
+  private LeaseChecker leaseChecker = (commit, proposalNs) -> commit;
   private int callbackCount;
   private long delayNs;
   private long nextProposalNs;
@@ -66,6 +75,19 @@ final class CommandLog {
   void append(Command command) {
     getOpenBatch().commandCount++;
     command.encode(openCommands);
+  }
+
+  void setLeaseChecker(LeaseChecker leaseChecker) {
+    this.leaseChecker = leaseChecker;
+  }
+
+  /**
+   * Like {@link #append}, but the {@link LeaseChecker} sees {@code commit} if its entry is late.
+   */
+  void appendCommit(Command.DecideCommit commit, long leaseDeadlineNs) {
+    append(commit);
+    Batch batch = waitingBatches.getLast();
+    batch.firstLeaseDeadlineNs = Math.min(batch.firstLeaseDeadlineNs, leaseDeadlineNs);
   }
 
   /** Runs {@code callback} once an entry proposed after this call is applied in this leadership. */
@@ -101,7 +123,7 @@ final class CommandLog {
   /** Proposes the full batches, and the open one if it is due. */
   void proposeBatches() {
     long nowNs = context.lane().getNowNs();
-    while (waitingBatches.size() > (nowNs < nextProposalNs ? 1 : 0)
+    while (waitingBatches.size() > (nowNs < getDueNs() ? 1 : 0)
         && proposeBatch(waitingBatches.element())) {
       Batch batch = waitingBatches.remove();
       proposedBatches.add(batch);
@@ -116,9 +138,17 @@ final class CommandLog {
 
   /** Returns when the open batch is due, unless it waits for the replica instead. */
   long getDeadlineNs() {
-    return waitingBatches.isEmpty() || nextProposalNs <= context.lane().getNowNs()
+    return waitingBatches.isEmpty() || getDueNs() <= context.lane().getNowNs()
         ? Actor.NO_DEADLINE
-        : nextProposalNs;
+        : getDueNs();
+  }
+
+  /** The spacing ends a margin before a lease does, because a timer can be late. */
+  private long getDueNs() {
+    Batch openBatch = waitingBatches.peekLast();
+    return openBatch == null
+        ? nextProposalNs
+        : Math.min(nextProposalNs, openBatch.firstLeaseDeadlineNs - ShardSettings.LOG_MARGIN_NS);
   }
 
   void poll() {
@@ -128,13 +158,34 @@ final class CommandLog {
   }
 
   private boolean proposeBatch(Batch batch) {
+    // The entry's time is read first, so that it is within each lease that passes the check.
+    long unixTimeMs = context.lane().getUnixTimeMs();
+    long proposalNs = context.lane().readClockNs();
+    if (proposalNs >= batch.firstLeaseDeadlineNs) {
+      checkLeases(batch, proposalNs);
+    }
     CommandBatch.writeHeader(
-        entry.clear(),
-        term,
-        context.state().computeEntryTimeMs(context.lane().getUnixTimeMs()),
-        batch.commandCount);
+        entry.clear(), term, context.state().computeEntryTimeMs(unixTimeMs), batch.commandCount);
     Objects.requireNonNullElse(batch.commands, openCommands.toEncoded()).copyTo(entry);
     return context.replica().propose(entry.toByteArray());
+  }
+
+  private void checkLeases(Batch batch, long proposalNs) {
+    Decoder in =
+        Objects.requireNonNullElse(batch.commands, openCommands.toEncoded()).createDecoder();
+    Encoder checked = new Encoder();
+    while (in.hasRemaining()) {
+      Command command = Command.decode(in);
+      checked.write(
+          command instanceof Command.DecideCommit commit
+              ? leaseChecker.checkLease(commit, proposalNs)
+              : command);
+    }
+    if (batch.commands == null) {
+      checked.toEncoded().copyTo(openCommands.clear());
+    } else {
+      batch.commands = checked.toEncoded();
+    }
   }
 
   private Batch getOpenBatch() {

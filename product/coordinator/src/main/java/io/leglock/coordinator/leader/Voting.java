@@ -2,6 +2,7 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
+import io.leglock.coordinator.ShardSettings;
 import io.leglock.coordinator.leader.Attempt.Flag;
 import io.leglock.coordinator.leader.Attempt.Mark;
 import io.leglock.coordinator.leader.Attempt.Proposal;
@@ -42,11 +43,12 @@ final class Voting {
     this.attempts = attempts;
     this.leases = new TimeoutQueue(lane.getSettings().getLeaseNs(), this::onLeaseEnd);
     this.reserves = new ReserveSender(context, attempts);
+    log.setLeaseChecker(this::checkLease);
   }
 
   /** Starts the vote on a group whose BEGIN this leader proposed and has now applied. */
   void startVote(Attempt attempt) {
-    boolean isLate = lane.getNowNs() > attempt.getTimeNs(Time.START_DEADLINE);
+    boolean isLate = lane.readClockNs() > attempt.getTimeNs(Time.START_DEADLINE);
     if (isLate || attempt.hasFlag(Flag.REFUSED)) {
       abortIfUndecided(
           attempt, AbortReason.of(isLate ? AbortCode.START_TIMEOUT : AbortCode.NOT_ADMITTED));
@@ -126,10 +128,25 @@ final class Voting {
     }
     attempt.setProposal(Proposal.COMMIT);
     fills.sort(BY_LEG);
-    log.append(
+    log.appendCommit(
         new Command.DecideCommit(
-            attempt.getSequence(),
-            outcomeBytes.clear().write(Outcome.ofCommit(fills)).toEncoded()));
+            attempt.getSequence(), outcomeBytes.clear().write(Outcome.ofCommit(fills)).toEncoded()),
+        attempt.getTimeNs(Time.LEASE_DEADLINE));
+  }
+
+  /**
+   * Returns the command to propose at {@code proposalNs}: {@code commit}, or ABORT in its place.
+   */
+  private Command checkLease(Command.DecideCommit commit, long proposalNs) {
+    Attempt attempt = attempts.getAttempt(commit.sequence());
+    if (proposalNs < attempt.getTimeNs(Time.LEASE_DEADLINE) + ShardSettings.LOG_MARGIN_NS) {
+      return commit;
+    }
+    lane.getMetrics().countEvent("commit_withdrawn");
+    AbortReason reason = AbortReason.of(AbortCode.LEASE_EXPIRED);
+    attempt.setProposal(Proposal.CLOSE);
+    sendReleases(attempt);
+    return new Command.DecideAbort(commit.sequence(), reason);
   }
 
   /**
@@ -143,6 +160,10 @@ final class Voting {
     attempt.setProposal(Proposal.CLOSE);
     reserves.recordAbort(attempt, reason);
     log.append(new Command.DecideAbort(attempt.getSequence(), reason));
+    sendReleases(attempt);
+  }
+
+  private void sendReleases(Attempt attempt) {
     for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
       if (attempt.hasMark(Mark.RESERVE_SENT, participant)) {
         attempt.getLink(participant).sendBudgeted(new Release(shard, attempt.getSequence()));

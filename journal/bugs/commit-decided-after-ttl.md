@@ -1,0 +1,12 @@
+# After a short pause, COMMIT was proposed after a lock's TTL
+
+- **Found by** a model that checked recorded histories: with pauses of 55 ms, about one commit in a thousand had a `decidedAt`
+  59 to 92 ms after its first lock, with a TTL of 50 ms.
+- **Cause.** The leader checked the lease against the time of the batch of input, and stamped and proposed the entry later.
+- **Fix.** `CommandLog` reads the entry's time, then the monotonic clock, and replaces each COMMIT whose TTL has ended with ABORT.
+  That COMMIT was never proposed, so the early RELEASE is safe (S5). The spacing of entries ends before a lease does. The start
+  deadline is checked on a fresh reading too.
+- **Rejected.** Stamping `decidedAt` at the last vote: the timestamp would look right, and the proposal would still be late.
+- **What remains.** A pause can follow any check, so the entry can reach the disks after the TTL. The decision is its timestamp.
+- **Cost.** One clock reading for each group and each entry. A group whose last vote precedes a pause now aborts with `LEASE_EXPIRED`.
+- **Test.** `LateCommitTest`.
