@@ -3,14 +3,24 @@ package io.leglock.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.operations.HostBundles;
+import io.leglock.operations.Polling;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An edit of {@code cluster.yaml} is committed or reported, and never dropped. */
 class ConfigFileEndToEndTest {
@@ -71,6 +81,49 @@ class ConfigFileEndToEndTest {
     editFile("faultControl: false", "faultControl: false\ntls: true");
     cluster.runCommand("cluster renew");
     assertThat(cluster.directory.getCaFile()).exists();
+  }
+
+  /** With the edit of a process, no restart commits the file. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "  zone: east\n"})
+  void runningGatewayAcceptsTheAccountsThatARestartAdds(String processEdit) throws Exception {
+    int port;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = socket.getLocalPort();
+    }
+    Process gateway =
+        CliProcess.createBuilder(
+                List.of("gateway", "--http-port=" + port, "--dir=" + cluster.directory.root()))
+            .redirectErrorStream(true)
+            .redirectOutput(root.resolve("gateway.log").toFile())
+            .start();
+    try {
+      awaitUnknownId(port, "A0001");
+      cluster.runCommand("cluster down --only C0");
+      editFile("accountCount: 3000", "accountCount: 4000");
+      editFile("- name: C0\n", "- name: C0\n" + processEdit);
+      cluster.runCommand("cluster up");
+
+      awaitUnknownId(port, "A3500");
+    } finally {
+      gateway.destroyForcibly().waitFor();
+    }
+  }
+
+  private void awaitUnknownId(int port, String account) {
+    HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:%d/v1/groups/x?account=%s".formatted(port, account)))
+            .header("Authorization", "Bearer " + cluster.directory.readAdminToken())
+            .build();
+    Polling.waitUntilClear(
+        CliCluster.TIMEOUT,
+        () ->
+            http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .thenApply(response -> response.statusCode() == 404 ? null : response.body())
+                .exceptionally(Throwable::toString)
+                .join());
   }
 
   @Test

@@ -52,6 +52,7 @@ public record ClusterConfig(
   public static final int MAX_PROCESS_COUNT = 4_096;
   public static final int MAX_SHARD_COUNT = 4_096;
   public static final int MAX_LANE_COUNT = 64;
+  private static final int MAX_ACCOUNT_COUNT = 1_000_000;
   private static final int MAX_BYTES = 4 << 20;
 
   public ClusterConfig {
@@ -69,7 +70,7 @@ public record ClusterConfig(
     requireRange("laneCount", laneCount, 1, MAX_LANE_COUNT);
     requireRange("lockTtlMs", lockTtlMs, Reserve.MIN_TTL_MS, Reserve.MAX_TTL_MS);
     requireRange("symbolCount", symbolCount, markets == null ? 1 : 0, 1_000_000);
-    requireRange("accountCount", accountCount, markets == null ? 1 : 0, 1_000_000);
+    requireRange("accountCount", accountCount, markets == null ? 1 : 0, MAX_ACCOUNT_COUNT);
     validateNames("coordinators", coordinators, NameFormat.COORDINATOR);
     validateNames("venues", venues, NameFormat.VENUE);
     validatePorts(concatenate(coordinators, venues), laneCount);
@@ -141,9 +142,10 @@ public record ClusterConfig(
         : new Catalog(venues.size(), symbolCount, accountCount, markets);
   }
 
+  /** A restart can raise {@code accountCount} within a revision, so the version has both. */
   public Topology toTopology() {
     return new Topology(
-        revision,
+        revision * (MAX_ACCOUNT_COUNT + 1) + accountCount,
         toCatalog(),
         laneCount,
         coordinators.stream().map(ProcessConfig::getEndpoint).toList(),

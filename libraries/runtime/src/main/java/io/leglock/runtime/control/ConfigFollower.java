@@ -238,6 +238,7 @@ final class ConfigFollower {
             poll.nonce(),
             poll.sentNs(),
             store.getVersion(),
+            store.getConfig().accountCount(),
             createEvidence(),
             isCaughtUp(),
             venueReports.getVerifiedVenues(),
@@ -289,6 +290,16 @@ final class ConfigFollower {
       adoptRecord(node, parseText(node, reply.text()));
     }
     moveProgress.addPeerReport(reply.version(), reply.placedGroups());
+    if (self.role() == Address.Role.CLIENT
+        && reply.version().equals(store.getVersion())
+        && reply.accountCount() > store.getConfig().accountCount()) {
+      // A gateway ignores its file, and the nodes commit no edit that also changes a process.
+      if (reply.text().isEmpty()) {
+        requestText(node, nowNs);
+      } else {
+        store.adoptEdit(parseText(node, reply.text()).config());
+      }
+    }
     if (isNode() && !store.getRecord().containsVersion(reply.version())) {
       store.setReportedDeparted(reply.isReceiverDeparted());
     }

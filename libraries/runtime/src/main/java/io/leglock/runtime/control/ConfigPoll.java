@@ -24,6 +24,7 @@ record ConfigPoll(
   /**
    * The answer, which repeats {@code nonce} and {@code sentNs}.
    *
+   * @param accountCount can exceed that of {@code version}, after a restart with an edited file
    * @param verifiedVenues see {@link VenueReports}
    * @param isReceiverDeparted whether the receiver is a departed node, which gets no text
    * @param text a {@link ConfigRecord}, or empty if none was requested
@@ -32,6 +33,7 @@ record ConfigPoll(
       long nonce,
       long sentNs,
       ConfigVersion version,
+      int accountCount,
       ConfigEvidence evidence,
       boolean isCaughtUp,
       BitSet verifiedVenues,
@@ -44,6 +46,7 @@ record ConfigPoll(
       out.writeFixedLong(nonce)
           .writeLong(sentNs)
           .write(version)
+          .writeInt(accountCount)
           .write(evidence)
           .writeBoolean(isCaughtUp)
           .writeBytes(verifiedVenues.toByteArray())
@@ -57,6 +60,7 @@ record ConfigPoll(
           in.readFixedLong(),
           in.readLong(),
           ConfigVersion.decode(in),
+          in.readInt(),
           ConfigEvidence.decode(in),
           in.readBoolean(),
           BitSet.valueOf(in.readBytes()),

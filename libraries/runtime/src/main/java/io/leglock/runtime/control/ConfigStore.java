@@ -236,6 +236,13 @@ public final class ConfigStore implements PolicySource {
     return true;
   }
 
+  /** Uses the start-up settings with which a node runs the current revision. */
+  synchronized void adoptEdit(ClusterConfig edited) {
+    topology = edited.toTopology();
+    current = current.withConfig(edited);
+    publishPolicy();
+  }
+
   /** Withholds the lease until this process's history contains the version of {@code evidence}. */
   void addEvidence(ConfigEvidence evidence) {
     if (evidence.version().isCommitted() && !current.containsVersion(evidence.version())) {

@@ -28,6 +28,7 @@ public final class FixedConfigSource {
                     poll.nonce(),
                     poll.sentNs(),
                     evidence.version(),
+                    config.accountCount(),
                     evidence,
                     true,
                     new BitSet(),
