@@ -67,6 +67,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   private final ShardState state;
   private final ArchiveTransfer archiveTransfer;
   private final FeedPages feedPages;
+  private final OverdueGroups overdueGroups;
   private final PeerArchives peerArchives = new PeerArchives();
   private final Consumer<LeaderNotice> noticeBroadcaster;
   private final ReplicaHost host;
@@ -98,6 +99,7 @@ final class ShardReplica implements ReplicatedStateMachine {
     this.state = new ShardState(archive, lane.getRingSize(), lane.getMetrics());
     this.archiveTransfer = new ArchiveTransfer(index, lane, archive);
     this.feedPages = new FeedPages(state, archive);
+    this.overdueGroups = new OverdueGroups(index, lane, state);
     this.noticeBroadcaster = noticeBroadcaster;
     this.host = host;
     this.createdNs = lane.nowNs;
@@ -303,7 +305,12 @@ final class ShardReplica implements ReplicatedStateMachine {
   private void onVenueMessage(Address venue, ShardMessage message) {
     if (leader != null) {
       leader.onVenueMessage(venue.index(), venue, message);
-    } else if (getRemoteLeaderNode() >= 0) {
+      return;
+    }
+    boolean canAnswer = caughtUp && !isColdStart && stop == null && !isLeadingBehindArchive;
+    boolean isAnswered =
+        canAnswer && new FollowerResponder(index, lane, state).trySendOutcome(venue, message);
+    if (!isAnswered && getRemoteLeaderNode() >= 0) {
       lane.getMetrics().countEvent("venue_message_relayed");
       Address leaderAddress = lane.topology.getReplicaAddress(index, getRemoteLeaderNode());
       lane.getNetwork().send(leaderAddress, new Relay(venue.index(), false, message));
@@ -357,6 +364,7 @@ final class ShardReplica implements ReplicatedStateMachine {
     ShardStatus status =
         replica == null ? ShardStatus.ofOpening(index, lane.getNode()) : replica.getStatus();
     status = status.withHaltedAccounts(state.listHalts().stream().map(Halt::account).toList());
+    status = status.withOverdueGroups(overdueGroups.describeGroups(leader != null));
     caughtUp |= status.waitReason() == null;
     if (status.appliedIndex() > Replica.EMPTY_LOG_INDEX) {
       archive.markJoined();

@@ -118,6 +118,9 @@ public record ShardHealth(
                       .formatted(name)
                   : "no ID reads NOT_FOUND"));
     }
+    leader
+        .map(ShardStatus::overdueGroups)
+        .ifPresent(groups -> problems.add("overdue groups: " + groups + ": see docs/runbook.md"));
     String leaderName =
         leader.map(status -> NameFormat.COORDINATOR.format(status.node())).orElse(null);
     return new ShardHealth(

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param stop why the shard serves nothing, or null
  * @param haltedAccounts the accounts whose kill switch is on, with -1 for that of all accounts
  * @param awaitedVenues the unverified venues without a waiver, for which new groups wait
+ * @param overdueGroups describes the groups that have been open for too long, or is null
  */
 public record ShardStatus(
     int shard,
@@ -26,14 +27,15 @@ public record ShardStatus(
     List<Integer> unverifiedVenues,
     @Nullable ShardStop stop,
     List<Integer> haltedAccounts,
-    List<Integer> awaitedVenues) {
+    List<Integer> awaitedVenues,
+    @Nullable String overdueGroups) {
 
   public ShardStatus {
     haltedAccounts = Objects.requireNonNullElse(haltedAccounts, List.of());
     awaitedVenues = Objects.requireNonNullElse(awaitedVenues, List.of());
   }
 
-  /** Creates a status with no awaited venue. */
+  /** Creates a status with no awaited venue and no overdue group. */
   public ShardStatus(
       int shard,
       int node,
@@ -56,7 +58,8 @@ public record ShardStatus(
         unverifiedVenues,
         stop,
         haltedAccounts,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Returns the status of a replica that has not joined its Raft group yet. */
@@ -74,6 +77,14 @@ public record ShardStatus(
   }
 
   public ShardStatus withHaltedAccounts(List<Integer> accounts) {
+    return copyWithState(accounts, overdueGroups);
+  }
+
+  public ShardStatus withOverdueGroups(@Nullable String description) {
+    return copyWithState(haltedAccounts, description);
+  }
+
+  private ShardStatus copyWithState(List<Integer> accounts, @Nullable String newOverdueGroups) {
     return new ShardStatus(
         shard,
         node,
@@ -85,7 +96,8 @@ public record ShardStatus(
         unverifiedVenues,
         stop,
         accounts,
-        awaitedVenues);
+        awaitedVenues,
+        newOverdueGroups);
   }
 
   /** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
@@ -109,6 +121,7 @@ public record ShardStatus(
         venues,
         newStop,
         haltedAccounts,
-        newAwaitedVenues);
+        newAwaitedVenues,
+        overdueGroups);
   }
 }

@@ -4,6 +4,8 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.ShardMessage;
+import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.session.Logon;
@@ -94,7 +96,7 @@ public final class SessionLayer {
       onSessionMessage(sender, shard, sessionMessage, nowNs);
     } else if (fromShard && message instanceof Logon logon) {
       onLogon(sender, logon, nowNs);
-    } else if ((fromShard && message instanceof ReplayPage)
+    } else if ((fromShard && isStoredData(message))
         || (fromPeer && message instanceof Throttled)
         || (sender.role() == Address.Role.VENUE && message instanceof PeerHeartbeat)) {
       // Session administration is not counted, so two venues never reject each other's rejects.
@@ -105,6 +107,13 @@ public final class SessionLayer {
     } else {
       metrics.countEvent("venue_unexpected_message");
     }
+  }
+
+  /** Such a message answers the venue's own request, and any replica may send it in any term. */
+  private static boolean isStoredData(Message message) {
+    return message instanceof ReplayPage
+        || message instanceof Execution
+        || message instanceof Forgotten;
   }
 
   /** Delivers queued messages, publishes metrics and returns the next deadline. */

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Confirm;
+import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Throttled;
@@ -151,6 +154,15 @@ class SessionLayerTest {
     sessions.onArrival(LEADER, new SessionMessage(1, 0, new Confirm(2, 3)), 0);
     assertThat(admittedSequences).isEmpty();
     assertThat(metrics.getCounter("events", "event", "venue_unexpected_message")).hasValue(3);
+  }
+
+  @Test
+  void admitsTheOutcomesOfAReplicaThatHasNoSession() {
+    VenueOrder order = new VenueOrder(new GroupId(0, "a"), List.of());
+    sessions.onArrival(Address.ofCoordinator(1, 0), new Execution(0, 1, order, List.of()), 0);
+    sessions.onArrival(Address.ofCoordinator(1, 0), new Forgotten(0, 2), 0);
+    sessions.onArrival(Address.ofClient(0), new Forgotten(0, 3), 0);
+    assertThat(admittedSequences).containsExactly(1L, 2L);
   }
 
   private void sendLogon(int shard, int term, long nowNs) {

@@ -13,12 +13,8 @@ import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Confirm;
-import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Resolved;
 import java.util.concurrent.TimeUnit;
 
@@ -122,13 +118,8 @@ final class Settlement {
     link.sendPaced(
         route,
         open.getPhase() == OpenGroup.Phase.COMMITTED
-            ? createExecution(open, link.getVenue())
+            ? open.createExecution(shard, link.getVenue())
             : new Confirm(shard, open.getSequence()));
-  }
-
-  private Execution createExecution(OpenGroup open, int venue) {
-    Outcome outcome = new Outcome(null, open.getFills(), new Provenance(0, open.getSubmitter()));
-    return Execution.of(shard, new FinalGroup(open.getSequence(), open.getGroup(), outcome), venue);
   }
 
   void addOpenGroups(Watermarks watermarks) {

@@ -13,6 +13,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Submitter;
+import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.table.RowRing;
 import java.util.List;
@@ -143,6 +144,12 @@ public final class OpenGroup implements Encodable {
     return getPhase() == Phase.BEGUN
         ? List.of()
         : getCommitOutcome().toValue(Outcome::decode).fills();
+  }
+
+  /** Returns the part of this group that {@code venue} executes. The phase must be COMMITTED. */
+  public Execution createExecution(int shard, int venue) {
+    Outcome outcome = new Outcome(null, getFills(), new Provenance(0, getSubmitter()));
+    return Execution.of(shard, new FinalGroup(getSequence(), getGroup(), outcome), venue);
   }
 
   /** Returns this group with its COMMIT decision, or with a placeholder abort if it has none. */

@@ -51,6 +51,7 @@ function describeShard(shard, configuredNames, replicas, coordinators) {
     leaderName: leader?.process.name,
     hasUnverifiedVenue: leader?.unverifiedVenues.length > 0,
     awaitedVenues: leader?.awaitedVenues ?? [],
+    hasOverdueGroup: Boolean(leader?.overdueGroups),
     stop: replicas.find((replica) => replica.stop)?.stop,
     members: [...names].sort(compareNames).map((name) => {
       const replica = replicas.find((candidate) => candidate.process.name === name);
@@ -110,6 +111,7 @@ function listAlerts(processes, shards, diagnosis) {
     awaitedVenues.map((venue) => `V${String(venue).padStart(2, "0")}`),
   );
   addAlert("warning", "Shards that await a venue's first logon", listShards((shard) => shard.hasUnverifiedVenue));
+  addAlert("warning", "Shards with overdue groups", listShards((shard) => shard.hasOverdueGroup));
   for (const [reason, group] of Map.groupBy(processes, (process) => process.status?.waitReason)) {
     if (reason) addAlert("warning", `Not ready (${reason})`, listNames(group));
   }
