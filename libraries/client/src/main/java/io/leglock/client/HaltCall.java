@@ -49,6 +49,9 @@ record HaltCall(
                 "the kill switch stays off: the idempotency key \"%.80s\" belongs to haltId %d, which has been lifted"
                     .formatted(idempotencyKey, halt.haltId()));
           }
+          if (!replies.isConfirmedByEveryShard()) {
+            throw new UnconfirmedHaltException(halt);
+          }
           return halt;
         });
   }

@@ -19,6 +19,7 @@ import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
+import io.leglock.protocol.message.client.TradeDateReply;
 import io.leglock.protocol.message.client.WaiverReply;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.client.Welcome;
@@ -212,7 +213,8 @@ public final class LeglockClient implements AutoCloseable {
   /**
    * Sets the kill switch of {@code account}, or of {@link #ALL_ACCOUNTS}, on every shard. After a
    * failure only some shards may have changed, so call it again. A switch that is turned on after
-   * this call began stays on, and the call then fails with CONFLICT.
+   * this call began stays on, and the call then fails with CONFLICT. With no venue reachable, "on"
+   * takes effect and fails with {@link UnconfirmedHaltException}.
    */
   public CompletableFuture<Void> setHalted(int account, boolean halted) {
     return setHalted(account, halted, Duration.ZERO);
@@ -457,7 +459,16 @@ public final class LeglockClient implements AutoCloseable {
                     (shard, deadlineNs) ->
                         ClusterRequest.forTradeDates(
                             shard, changeByShard.apply(shard), deadlineNs)))
-        .thenApply(TradeDateList::new);
+        .thenApply(LeglockClient::requireConfirmedDates);
+  }
+
+  private static TradeDateList requireConfirmedDates(List<ClientReply> replies) {
+    if (!replies.stream().allMatch(reply -> ((TradeDateReply) reply).isConfirmed())) {
+      throw new RequestFailedException(
+          ErrorCode.VENUE_UNAVAILABLE,
+          "the change of the trade date is applied, but unconfirmed, because no venue has stored evidence of it: repeat it once a venue is reachable");
+    }
+    return new TradeDateList(replies);
   }
 
   private CompletableFuture<ShardHalts> readHalts() {

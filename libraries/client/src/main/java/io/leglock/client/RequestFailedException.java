@@ -4,7 +4,7 @@ import io.leglock.protocol.message.client.CodedFailure;
 import io.leglock.protocol.message.client.ErrorCode;
 
 /** A topology, feed, kill switch or config request failed. */
-public final class RequestFailedException extends RuntimeException implements CodedFailure {
+public class RequestFailedException extends RuntimeException implements CodedFailure {
   private static final long serialVersionUID = 1L;
 
   private final ErrorCode code;

@@ -45,6 +45,10 @@ record ShardHalts(List<ClientReply> replies) {
     return replies.stream().allMatch(reply -> ((HaltReply) reply).assignedHaltId() == haltId);
   }
 
+  boolean isConfirmedByEveryShard() {
+    return replies.stream().allMatch(reply -> ((HaltReply) reply).isConfirmed());
+  }
+
   boolean isHaltedOnEveryShard(int account) {
     return replies.stream()
         .allMatch(

@@ -169,6 +169,7 @@ class AdmissionTest {
     script.submitGroup(createGroup(1, "before-apply"));
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT, ErrorCode.HALTED);
     script.commitLog();
+    ControlEvidenceTest.answerReleases(script);
     assertThat(script.takeMessages(CLIENT))
         .containsExactly(new HaltReply(2, List.of(new Halt(1, 1)), List.of(), 1));
 
@@ -238,6 +239,7 @@ class AdmissionTest {
             script.createRequester(), createHaltRequest(HaltRequest.Action.ON, callId));
       }
       script.commitLog();
+      ControlEvidenceTest.answerReleases(script);
       assertThat(script.takeMessages(CLIENT))
           .map(reply -> ((HaltReply) reply).assignedHaltId())
           .containsExactly(1L, 4L);
@@ -267,6 +269,7 @@ class AdmissionTest {
       ScriptedShard script, HaltRequest request, Halt... expectedHalts) {
     script.shard.setHalted(script.createRequester(), request);
     script.commitLog();
+    ControlEvidenceTest.answerReleases(script);
     assertThat(script.takeMessages(CLIENT))
         .usingRecursiveFieldByFieldElementComparatorIgnoringFields("assignedHaltId")
         .containsOnly(new HaltReply(request.requestId(), List.of(expectedHalts), List.of()));
@@ -279,6 +282,7 @@ class AdmissionTest {
         script.createRequester(),
         new HaltRequest(1, 0, HaltRequest.Action.ON, new Halt(1, 0), 0, ""));
     script.commitLog();
+    ControlEvidenceTest.answerReleases(script);
     assertThat(script.takeMessages(CLIENT))
         .containsExactly(new HaltReply(1, List.of(new Halt(1, 1)), List.of(), 1));
 

@@ -67,6 +67,7 @@ class RollbackTest {
     for (HaltRequest.Action action :
         List.of(HaltRequest.Action.ON, HaltRequest.Action.ON_WITH_ID)) {
       assertLossStopsShard(
+          1,
           () ->
               script.shard.setHalted(
                   script.createRequester(), new HaltRequest(1, 0, action, new Halt(1, 1), 0, "")));
@@ -76,25 +77,27 @@ class RollbackTest {
   @Test
   void stopsAShardThatLostOnlyTheCloseOfATradeDate() {
     TradeDateChange close = new TradeDateChange(20_822, TradeDateStatus.State.CLOSED, 0);
-    assertLossStopsShard(() -> script.changeTradeDate(close));
+    assertLossStopsShard(2, () -> script.changeTradeDate(close));
   }
 
-  private void assertLossStopsShard(Runnable lostChange) {
+  /** The nodes are restored as soon as the client has its reply, before any heartbeat. */
+  private void assertLossStopsShard(long expectedSequence, Runnable lostChange) {
     script = new ScriptedShard().electLeader();
     script.commitLog();
     ScriptedShard restored = restartFromSnapshot(script);
     lostChange.run();
     script.commitLog();
-    for (int heartbeat = 0; heartbeat < 10; heartbeat++) {
-      script.advanceTime(50);
-    }
+    assertThat(script.takeMessages(ScriptedShard.CLIENT)).isEmpty();
+    long storedSequence = ControlEvidenceTest.answerReleases(script);
+    assertThat(script.takeMessages(ScriptedShard.CLIENT)).hasSize(1);
 
-    long watermark = script.lastLogonByVenue.get(0).watermark();
-    restored.answerLogon(0, restored.term, new ShardProgress(watermark, watermark));
+    restored.answerLogon(0, restored.term, new ShardProgress(storedSequence + 1, 0));
     restored.commitLog();
 
     assertStopped(
-        restored, "venue V00 knows that the shard reached sequence 1, but its replicas were at 0");
+        restored,
+        "venue V00 knows that the shard reached sequence %d, but its replicas were at 0"
+            .formatted(expectedSequence));
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
@@ -57,7 +58,7 @@ class TradeDateTest {
   void beginsNothingOnceTheCloseIsProposed() {
     abortGroup("known", DATE);
     script.changeTradeDate(new TradeDateChange(EPOCH_DAY, State.CLOSED, 0));
-    nextSequence++;
+    nextSequence += 2;
     submitNeedingOutcome("new");
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
     script.commitLog();
@@ -80,7 +81,8 @@ class TradeDateTest {
     assertThat(sendRequests(earlier, earlier))
         .hasExactlyElementsOfTypes(TradeDateReply.class, TradeDateReply.class);
     assertThat(sendRequests(createRequest(laterState), earlier))
-        .hasExactlyElementsOfTypes(TradeDateReply.class, Rejection.class);
+        .extracting(Message::getType)
+        .containsExactlyInAnyOrder(MessageType.TRADE_DATE_REPLY, MessageType.REJECTION);
 
     script.electLeader();
     assertThat(sendRequests(earlier)).hasExactlyElementsOfTypes(Rejection.class);
@@ -203,6 +205,7 @@ class TradeDateTest {
       script.shard.changeTradeDate(script.createRequester(), request);
     }
     script.commitLog();
+    ControlEvidenceTest.answerReleases(script);
     return script.takeMessages(CLIENT);
   }
 
@@ -241,8 +244,9 @@ class TradeDateTest {
   private TradeDateStatus changeDate(State state, long expectedOutcomeCount) {
     script.discardMessages();
     script.changeTradeDate(new TradeDateChange(EPOCH_DAY, state, expectedOutcomeCount));
-    nextSequence++;
     script.commitLog();
+    nextSequence =
+        state == State.OPEN ? nextSequence + 1 : ControlEvidenceTest.answerReleases(script) + 1;
     TradeDateReply reply = (TradeDateReply) script.takeMessages(CLIENT).get(0);
     return reply.statuses().stream()
         .filter(status -> status.epochDay() == EPOCH_DAY)

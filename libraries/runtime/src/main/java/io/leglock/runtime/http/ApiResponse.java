@@ -57,6 +57,10 @@ public final class ApiResponse {
     return ofBytes(JSON_TYPE, encodeJson(writer));
   }
 
+  public static ApiResponse ofJson(HttpResponseStatus status, JsonWriter writer) {
+    return new ApiResponse(status, JSON_TYPE, encodeJson(writer), Map.of());
+  }
+
   /** The connection's event loop runs {@code writer}, which offloads the client's single thread. */
   public static ApiResponse ofDeferredJson(
       JsonWriter writer, Map<CharSequence, String> extraHeaders) {

@@ -16,7 +16,6 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.ErrorCode;
-import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
 import java.util.LinkedHashMap;
@@ -66,12 +65,13 @@ final class Admission {
       VenueLinks venueLinks,
       RatePermits ratePermits,
       RollbackDetector rollbackDetector,
+      KillSwitches killSwitches,
       TradeDateAdmission tradeDates,
       LeaderMetrics metrics) {
     this.context = context;
     this.lane = context.lane();
     this.log = log;
-    this.killSwitches = new KillSwitches(context, log);
+    this.killSwitches = killSwitches;
     this.tradeDates = tradeDates;
     this.attempts = attempts;
     this.scheduler =
@@ -142,10 +142,6 @@ final class Admission {
 
   boolean hasWaitingSubmissions() {
     return !waitingById.isEmpty();
-  }
-
-  void setHalted(Requester requester, HaltRequest request) {
-    killSwitches.setHalted(requester, request);
   }
 
   /** While admission is suspended, clients keep their new groups for the next leader. */

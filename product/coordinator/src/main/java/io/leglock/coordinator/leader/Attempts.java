@@ -56,6 +56,11 @@ final class Attempts {
     nextSequence += count;
   }
 
+  /** Returns the sequence number of the next BEGIN that is proposed. */
+  long getNextSequence() {
+    return nextSequence;
+  }
+
   /** Adds the attempt whose BEGIN is proposed next. */
   Attempt addProposedGroup(Group group, Encoded<Group> encodedGroup) {
     return addAttempt(nextSequence++, group, encodedGroup);

@@ -8,6 +8,7 @@ import io.leglock.coordinator.state.HaltCalls;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import java.util.List;
@@ -22,6 +23,7 @@ final class KillSwitches {
   private final LaneContext lane;
   private final ShardState state;
   private final CommandLog log;
+  private final ControlEvidence evidence;
   private final Int2ObjectHashMap<ActiveHalt> haltByAccount = new Int2ObjectHashMap<>();
   private final HaltCalls calls;
   private long lastHaltId;
@@ -35,11 +37,12 @@ final class KillSwitches {
     }
   }
 
-  KillSwitches(ShardContext context, CommandLog log) {
+  KillSwitches(ShardContext context, CommandLog log, ControlEvidence evidence) {
     this.shard = context.shard();
     this.lane = context.lane();
     this.state = context.state();
     this.log = log;
+    this.evidence = evidence;
     calls = state.copyHaltCalls();
     lastHaltId = state.getLastHaltId();
     long lastHaltNs = state.timestampLastHalt(lane.getNowNs());
@@ -52,7 +55,9 @@ final class KillSwitches {
     return haltByAccount.containsKey(ShardState.ALL_ACCOUNTS) || haltByAccount.containsKey(account);
   }
 
-  /** Logs any change of a switch, and replies once it is applied. */
+  /**
+   * Logs any change of a switch, and replies once it is applied, and for "on" known to the venues.
+   */
   void setHalted(Requester requester, HaltRequest request) {
     if (!log.hasCallbackCapacity()) {
       requester.sendError(ErrorCode.OVERLOADED, "the shard's log is full");
@@ -82,16 +87,24 @@ final class KillSwitches {
         }
       }
     }
-    log.runAfterApply(
-        () ->
-            requester.sendReply(
-                new HaltReply(
-                    request.requestId(),
-                    state.listHalts(),
-                    request.action() == HaltRequest.Action.READ_HISTORY
-                        ? state.getHaltHistory().listChanges()
-                        : List.of(),
-                    assignedHaltId)));
+    if (request.action() == HaltRequest.Action.ON
+        || request.action() == HaltRequest.Action.ON_WITH_ID) {
+      evidence.awaitEvidence(isStored -> sendReply(requester, request, assignedHaltId, isStored));
+    } else {
+      log.runAfterApply(
+          () -> sendReply(requester, request, assignedHaltId, /* isConfirmed= */ true));
+    }
+  }
+
+  private void sendReply(
+      Requester requester, HaltRequest request, long assignedHaltId, boolean isConfirmed) {
+    List<HaltChange> history =
+        request.action() == HaltRequest.Action.READ_HISTORY
+            ? state.getHaltHistory().listChanges()
+            : List.of();
+    requester.sendReply(
+        new HaltReply(
+            request.requestId(), state.listHalts(), history, assignedHaltId, isConfirmed));
   }
 
   /** No two shards assign the same ID, so the highest that a call gets is that of no other call. */

@@ -65,6 +65,8 @@ public final class ShardLeader implements GroupListener {
   private final RateCounter rateCounter;
   private final RatePermits ratePermits;
   private final StageTimer stageTimer;
+  private final ControlEvidence controlEvidence;
+  private final KillSwitches killSwitches;
   private final TradeDateAdmission tradeDates;
   private final Admission admission;
   private final Voting voting;
@@ -100,10 +102,21 @@ public final class ShardLeader implements GroupListener {
     this.metrics = new LeaderMetrics(lane.getMetrics(), context.shard());
     this.rateCounter = new RateCounter(lane);
     this.ratePermits = new RatePermits(context, term);
-    this.tradeDates = new TradeDateAdmission(context, log);
+    this.controlEvidence =
+        new ControlEvidence(context, log, attempts, venueLinks, rollbackDetector);
+    this.killSwitches = new KillSwitches(context, log, controlEvidence);
+    this.tradeDates = new TradeDateAdmission(context, log, controlEvidence);
     this.admission =
         new Admission(
-            context, log, attempts, venueLinks, ratePermits, rollbackDetector, tradeDates, metrics);
+            context,
+            log,
+            attempts,
+            venueLinks,
+            ratePermits,
+            rollbackDetector,
+            killSwitches,
+            tradeDates,
+            metrics);
     this.stageTimer = new StageTimer(lane);
     this.voting = new Voting(context, log, attempts);
     this.settlement = new Settlement(context, log, attempts);
@@ -239,6 +252,10 @@ public final class ShardLeader implements GroupListener {
   }
 
   private void onVenueAnswer(int venue, GroupMessage answer) {
+    if (controlEvidence.hasPendingChanges()
+        && (answer instanceof Resolved || answer instanceof Forgotten)) {
+      controlEvidence.onSequenceStored(venue, answer.sequence());
+    }
     Attempt attempt = attempts.findBySequence(answer.sequence());
     int participant = attempt == null ? -1 : attempt.findParticipant(venue);
     if (attempt == null || participant < 0) {
@@ -287,11 +304,7 @@ public final class ShardLeader implements GroupListener {
   }
 
   public void setHalted(Requester requester, HaltRequest request) {
-    if (request.action() == HaltRequest.Action.ON
-        || request.action() == HaltRequest.Action.ON_WITH_ID) {
-      consumeSequence();
-    }
-    admission.setHalted(requester, request);
+    killSwitches.setHalted(requester, request);
   }
 
   public void waiveVenues(Requester requester, WaiverRequest request) {
@@ -299,21 +312,7 @@ public final class ShardLeader implements GroupListener {
   }
 
   public void changeTradeDate(Requester requester, TradeDateRequest request) {
-    if (request.change() != null) {
-      consumeSequence();
-    }
     tradeDates.applyChange(requester, request);
-  }
-
-  /**
-   * Advances the watermark that each venue stores, so that the {@link RollbackDetector} notices the
-   * loss of a change that sends a venue nothing else.
-   */
-  private void consumeSequence() {
-    if (log.hasCallbackCapacity()) {
-      log.append(new Command.SkipSequences(1));
-      attempts.skipSequences(1);
-    }
   }
 
   public void proposeCommands() {
@@ -327,6 +326,7 @@ public final class ShardLeader implements GroupListener {
       nextTickNs = lane.getNowNs() + TIMER_TICK_NS;
       nextHeartbeatNs = venueLinks.poll(log.getDelayNs(), this::addGroups);
       rollbackDetector.poll();
+      controlEvidence.poll();
       ratePermits.poll();
       admission.poll(tickDelayNs);
       voting.poll();
@@ -337,6 +337,7 @@ public final class ShardLeader implements GroupListener {
     boolean isIdle =
         attempts.size() == 0
             && !admission.hasWaitingSubmissions()
+            && !controlEvidence.hasPendingChanges()
             && log.isEmpty()
             && !handover.isInProgress();
     pollDeadlineNs = isIdle ? Math.max(nextTickNs, nextHeartbeatNs) : nextTickNs;

@@ -11,6 +11,7 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.TradeDateReply;
 import io.leglock.protocol.message.client.TradeDateRequest;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class TradeDateAdmission {
 
   private final ShardContext context;
   private final CommandLog log;
+  private final ControlEvidence evidence;
 
   /** The dates with a proposed group, until they are dropped. */
   private final IntHashSet storedEpochDays = new IntHashSet();
@@ -37,9 +39,10 @@ final class TradeDateAdmission {
   private final Int2ObjectHashMap<TradeDateStatus.State> proposedStateByEpochDay =
       new Int2ObjectHashMap<>();
 
-  TradeDateAdmission(ShardContext context, CommandLog log) {
+  TradeDateAdmission(ShardContext context, CommandLog log, ControlEvidence evidence) {
     this.context = context;
     this.log = log;
+    this.evidence = evidence;
     context.state().listTradeDates().forEach(status -> storedEpochDays.add(status.epochDay()));
     storedEpochDays.removeAll(context.archive().listDroppedEpochDays());
   }
@@ -64,7 +67,10 @@ final class TradeDateAdmission {
     return storedEpochDays.size();
   }
 
-  /** Logs the request's change unless it is outdated, and replies once the log is applied. */
+  /**
+   * Logs the request's change unless it is outdated. It replies once the log is applied, and a
+   * close or drop is known to the venues.
+   */
   void applyChange(Requester requester, TradeDateRequest request) {
     if (!log.hasCallbackCapacity()) {
       requester.sendError(ErrorCode.OVERLOADED, "the shard's log is full");
@@ -72,26 +78,34 @@ final class TradeDateAdmission {
     }
     TradeDateChange change = request.change();
     if (change == null) {
-      log.runAfterApply(() -> sendDates(requester));
-    } else if (proposedStateByEpochDay.containsKey(change.epochDay())
+      log.runAfterApply(() -> sendDates(requester, /* isConfirmed= */ true));
+      return;
+    }
+    Consumer<Boolean> replySender;
+    if (proposedStateByEpochDay.containsKey(change.epochDay())
         || request.readSequence() < context.state().getTradeDateChangeSequence(change.epochDay())) {
-      log.runAfterApply(() -> answerOutdatedChange(requester, change));
+      replySender = isConfirmed -> answerOutdatedChange(requester, change, isConfirmed);
     } else {
+      // This outdates each request that has read the sequence number before this change.
+      evidence.skipSequence();
       log.append(new Command.ChangeTradeDate(change));
       proposedStateByEpochDay.put(change.epochDay(), change.state());
-      log.runAfterApply(
-          () -> {
-            proposedStateByEpochDay.remove(change.epochDay());
-            sendDates(requester);
-          });
+      log.runAfterApply(() -> proposedStateByEpochDay.remove(change.epochDay()));
+      replySender = isConfirmed -> sendDates(requester, isConfirmed);
+    }
+    if (change.state() == TradeDateStatus.State.OPEN) {
+      log.runAfterApply(() -> replySender.accept(true));
+    } else {
+      evidence.awaitEvidence(replySender);
     }
   }
 
   /** A repeated change succeeds while its date has the state that it asks for, or is dropped. */
-  private void answerOutdatedChange(Requester requester, TradeDateChange change) {
+  private void answerOutdatedChange(
+      Requester requester, TradeDateChange change, boolean isConfirmed) {
     TradeDateStatus.State state = context.state().getTradeDateState(change.epochDay());
     if (state == change.state() || state == TradeDateStatus.State.DROPPED) {
-      sendDates(requester);
+      sendDates(requester, isConfirmed);
     } else {
       requester.sendError(
           ErrorCode.CONFLICT,
@@ -100,13 +114,14 @@ final class TradeDateAdmission {
     }
   }
 
-  private void sendDates(Requester requester) {
+  private void sendDates(Requester requester, boolean isConfirmed) {
     storedEpochDays.removeAll(context.archive().listDroppedEpochDays());
     requester.sendReply(
         new TradeDateReply(
             requester.requestId(),
             context.state().listTradeDates(),
-            context.state().getNextSequence()));
+            context.state().getNextSequence(),
+            isConfirmed));
   }
 
   private @Nullable Refusal checkDatedId(GroupId id) {

@@ -7,6 +7,7 @@ import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
 import io.leglock.client.HaltList;
 import io.leglock.client.LeglockClient;
+import io.leglock.client.UnconfirmedHaltException;
 import io.leglock.gateway.LeaseWaiter;
 import io.leglock.gateway.LocalOutcomes;
 import io.leglock.gateway.json.GroupJson;
@@ -30,6 +31,7 @@ import io.leglock.runtime.http.ProblemException;
 import io.leglock.runtime.http.Route;
 import io.leglock.runtime.http.Route.Access;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -241,7 +243,16 @@ final class TradingRoutes {
             request.grant.name(),
             parseSwitchAccount(request),
             request.headers.get("Idempotency-Key"))
-        .thenApply(halt -> ApiResponse.ofJson(out -> writeHalt(out, halt, true)));
+        .thenApply(halt -> ApiResponse.ofJson(out -> writeHalt(out, halt, true)))
+        .exceptionallyCompose(this::answerUnconfirmedHalt);
+  }
+
+  private CompletableFuture<ApiResponse> answerUnconfirmedHalt(Throwable failure) {
+    return failure.getCause() instanceof UnconfirmedHaltException unconfirmed
+        ? CompletableFuture.completedFuture(
+            ApiResponse.ofJson(
+                HttpResponseStatus.ACCEPTED, out -> writeHalt(out, unconfirmed.getHalt(), true)))
+        : CompletableFuture.failedFuture(failure);
   }
 
   /** A resent request has the same bytes as a new one, so only {@code haltId} can order it. */

@@ -10,12 +10,23 @@ import java.util.List;
  * on.
  *
  * @param assignedHaltId the ID that this shard gave the call of an {@code ON} request, and else 0
+ * @param isConfirmed false if no venue has stored evidence of an "on", which a rollback of every
+ *     replica can then lose unnoticed
  */
 public record HaltReply(
-    long requestId, List<Halt> halts, List<HaltChange> history, long assignedHaltId)
+    long requestId,
+    List<Halt> halts,
+    List<HaltChange> history,
+    long assignedHaltId,
+    boolean isConfirmed)
     implements ClientReply {
   public HaltReply(long requestId, List<Halt> halts, List<HaltChange> history) {
     this(requestId, halts, history, /* assignedHaltId= */ 0);
+  }
+
+  public HaltReply(
+      long requestId, List<Halt> halts, List<HaltChange> history, long assignedHaltId) {
+    this(requestId, halts, history, assignedHaltId, /* isConfirmed= */ true);
   }
 
   @Override
@@ -25,11 +36,19 @@ public record HaltReply(
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).writeList(halts).writeList(history).writeLong(assignedHaltId);
+    out.writeLong(requestId)
+        .writeList(halts)
+        .writeList(history)
+        .writeLong(assignedHaltId)
+        .writeBoolean(isConfirmed);
   }
 
   public static HaltReply decode(Decoder in) {
     return new HaltReply(
-        in.readLong(), in.readList(Halt::decode), in.readList(HaltChange::decode), in.readLong());
+        in.readLong(),
+        in.readList(Halt::decode),
+        in.readList(HaltChange::decode),
+        in.readLong(),
+        in.readBoolean());
   }
 }

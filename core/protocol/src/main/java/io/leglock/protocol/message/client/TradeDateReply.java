@@ -10,8 +10,11 @@ import java.util.List;
  * Every trade date that has a group at a shard, or that is not open there.
  *
  * @param nextSequence the shard's next sequence number, which each change of a date advances
+ * @param isConfirmed false if no venue has stored evidence of a close or drop, which a rollback of
+ *     every replica can then lose unnoticed
  */
-public record TradeDateReply(long requestId, List<TradeDateStatus> statuses, long nextSequence)
+public record TradeDateReply(
+    long requestId, List<TradeDateStatus> statuses, long nextSequence, boolean isConfirmed)
     implements ClientReply {
   @Override
   public MessageType getType() {
@@ -20,10 +23,11 @@ public record TradeDateReply(long requestId, List<TradeDateStatus> statuses, lon
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).writeList(statuses).writeLong(nextSequence);
+    out.writeLong(requestId).writeList(statuses).writeLong(nextSequence).writeBoolean(isConfirmed);
   }
 
   public static TradeDateReply decode(Decoder in) {
-    return new TradeDateReply(in.readLong(), in.readList(TradeDateStatus::decode), in.readLong());
+    return new TradeDateReply(
+        in.readLong(), in.readList(TradeDateStatus::decode), in.readLong(), in.readBoolean());
   }
 }
