@@ -255,7 +255,8 @@ public final class LeglockClient implements AutoCloseable {
             tokenName,
             account,
             idempotencyKey,
-            (action, halt) -> sendHaltRequest(action, halt, 0, tokenName))
+            (action, halt) -> sendHaltRequest(action, halt, 0, tokenName),
+            call -> startHaltRequests(HaltRequest.Action.READ, call, 0, ""))
         .sendRequests();
   }
 
@@ -273,14 +274,7 @@ public final class LeglockClient implements AutoCloseable {
   /** Like {@link #listHalts}, but names the shards that do not answer instead of failing. */
   public CompletableFuture<HaltList> listAvailableHalts() {
     Halt noHalt = new Halt(ALL_ACCOUNTS, 0);
-    return getTopology()
-        .thenApply(
-            topology ->
-                startShardRequests(
-                    topology,
-                    (shard, deadlineNs) ->
-                        new KillSwitchRequest(
-                            shard, HaltRequest.Action.READ, noHalt, 0, "", deadlineNs)))
+    return startHaltRequests(HaltRequest.Action.READ, noHalt, 0, "")
         .thenCompose(HaltList::collectReplies);
   }
 
@@ -477,19 +471,25 @@ public final class LeglockClient implements AutoCloseable {
 
   private CompletableFuture<ShardHalts> sendHaltRequest(
       HaltRequest.Action action, Halt halt, long issuedNs, String author) {
+    return startHaltRequests(action, halt, issuedNs, author)
+        .thenCompose(LeglockClient::joinReplies)
+        .thenApply(ShardHalts::new);
+  }
+
+  private CompletableFuture<List<CompletableFuture<ClientReply>>> startHaltRequests(
+      HaltRequest.Action action, Halt halt, long issuedNs, String author) {
     if (halt.account() < ALL_ACCOUNTS || halt.account() == Integer.MAX_VALUE) {
       return CompletableFuture.failedFuture(
           new RequestFailedException(
               ErrorCode.INVALID, "account " + halt.account() + " is not an account index"));
     }
     return getTopology()
-        .thenCompose(
+        .thenApply(
             topology ->
-                askAllShards(
+                startShardRequests(
                     topology,
                     (shard, deadlineNs) ->
-                        new KillSwitchRequest(shard, action, halt, issuedNs, author, deadlineNs)))
-        .thenApply(ShardHalts::new);
+                        new KillSwitchRequest(shard, action, halt, issuedNs, author, deadlineNs)));
   }
 
   private boolean acquireGroupPermit(long timeoutNs) {
@@ -524,7 +524,11 @@ public final class LeglockClient implements AutoCloseable {
 
   private CompletableFuture<List<ClientReply>> askAllShards(
       Topology topology, BiFunction<Integer, Long, ClusterRequest> requestFactory) {
-    List<CompletableFuture<ClientReply>> replies = startShardRequests(topology, requestFactory);
+    return joinReplies(startShardRequests(topology, requestFactory));
+  }
+
+  private static CompletableFuture<List<ClientReply>> joinReplies(
+      List<CompletableFuture<ClientReply>> replies) {
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> replies.stream().map(CompletableFuture::join).toList());
   }

@@ -90,6 +90,20 @@ class LeglockClientTest {
   }
 
   @Test
+  void keyOfALiftedHaltSendsNoOn() {
+    coordinator.unhaltedShards.add(1);
+    try (LeglockClient client = connectClient(FakeCoordinator.TOKEN, 1)) {
+      assertThat(client.haltTradingOnBehalfOf("risk", 1, "key"))
+          .failsWithin(TIMEOUT)
+          .withThrowableThat()
+          .withMessageContaining("CONFLICT");
+      assertThat(coordinator.haltRequests)
+          .extracting(HaltRequest::action)
+          .containsOnly(HaltRequest.Action.READ);
+    }
+  }
+
+  @Test
   void closeLeavesASentGroupUnknownAndRefusesLaterOnes() throws Exception {
     LeglockClient client = connectClient(FakeCoordinator.TOKEN, 8);
     CompletableFuture<GroupResult> open =

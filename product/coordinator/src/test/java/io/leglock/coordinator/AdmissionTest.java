@@ -261,6 +261,27 @@ class AdmissionTest {
     assertHaltsAfterRequest(script, onWithId);
   }
 
+  @Test
+  void readNamesTheHaltOfACallAndTheHistoryListsEachOn() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID), new Halt(1, 1));
+    assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.OFF_BY_ID, 1));
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7), new Halt(1, 7));
+
+    script.shard.setHalted(
+        script.createRequester(), createHaltRequest(HaltRequest.Action.READ, HALT_CALL_ID));
+    script.shard.setHalted(
+        script.createRequester(), createHaltRequest(HaltRequest.Action.READ_HISTORY, 0));
+    script.commitLog();
+
+    List<HaltReply> replies =
+        script.takeMessages(CLIENT).stream().map(HaltReply.class::cast).toList();
+    assertThat(replies.get(0).assignedHaltId()).isOne();
+    assertThat(replies.get(1).history()).extracting("halted").containsExactly(true, false, true);
+  }
+
   private static HaltRequest createHaltRequest(HaltRequest.Action action, long id) {
     return new HaltRequest(1, 0, action, new Halt(1, id), 0, "");
   }

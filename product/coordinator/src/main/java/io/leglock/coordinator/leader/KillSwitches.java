@@ -12,6 +12,7 @@ import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -66,7 +67,11 @@ final class KillSwitches {
     int account = request.halt().account();
     ActiveHalt active = haltByAccount.get(account);
     long assignedHaltId =
-        request.action() == HaltRequest.Action.ON ? addHaltOnce(request, computeNextHaltId()) : 0;
+        switch (request.action()) {
+          case ON -> addHaltOnce(request, computeNextHaltId());
+          case READ -> Objects.requireNonNullElse(calls.findHaltId(request.halt()), 0L);
+          default -> 0;
+        };
     switch (request.action()) {
       case READ, READ_HISTORY, ON -> {}
       case ON_WITH_ID ->
@@ -119,8 +124,9 @@ final class KillSwitches {
     if (firstHaltId != null) {
       return firstHaltId;
     }
+    boolean wasOff = !haltByAccount.containsKey(call.account());
     addHalt(call.account(), haltId);
-    if (request.action() == HaltRequest.Action.ON) {
+    if (request.action() == HaltRequest.Action.ON || wasOff) {
       log.append(new Command.RecordHaltChange(call.account(), true, request.author()));
     }
     if (call.haltId() != 0) {

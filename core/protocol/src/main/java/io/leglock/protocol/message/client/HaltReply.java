@@ -9,7 +9,8 @@ import java.util.List;
  * The request is durable and applied, after which {@code halts} are the shard's switches that are
  * on.
  *
- * @param assignedHaltId the ID that this shard gave the call of an {@code ON} request, and else 0
+ * @param assignedHaltId the ID that this shard gave the call that an {@code ON} or {@code READ}
+ *     request names, and else 0
  * @param isConfirmed false if no venue has stored evidence of an "on", which a rollback of every
  *     replica can then lose unnoticed
  */
