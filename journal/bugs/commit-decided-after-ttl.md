@@ -10,3 +10,4 @@
 - **What remains.** A pause can follow any check, so the entry can reach the disks after the TTL. The decision is its timestamp.
 - **Cost.** One clock reading for each group and each entry. A group whose last vote precedes a pause now aborts with `LEASE_EXPIRED`.
 - **Test.** `LateCommitTest`.
+- **The audit** now compares each `decidedAt` with the first reservation (`lease.decided_after_ttl`).

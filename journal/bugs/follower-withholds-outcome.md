@@ -9,3 +9,5 @@
 - **Why it is safe.** `replay.pml` already lets both messages arrive at any time after the outcome, from no particular term.
 - **Cost.** A retransmitted request can get one answer from each follower, which the venue's throttle does not count.
 - **Tests.** `FollowerOutcomeTest`, `SessionLayerTest`.
+- **The checker** excused such a lock for as long as the shard had no quorum. It no longer does if the venue reaches a replica that
+  certainly has the outcome (`LockDeadlinesTest`).

@@ -94,6 +94,12 @@ def check_lease(group: GroupEvidence) -> Iterator[str]:
     times_s = [event.time_s for event in group.list_events("RESERVED")]
     if times_s and group.list_executions() and max(times_s) - min(times_s) > LOCK_TTL_S + CLOCK_MARGIN_S:
         yield "lease.committed_after_ttl"
+    decided_times_ms = [
+        outcome.reply.decided_ms for outcome in group.list_outcomes() if outcome.reply.status == "COMMITTED"
+    ]
+    latest_decided_s = max(filter(None, decided_times_ms), default=0) / 1000
+    if times_s and latest_decided_s - min(times_s) > LOCK_TTL_S + CLOCK_MARGIN_S:
+        yield "lease.decided_after_ttl"
 
 
 def check_durability(group: GroupEvidence) -> Iterator[str]:

@@ -141,6 +141,21 @@ class LockDeadlinesTest {
   }
 
   @Test
+  void excusesNothingWhileAReplicaThatHasTheOutcomeIsReachable() {
+    UnaryOperator<RunBuilder> faults =
+        run ->
+            run.addStatus(0, 100, ABORTED)
+                .addFault(PAUSE, "V00", 10, 5_000)
+                .addFault(KILL, "V01", 10, 9_000)
+                .addFault(KILL, "C1 C2", 4_000, 9_000);
+
+    assertDeadline(7_000, faults);
+    assertDeadline(11_000, run -> faults.apply(run).addFault(KILL, "C0", 3_000, 3_500));
+    assertDeadline(11_000, run -> faults.apply(run).addFault(PAUSE, "C0", 50, 4_500));
+    assertDeadline(11_000, run -> faults.apply(run).addFault(PARTITION, "V00", "C0", 4_000, 9_000));
+  }
+
+  @Test
   void stallsThreeReplicasButNotFiveOnARestartWhileOneIsDead() {
     UnaryOperator<RunBuilder> faults =
         run ->

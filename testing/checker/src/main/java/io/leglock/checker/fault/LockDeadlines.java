@@ -126,6 +126,14 @@ public final class LockDeadlines {
       return 0;
     }
     Request outcome = group.findFirstOutcome();
+    int shard = group.findShard();
+    if (outcome != null
+        && shard >= 0
+        && !reachesShard
+        && getContact(settings.shardReplicas().get(shard))
+            .reachesOutcome(name, intervalIndex, firstReservedMicros, outcome.answeredMicros())) {
+      return 0;
+    }
     long knownMicros = reachesShard && outcome != null ? outcome.answeredMicros() : Fault.NEVER;
     for (VenueEvent event : group.events()) {
       if (event.type().endsLock() && event.venue() != venue && isReachable.test(event.venue())) {
@@ -141,11 +149,13 @@ public final class LockDeadlines {
     return shards.isEmpty()
         || (shard < 0 ? shards : List.of(shards.get(shard)))
             .stream()
-                .map(
-                    replicas ->
-                        contactsByReplicas.computeIfAbsent(
-                            replicas, unused -> new ShardContact(intervals, replicas)))
+                .map(this::getContact)
                 .anyMatch(contact -> contact.isReachable(venue, intervalIndex));
+  }
+
+  private ShardContact getContact(List<String> replicas) {
+    return contactsByReplicas.computeIfAbsent(
+        replicas, unused -> new ShardContact(intervals, replicas));
   }
 
   private List<Fault> listRestarts(int venue) {
