@@ -11,6 +11,7 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
 import io.leglock.runtime.config.ClusterDirectory;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,18 +26,29 @@ final class BackgroundLoad implements AutoCloseable {
   private static final int THREAD_COUNT = 8;
 
   private final ClusterDirectory directory;
+  private final LocalDate tradeDate;
   private final LeglockClient client;
   private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
   private final List<CompletableFuture<Void>> workers = new ArrayList<>();
   private final AtomicInteger nextIndex = new AtomicInteger();
   private final Map<Group, Outcome> outcomes = new ConcurrentHashMap<>();
   private volatile boolean stopping;
+  private volatile Leg addedLeg;
 
   BackgroundLoad(ClusterDirectory directory) {
     this(directory, directory.readAdminToken());
   }
 
   BackgroundLoad(ClusterDirectory directory, String token) {
+    this(directory, token, null);
+  }
+
+  BackgroundLoad(ClusterDirectory directory, LocalDate tradeDate) {
+    this(directory, directory.readAdminToken(), tradeDate);
+  }
+
+  private BackgroundLoad(ClusterDirectory directory, String token, LocalDate tradeDate) {
+    this.tradeDate = tradeDate;
     this.directory = directory;
     client = directory.connectClient(directory.readConfig(), token);
     for (int thread = 0; thread < THREAD_COUNT; thread++) {
@@ -49,6 +61,15 @@ final class BackgroundLoad implements AutoCloseable {
     long expectedCount = countCommits() + 50;
     Polling.waitUntilClear(
         CliCluster.TIMEOUT, () -> countCommits() >= expectedCount ? null : "groups do not commit");
+  }
+
+  /** Makes {@code leg} the second leg of every other new group. */
+  void addLeg(Leg leg) {
+    addedLeg = leg;
+  }
+
+  Map<Group, Outcome> getOutcomes() {
+    return Map.copyOf(outcomes);
   }
 
   void stopWorkers() {
@@ -104,10 +125,12 @@ final class BackgroundLoad implements AutoCloseable {
       int index = nextIndex.getAndIncrement();
       Group group =
           new Group(
-              new GroupId(index % 3_000, "group-" + index),
+              new GroupId(index % 3_000, "group-" + index).withTradeDate(tradeDate),
               List.of(
                   new Leg(0, index % 1_000, Side.BUY, 1, 10_025),
-                  new Leg(1, index % 1_000, Side.SELL, 1, 9_975)));
+                  addedLeg != null && index % 2 == 0
+                      ? addedLeg
+                      : new Leg(1, index % 1_000, Side.SELL, 1, 9_975)));
       Polling.waitUntilClear(CliCluster.TIMEOUT, () -> submitGroup(group));
     }
   }
