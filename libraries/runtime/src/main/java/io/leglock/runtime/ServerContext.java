@@ -185,8 +185,10 @@ public final class ServerContext implements AutoCloseable {
   }
 
   public ArchiveStore openArchiveStore() throws IOException {
-    return addResource(
+    ArchiveStore store = addResource(
         ArchiveStore.open(dataPath.resolve(ARCHIVE_DIRECTORY), clusterLabel, diskFaults));
+    store.registerThreads(monitor::watchThread);
+    return store;
   }
 
   /** Returns the label of the entry {@code fileName} of this process's data directory. */

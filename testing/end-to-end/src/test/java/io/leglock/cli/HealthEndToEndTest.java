@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,12 +24,22 @@ class HealthEndToEndTest {
   @Timeout(600)
   void namesFaultsThatPreventTrading(@TempDir Path root) throws IOException {
     ClusterSpec spec =
-        new ClusterSpec().setVenueCount(1).setLockTtlMs(2_000).setTls(true).setFaultControl(true);
+        new ClusterSpec()
+            .setVenueCount(1)
+            .setLockTtlMs(2_000)
+            .setTls(true)
+            .setFaultControl(true)
+            .setFix(true);
     try (LocalCluster cluster = LocalCluster.create(root, spec)) {
       cluster.startAll();
       CliCluster operator = new CliCluster(root);
       operator.runCommand("cluster status --wait");
       AdminClient admin = cluster.getAdminClient();
+      waitForProbes(admin, "C0", "archive writer", "fix event loop 1", "http event loop 1");
+      waitForProbes(admin, "V00", "ledger writer");
+      assertThat(admin.fetchMetrics("V00"))
+          .containsKeys(
+              "leglock_wire_version", "leglock_ca_key_checksum{certificate=\"venue-ca\"}");
       admin.injectFault("V00", FaultRequest.blockLinks(List.of("C1"), List.of("C1")));
       waitForProblem(operator, "V00 from C1");
       admin.injectFault("V00", FaultRequest.blockLinks(List.of(), List.of()));
@@ -48,6 +59,24 @@ class HealthEndToEndTest {
       assertThatThrownBy(() -> cluster.awaitListening(List.of("V00")))
           .hasMessageContainingAll("NotAfter", "leglock cluster renew");
     }
+  }
+
+  private static void waitForProbes(AdminClient admin, String process, String... threads) {
+    List<String> expectedSeries =
+        Stream.of(threads)
+            .map(thread -> "leglock_thread_stalled{thread=\"" + thread + "\"}")
+            .toList();
+    Polling.waitUntilClear(
+        CliCluster.TIMEOUT,
+        () -> {
+          try {
+            return admin.fetchMetrics(process).keySet().containsAll(expectedSeries)
+                ? null
+                : process + " lacks one of " + expectedSeries;
+          } catch (IOException e) {
+            return e.toString();
+          }
+        });
   }
 
   private static void waitForProblem(CliCluster operator, String expectedText) {
