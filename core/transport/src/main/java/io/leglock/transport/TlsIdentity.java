@@ -19,6 +19,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
+import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLException;
 
 /**
@@ -76,7 +79,18 @@ public final class TlsIdentity {
         .orElseThrow(() -> new CertificateException("no certificate found"));
   }
 
-  static List<X509Certificate> readCertificates(Path file)
+  /** A process's certificate has the process name as its common name. */
+  public static boolean hasCommonName(X509Certificate certificate, String name) {
+    try {
+      return new LdapName(certificate.getSubjectX500Principal().getName())
+          .getRdns()
+          .contains(new Rdn("CN", name));
+    } catch (InvalidNameException e) {
+      return false;
+    }
+  }
+
+  public static List<X509Certificate> readCertificates(Path file)
       throws IOException, CertificateException {
     try (InputStream in = Files.newInputStream(file)) {
       return CertificateFactory.getInstance("X.509").generateCertificates(in).stream()

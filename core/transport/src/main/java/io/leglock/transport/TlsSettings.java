@@ -17,9 +17,7 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import javax.naming.InvalidNameException;
-import javax.naming.ldap.LdapName;
-import javax.naming.ldap.Rdn;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +49,16 @@ public final class TlsSettings {
     return new TlsSettings(buildContext(SslContextBuilder.forClient(), caFile), null);
   }
 
+  /**
+   * Like {@link #forClient}, but also accepts exactly the certificates in {@code pinnedFiles},
+   * whatever their validity period.
+   */
+  public static TlsSettings forPinningClient(Path caFile, List<Path> pinnedFiles) {
+    Path[] trustedFiles =
+        Stream.concat(Stream.of(caFile), pinnedFiles.stream()).toArray(Path[]::new);
+    return new TlsSettings(buildContext(SslContextBuilder.forClient(), trustedFiles), null);
+  }
+
   SslHandler createHandler(ByteBufAllocator allocator, boolean isDialer) {
     SslContext context = isDialer ? dialerContext : acceptorContext;
     if (context == null) {
@@ -70,12 +78,12 @@ public final class TlsSettings {
       X509Certificate certificate =
           (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
       String subject = certificate.getSubjectX500Principal().getName();
-      if (!new LdapName(subject).getRdns().contains(new Rdn("CN", expectedName))) {
+      if (!TlsIdentity.hasCommonName(certificate, expectedName)) {
         throw new LinkException(
             LinkError.WRONG_IDENTITY,
             "certificate subject is " + subject + ": expected CN=" + expectedName);
       }
-    } catch (SSLPeerUnverifiedException | InvalidNameException e) {
+    } catch (SSLPeerUnverifiedException e) {
       throw new LinkException(
           LinkError.WRONG_IDENTITY,
           "expected a certificate with CN=" + expectedName + ": " + e.getMessage());

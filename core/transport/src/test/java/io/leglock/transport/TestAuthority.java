@@ -24,10 +24,17 @@ final class TestAuthority {
   }
 
   TlsSettings issueCredentials(String processName, Path trustedCaFile) throws Exception {
-    X509Bundle bundle = new CertificateBuilder().subject("CN=" + processName).buildIssuedBy(root);
+    return issueCredentials(new CertificateBuilder(), processName, trustedCaFile, writePem(""));
+  }
+
+  /** Writes the certificate to {@code certificateFile}. */
+  TlsSettings issueCredentials(
+      CertificateBuilder builder, String processName, Path trustedCaFile, Path certificateFile)
+      throws Exception {
+    X509Bundle bundle = builder.subject("CN=" + processName).buildIssuedBy(root);
     return TlsSettings.forNode(
         new AuthorityFiles(trustedCaFile, trustedCaFile),
-        writePem(bundle.getCertificatePEM()),
+        Files.writeString(certificateFile, bundle.getCertificatePEM()),
         writePem(bundle.getPrivateKeyPEM()));
   }
 

@@ -11,7 +11,9 @@ import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.transport.RecordingActor.Delivery;
+import io.netty.pkitesting.CertificateBuilder;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +92,27 @@ class TlsTest {
         .waitForError(LinkError.TLS_FAILURE);
     waitUntil(() -> server.getConnectionCount() == 0);
     assertThat(server.deliveries).isEmpty();
+  }
+
+  @Test
+  void aPinningClientAcceptsOnlyTheExpiredCertificateThatItHolds() throws Exception {
+    CertificateBuilder builder =
+        new CertificateBuilder().notBefore(Instant.EPOCH).notAfter(Instant.EPOCH.plusSeconds(60));
+    Path servedFile = directory.resolve("served.pem");
+    Path otherFile = directory.resolve("other.pem");
+    authority.issueCredentials(builder.copy(), "C0", authority.caFile, otherFile);
+    RecordingActor server =
+        hosts.startHost(
+            hosts
+                .createSettings(C0)
+                .withTls(authority.issueCredentials(builder, "C0", authority.caFile, servedFile)));
+
+    sendClientHello(TlsSettings.forPinningClient(authority.caFile, List.of(otherFile)))
+        .waitForError(LinkError.TLS_FAILURE);
+    assertThat(server.deliveries).isEmpty();
+
+    sendClientHello(TlsSettings.forPinningClient(authority.caFile, List.of(servedFile)));
+    assertThat(takeNext(server.deliveries).message()).isEqualTo(HELLO);
   }
 
   private void assertCoordinatorIsRejected(TlsSettings tls, LinkError expectedError)

@@ -118,7 +118,7 @@ public final class ClusterHttpClient {
       request.POST(HttpRequest.BodyPublishers.ofString(body));
     }
     Future<HttpResponse<byte[]>> pendingResponse =
-        client.sendRequest(process.isCoordinator(), request.build());
+        client.sendRequest(process.name(), request.build());
     HttpResponse<byte[]> response;
     try {
       // HttpRequest.timeout ends with the headers, so a peer that dies later would block forever.

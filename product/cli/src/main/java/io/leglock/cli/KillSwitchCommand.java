@@ -1,13 +1,21 @@
 package io.leglock.cli;
 
+import io.leglock.client.ClientSettings;
 import io.leglock.client.LeglockClient;
 import io.leglock.operations.ClusterException;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.transport.TlsIdentity;
+import io.leglock.transport.TlsSettings;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +50,7 @@ final class KillSwitchCommand implements Runnable {
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config = directory.readConfigOrFallback();
 
-    try (LeglockClient client = directory.connectClient(config, directory.readCallerToken())) {
+    try (LeglockClient client = connectClient(directory, config)) {
       int accountIndex =
           account == null
               ? LeglockClient.ALL_ACCOUNTS
@@ -58,6 +66,38 @@ final class KillSwitchCommand implements Runnable {
     System.err.printf(
         "The kill switch for %s is %s.%n",
         Objects.requireNonNullElse(account, "all accounts"), position);
+  }
+
+  /**
+   * Open connections trade on after the nodes' certificates have expired, so "on" also accepts the
+   * very certificates that {@code directory} holds.
+   */
+  private LeglockClient connectClient(ClusterDirectory directory, ClusterConfig config) {
+    if (position == Position.OFF || !config.usesTls()) {
+      return directory.connectClient(config, directory.readCallerToken());
+    }
+    List<Path> certificateFiles =
+        config.coordinators().stream()
+            .filter(node -> !node.drained())
+            .map(node -> directory.getCertificateFile(node.name()))
+            .filter(KillSwitchCommand::isExpired)
+            .toList();
+    return LeglockClient.connect(
+        config.listSeeds(),
+        ClientSettings.of(directory.readCallerToken()),
+        TlsSettings.forPinningClient(directory.getCaFile(), certificateFiles));
+  }
+
+  /** A missing or damaged file must not keep the kill switch from the other nodes. */
+  private static boolean isExpired(Path certificateFile) {
+    try {
+      return TlsIdentity.readFirstCertificate(certificateFile)
+          .getNotAfter()
+          .toInstant()
+          .isBefore(Instant.now());
+    } catch (IOException | CertificateException e) {
+      return false;
+    }
   }
 
   private static int parseAccount(Markets markets, String name) {

@@ -125,8 +125,7 @@ public final class ClusterMonitor {
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }
-    CompletableFuture<HttpResponse<byte[]>> response =
-        http.sendRequest(isCoordinator, request.build());
+    CompletableFuture<HttpResponse<byte[]>> response = http.sendRequest(name, request.build());
     // HttpRequest.timeout ends with the headers, so it would miss a pause during the body.
     return response
         .thenApply(ClusterMonitor::decodeResponse)

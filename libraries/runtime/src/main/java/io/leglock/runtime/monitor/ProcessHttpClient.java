@@ -1,29 +1,30 @@
 package io.leglock.runtime.monitor;
 
 import io.leglock.transport.AuthorityFiles;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends HTTP requests to the processes of a cluster. It verifies each against the CA of its role,
- * and bounds each response, since a venue is another party. It is thread-safe.
+ * Sends HTTP requests to the processes of a cluster. It verifies each by its name and the CA of its
+ * role, and bounds each response, since a venue is another party. It is thread-safe.
  */
 public final class ProcessHttpClient {
   private static final int MAX_COORDINATOR_RESPONSE_BYTES = 64 << 20;
   private static final int MAX_VENUE_RESPONSE_BYTES = 4 << 20;
 
   private final Map<Boolean, HttpClient> clientsByRole = new ConcurrentHashMap<>();
+  private final Map<String, Integer> portsByName = new ConcurrentHashMap<>();
   private final @Nullable AuthorityFiles authorities;
 
   /** {@code authorities} is null in a cluster without TLS. */
@@ -32,7 +33,9 @@ public final class ProcessHttpClient {
   }
 
   public CompletableFuture<HttpResponse<byte[]>> sendRequest(
-      boolean isCoordinator, HttpRequest request) {
+      String processName, HttpRequest request) {
+    boolean isCoordinator = processName.startsWith("C");
+    portsByName.put(processName, request.uri().getPort());
     int maxBytes = isCoordinator ? MAX_COORDINATOR_RESPONSE_BYTES : MAX_VENUE_RESPONSE_BYTES;
     return clientsByRole
         .computeIfAbsent(isCoordinator, this::createClient)
@@ -61,14 +64,13 @@ public final class ProcessHttpClient {
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY);
     if (authorities != null) {
-      SslContextBuilder tls =
-          SslContextBuilder.forClient()
-              .sslProvider(SslProvider.JDK)
-              .trustManager(authorities.getCaFile(isCoordinator).toFile());
+      Path caFile = authorities.getCaFile(isCoordinator);
       try {
-        builder.sslContext(((JdkSslContext) tls.build()).context());
-      } catch (SSLException e) {
-        throw new UncheckedIOException(e);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, new TrustManager[] {new ProcessTrustManager(caFile, portsByName)}, null);
+        builder.sslContext(context);
+      } catch (IOException | GeneralSecurityException e) {
+        throw new IllegalArgumentException("cannot set up TLS with caFile " + caFile + ": " + e, e);
       }
     }
     return builder.connectTimeout(Duration.ofSeconds(3)).build();
