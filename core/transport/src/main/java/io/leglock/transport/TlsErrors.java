@@ -19,6 +19,10 @@ public final class TlsErrors {
       return "the certificate (%s) is not valid at this host's time %s: correct the clock, or run `leglock cluster renew`"
           .formatted(failure.getMessage(), Instant.now().truncatedTo(ChronoUnit.SECONDS));
     }
+    if (String.valueOf(failure.getMessage()).startsWith("No subject alternative")) {
+      return "the certificate names another host, so run `leglock cluster renew` if the process has moved: "
+          + failure.getMessage();
+    }
     return "check that both sides use TLS with this cluster's current keys and CAs: "
         + failure.getMessage();
   }

@@ -7,6 +7,7 @@ import io.leglock.operations.Host;
 import io.leglock.operations.HostBundles;
 import io.leglock.operations.HostList;
 import io.leglock.operations.LocalCluster;
+import io.leglock.operations.MovedCertificates;
 import io.leglock.operations.Provisioner;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
@@ -159,10 +160,16 @@ final class ClusterCommand {
               arity = "0..1",
               paramLabel = "FILE",
               description = "An edited copy (default: the directory's cluster.yaml).")
-          @Nullable Path file) {
-    options
-        .createConfigClient()
-        .applyFile(file == null ? options.getDirectory().configFile() : file);
+          @Nullable Path file)
+      throws IOException {
+    ClusterDirectory directory = options.getDirectory();
+    options.createConfigClient().applyFile(file == null ? directory.configFile() : file);
+    for (ProcessConfig process :
+        MovedCertificates.reissueCertificates(directory, directory.readConfigOrFallback())) {
+      System.err.printf(
+          "%s has a certificate for its new host: copy %s there before it starts.%n",
+          process.name(), HostBundles.getBundlePath(directory, process.host()));
+    }
   }
 
   @Command(name = "pull", description = "Replaces cluster.yaml with the cluster's current config.")

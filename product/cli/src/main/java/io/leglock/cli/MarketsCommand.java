@@ -14,6 +14,7 @@ import io.leglock.runtime.config.ProcessConfig;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -64,7 +65,7 @@ final class MarketsCommand {
     }
   }
 
-  private static void startVenues(ClusterDirectory directory, List<ProcessConfig> venues) {
+  static void startVenues(ClusterDirectory directory, List<ProcessConfig> venues) {
     try (LocalCluster cluster = LocalCluster.openDetached(directory)) {
       if (cluster.getConfig().isLoopback()) {
         List<String> names = venues.stream().map(ProcessConfig::name).toList();
@@ -72,12 +73,17 @@ final class MarketsCommand {
         cluster.awaitReady(names);
         return;
       }
+      HostBundles.rewriteBundles(directory, cluster.getConfig());
       for (String host : venues.stream().map(ProcessConfig::host).distinct().toList()) {
-        HostBundles.writeBundle(directory, cluster.getConfig(), new Host(host, null));
         System.err.printf(
             "Copy %s to its host, and there run: leglock cluster up --dir COPY --host %s%n",
             HostBundles.getBundlePath(directory, host), host);
       }
+      System.err.printf(
+          "Copy %s to each HOST of a coordinator or an operator, which needs it to list the new venues' overdue locks.%n",
+          HostBundles.getBundlePath(directory, "HOST").resolve("credentials"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

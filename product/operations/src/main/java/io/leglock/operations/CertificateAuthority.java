@@ -20,6 +20,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -98,8 +99,6 @@ final class CertificateAuthority {
       X509CertificateHolder issuer = readPem(caFile, X509CertificateHolder.class);
       PrivateKey issuerKey = readKey(caKeyFile);
       KeyPair keys = generateKeys();
-      int hostType =
-          IPAddress.isValid(process.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
       KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
       X509v3CertificateBuilder builder =
           createBuilder(
@@ -113,7 +112,7 @@ final class CertificateAuthority {
               .addExtension(
                   Extension.subjectAlternativeName,
                   false,
-                  new GeneralNames(new GeneralName(hostType, process.host())))
+                  new GeneralNames(createHostName(process)))
               .addExtension(
                   Extension.authorityKeyIdentifier,
                   false,
@@ -131,6 +130,23 @@ final class CertificateAuthority {
       throw new IllegalArgumentException(
           "cannot sign with " + caKeyFile + ": " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Returns whether the certificate file of {@code process} has its host as an alternative name.
+   */
+  static boolean certifiesHost(ClusterDirectory directory, ProcessConfig process)
+      throws IOException {
+    X509CertificateHolder certificate =
+        readPem(directory.getCertificateFile(process.name()), X509CertificateHolder.class);
+    GeneralNames names =
+        GeneralNames.fromExtensions(certificate.getExtensions(), Extension.subjectAlternativeName);
+    return names != null && List.of(names.getNames()).contains(createHostName(process));
+  }
+
+  private static GeneralName createHostName(ProcessConfig process) {
+    int hostType = IPAddress.isValid(process.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
+    return new GeneralName(hostType, process.host());
   }
 
   private static KeyPair generateKeys() throws GeneralSecurityException {
