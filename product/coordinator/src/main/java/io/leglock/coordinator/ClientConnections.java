@@ -195,7 +195,7 @@ final class ClientConnections {
       }
       ShardReplica shard = findShardOrReply(requester, halt.shard());
       if (shard != null) {
-        shard.setHalted(requester, halt.withDefaultAuthor(grant.name()));
+        shard.setHalted(requester, halt.withAuthor(grant.resolveAuthor(halt.author())));
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.leglock.operations;
 
 import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.Grant;
 import io.leglock.runtime.config.AccountRanges;
 import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
@@ -66,6 +67,6 @@ public final class Tokens {
   }
 
   public static String getServiceTokenName(ProcessConfig node) {
-    return "service-" + node.name();
+    return Grant.SERVICE_NAME_PREFIX + node.name();
   }
 }

@@ -9,6 +9,7 @@ import io.leglock.client.LeglockClient;
 import io.leglock.operations.AdminClient;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.fault.FaultRequest;
 import java.io.IOException;
@@ -177,6 +178,20 @@ class KillSwitchEndToEndTest {
     assertThat(cluster.runCommand("cluster history"))
         .contains("\talice\tkill switch for all accounts: on")
         .containsPattern("\talice\tlimits.A0002.*0\\.5");
+  }
+
+  @Test
+  void onlyAServiceTokenReplacesItsNameInTheHistory() {
+    ClusterDirectory directory = cluster.directory;
+    for (String token : List.of(directory.readAdminToken(), directory.readServiceToken("C0"))) {
+      try (LeglockClient client = directory.connectClient(directory.readConfig(), token)) {
+        client.haltTradingOnBehalfOf("carol", LeglockClient.ALL_ACCOUNTS).join();
+      }
+      cluster.runCommand("kill-switch off");
+    }
+
+    assertThat(cluster.runCommand("cluster history"))
+        .containsSubsequence("\tadmin for carol\tkill switch", "\tcarol\tkill switch");
   }
 
   private static CliProcess.Result runWithToken(String token, String command) {

@@ -30,10 +30,8 @@ public record HaltRequest(
     READ_HISTORY
   }
 
-  public HaltRequest withDefaultAuthor(String tokenName) {
-    return author.isEmpty()
-        ? new HaltRequest(requestId, shard, action, halt, issuedNs, tokenName)
-        : this;
+  public HaltRequest withAuthor(String newAuthor) {
+    return new HaltRequest(requestId, shard, action, halt, issuedNs, newAuthor);
   }
 
   @Override
