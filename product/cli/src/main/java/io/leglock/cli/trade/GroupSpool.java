@@ -25,12 +25,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.zip.CRC32C;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Validated groups in a private temporary file. All are added before the first is read. */
 final class GroupSpool implements AutoCloseable {
   private static final int MAX_GROUP_COUNT = 10_000_000;
   private static final int PROGRESS_GROUP_COUNT = 250_000;
+  private static final long NO_CHECKSUM = -1;
 
   private final Markets markets;
   private final @Nullable LocalDate tradeDate;
@@ -40,6 +43,7 @@ final class GroupSpool implements AutoCloseable {
   private final Encoder encoder = new Encoder();
   private final Map<Integer, GroupId> firstIdByAccount = new HashMap<>();
   private final Set<Integer> epochDays = new HashSet<>();
+  private final Long2LongHashMap checksumsByIdHash = new Long2LongHashMap(NO_CHECKSUM);
   private @Nullable DataInputStream in;
   private int groupCount;
 
@@ -69,6 +73,7 @@ final class GroupSpool implements AutoCloseable {
     Group group = applyTradeDate(request.group());
     firstIdByAccount.putIfAbsent(group.id().account(), group.id());
     epochDays.add(group.id().epochDay());
+    requireNoConflict(group);
     encoder
         .clear()
         .write(group)
@@ -116,6 +121,21 @@ final class GroupSpool implements AutoCloseable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  /** Of two different groups with one ID, the one that arrives first would trade. */
+  private void requireNoConflict(Group group) {
+    encoder.clear().write(group);
+    CRC32C checksum = new CRC32C();
+    checksum.update(encoder.getBuffer(), 0, encoder.getLength());
+    long earlierChecksum =
+        checksumsByIdHash.put(group.id().computeSeededHash(), checksum.getValue());
+    if (earlierChecksum != NO_CHECKSUM && earlierChecksum != checksum.getValue()) {
+      throw new InvalidGroupException(
+          "id \""
+              + group.id().text()
+              + "\" is also on an earlier line, with other legs or another maxNetCost");
+    }
   }
 
   private Group applyTradeDate(Group group) {
