@@ -6,6 +6,8 @@ import io.leglock.runtime.control.ConfigStore;
 import io.leglock.storage.log.CorruptLogException;
 import io.leglock.storage.log.LogQuarantine;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +34,7 @@ public final class ServerRunner {
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerRunner.class);
   private static final long SHUTDOWN_TIMEOUT_MS = 8_000;
+  private static final NonBlockingOutput STDERR = new NonBlockingOutput(System.err);
 
   private final ClusterDirectory directory;
   private final ConfigStore configStore;
@@ -74,6 +77,8 @@ public final class ServerRunner {
   }
 
   public static void installHaltHandlers() {
+    System.setErr(new PrintStream(STDERR, true, Charset.defaultCharset()));
+    Runtime.getRuntime().addShutdownHook(new Thread(STDERR::drainQueue, "stderr-drain"));
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> haltProcess(error));
     Optional.ofNullable(Long.getLong(OWNER_PID_PROPERTY)).ifPresent(ServerRunner::haltWithOwner);
   }
@@ -173,6 +178,7 @@ public final class ServerRunner {
     stopRequested = true;
     wakeUps.release();
     stopped.completeOnTimeout(false, SHUTDOWN_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
+    STDERR.drainQueue();
   }
 
   private static @Nullable CorruptLogException findCorruption(@Nullable Throwable error) {
@@ -193,6 +199,7 @@ public final class ServerRunner {
       } else {
         LOG.error("halting after a fatal error", error);
       }
+      STDERR.drainQueue();
     } finally {
       Runtime.getRuntime().halt(ErrorMessages.EXIT_CODE);
     }
