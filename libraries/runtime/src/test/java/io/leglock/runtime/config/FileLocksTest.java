@@ -1,6 +1,7 @@
 package io.leglock.runtime.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,5 +36,16 @@ class FileLocksTest {
         .mapToObj(index -> (index % 2 == 0 ? directory : link).resolve("lock"))
         .forEach(lockFile -> FileLocks.callLocked(lockFile, () -> ++callCount));
     assertThat(callCount).isEqualTo(2_000);
+  }
+
+  @Test
+  void rootLeavesALockFileThatTheDirectoryOwnerCanOpen(@TempDir Path directory) throws IOException {
+    assumeThat(System.getProperty("user.name")).isEqualTo("root");
+    Files.setAttribute(directory, "unix:uid", 12_345);
+
+    Path lockFile = directory.resolve(".config.lock");
+    FileLocks.callLocked(lockFile, () -> true);
+
+    assertThat(Files.getAttribute(lockFile, "unix:uid")).isEqualTo(12_345);
   }
 }
