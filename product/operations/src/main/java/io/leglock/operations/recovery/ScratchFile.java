@@ -3,7 +3,7 @@ package io.leglock.operations.recovery;
 import io.leglock.operations.ClusterException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
@@ -59,13 +59,13 @@ final class ScratchFile implements AutoCloseable {
    * Returns {@code count} zeros outside the heap. They are written first, so that a full disk
    * throws here.
    */
-  IntBuffer allocateInts(int count) {
-    Chunk chunk = appendChunk(ByteBuffer.allocate(count * Integer.BYTES));
+  LongBuffer allocateLongs(int count) {
+    Chunk chunk = appendChunk(ByteBuffer.allocate(count * Long.BYTES));
     return runOperation(
         () ->
             channel
                 .map(FileChannel.MapMode.READ_WRITE, chunk.offset(), chunk.length())
-                .asIntBuffer());
+                .asLongBuffer());
   }
 
   @Override

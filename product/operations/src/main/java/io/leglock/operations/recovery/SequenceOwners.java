@@ -1,39 +1,40 @@
 package io.leglock.operations.recovery;
 
 import io.leglock.protocol.group.GroupId;
-import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Which ID has each sequence number of one shard, in four bytes of a scratch file for each group.
+ * Which ID has each sequence number of one shard, in eight bytes of a scratch file for each group.
  */
 final class SequenceOwners {
   private static final int RANGE_SIZE = 1_024;
-  private static final int NO_OWNER = 0;
+  private static final long NO_OWNER = 0;
 
   private static final int MAX_RANGES_PER_MAPPING = 1_024;
 
-  private final Map<Long, IntBuffer> hashesByRange = new HashMap<>();
+  private final Map<Long, LongBuffer> hashesByRange = new HashMap<>();
   private final ScratchFile file;
-  private IntBuffer freeHashes = IntBuffer.allocate(0);
+  private LongBuffer freeHashes = LongBuffer.allocate(0);
 
   SequenceOwners(ScratchFile file) {
     this.file = file;
   }
 
   void addOwner(long sequence, GroupId id) {
-    IntBuffer hashes = hashesByRange.computeIfAbsent(sequence / RANGE_SIZE, key -> allocateRange());
+    LongBuffer hashes =
+        hashesByRange.computeIfAbsent(sequence / RANGE_SIZE, key -> allocateRange());
     hashes.put((int) (sequence % RANGE_SIZE), computeHash(id));
   }
 
-  private IntBuffer allocateRange() {
+  private LongBuffer allocateRange() {
     if (!freeHashes.hasRemaining()) {
       freeHashes =
-          file.allocateInts(
+          file.allocateLongs(
               RANGE_SIZE * Math.min(hashesByRange.size() + 1, MAX_RANGES_PER_MAPPING));
     }
-    IntBuffer hashes = freeHashes.slice(freeHashes.position(), RANGE_SIZE);
+    LongBuffer hashes = freeHashes.slice(freeHashes.position(), RANGE_SIZE);
     freeHashes.position(freeHashes.position() + RANGE_SIZE);
     return hashes;
   }
@@ -46,12 +47,12 @@ final class SequenceOwners {
     return hasOwner(sequence) && getHash(sequence) != computeHash(id);
   }
 
-  private int getHash(long sequence) {
-    IntBuffer hashes = hashesByRange.get(sequence / RANGE_SIZE);
+  private long getHash(long sequence) {
+    LongBuffer hashes = hashesByRange.get(sequence / RANGE_SIZE);
     return hashes == null ? NO_OWNER : hashes.get((int) (sequence % RANGE_SIZE));
   }
 
-  private static int computeHash(GroupId id) {
-    return Long.hashCode(id.computeSeededHash()) | 1;
+  private static long computeHash(GroupId id) {
+    return id.computeSeededHash() | 1;
   }
 }
