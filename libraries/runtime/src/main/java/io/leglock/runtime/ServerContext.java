@@ -185,8 +185,9 @@ public final class ServerContext implements AutoCloseable {
   }
 
   public ArchiveStore openArchiveStore() throws IOException {
-    ArchiveStore store = addResource(
-        ArchiveStore.open(dataPath.resolve(ARCHIVE_DIRECTORY), clusterLabel, diskFaults));
+    ArchiveStore store =
+        addResource(
+            ArchiveStore.open(dataPath.resolve(ARCHIVE_DIRECTORY), clusterLabel, diskFaults));
     store.registerThreads(monitor::watchThread);
     return store;
   }
