@@ -6,5 +6,6 @@
 - **Rejected:** Dropping wherever any shard has dropped: that deletes trades after a partial drop and a reopen.
 - **Fix:** `recover` finishes the drop if every other shard's backup has the date closed and the shard has no further
   outcome of it. It prints the deleted outcomes.
-- **Cost:** A date that traded after that backup stays partly dropped.
-- **Test:** `BackupRecoveryTest`.
+- **Other cases:** A date stays partly dropped if it traded after that backup, or after a drop that reached only some shards.
+  `trade-date export` then writes the remaining shards' outcomes to a second file, against which `drop` checks.
+- **Test:** `BackupRecoveryTest`, `RetentionEndToEndTest.retiresADateThatOnlySomeShardsHaveDropped`.

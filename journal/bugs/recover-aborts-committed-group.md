@@ -10,4 +10,6 @@
   executed`.
 - **Cost:** A venue that died with such a lock before the nodes were lost has the same ledger as an old copy, so it
   needs `--accept-incomplete` too.
+- **Several venues:** No fix is possible if every venue of the group is on an old disk and no node or backup has the outcome. The
+  disks equal those of a run in which these venues died with open locks and the group never executed. The finding names the group.
 - **Test:** `ClusterRecoveryTest`.

@@ -8,8 +8,8 @@
   removal destroys evidence that an operator may need after a loss beyond the tolerance.
 - **Fix:** A replica that joins a running node, or replaces a tombstone, first deletes the archive and its markers. That
   covers log replay and snapshot installs, and stale archives that earlier releases left.
-- **Cost:** A shard that moves back transfers its whole archive. Not covered: a former replica that has also lost the
-  log with its tombstone, and that starts with a config that already gives it the shard. It looks like a current replica
-  with a lost log, whose archive must stay.
-  It stops if it replays a restored outcome that contradicts its archive, but not after a snapshot install.
+- **Cost:** A shard that moves back transfers its whole archive.
+- **Without a tombstone:** A former replica that has also lost its log looks like a current one, whose archive must stay. Its probes
+  carry the checksum of a late outcome of its archive, so the others ignore it if they have another one there (`PeerArchivesTest`).
+  That misses an archive in which this outcome kept its position, or whose date is dropped.
 - **Test:** `FormerReplicaTest`, `RecoveryServiceTest`.

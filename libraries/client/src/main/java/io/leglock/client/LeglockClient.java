@@ -199,14 +199,30 @@ public final class LeglockClient implements AutoCloseable {
             ? 0
             : Math.max(1, TimeUnit.MILLISECONDS.convert(Duration.between(Instant.EPOCH, since)));
     int epochDay = TradeDates.toEpochDay(tradeDate);
+    return readFeedBatch(
+        cursor, (shard, position) -> readFeedPage(shard, position, sinceMs, epochDay));
+  }
+
+  /**
+   * Reads the feed of {@code tradeDate} from the shards that have not dropped it in {@code dates}.
+   */
+  public CompletableFuture<FeedBatch> readRetainedFeed(
+      String cursor, LocalDate tradeDate, TradeDateList dates) {
+    int epochDay = TradeDates.toEpochDay(tradeDate);
+    return readFeedBatch(
+        cursor,
+        (shard, position) ->
+            dates.getShardStatus(shard, epochDay).state() == TradeDateStatus.State.DROPPED
+                ? CompletableFuture.completedFuture(new FeedPage(0, position, true, List.of()))
+                : readFeedPage(shard, position, 0, epochDay));
+  }
+
+  private CompletableFuture<FeedBatch> readFeedBatch(
+      String cursor, BiFunction<Integer, Long, CompletableFuture<FeedPage>> pageReader) {
     return getTopology()
         .thenCompose(
             topology ->
-                new FeedRead(
-                        cursor,
-                        thread.getClusterId(),
-                        topology.shards().size(),
-                        (shard, position) -> readFeedPage(shard, position, sinceMs, epochDay))
+                new FeedRead(cursor, thread.getClusterId(), topology.shards().size(), pageReader)
                     .readBatch());
   }
 

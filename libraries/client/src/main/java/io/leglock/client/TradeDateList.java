@@ -42,6 +42,24 @@ public final class TradeDateList {
         statuses.stream().mapToLong(TradeDateStatus::openGroupCount).sum());
   }
 
+  /** Returns whether a drop of {@code tradeDate} has reached some shards and not others. */
+  public boolean isPartlyDropped(LocalDate tradeDate) {
+    long retainingCount = listRetainedStatuses(tradeDate).size();
+    return retainingCount > 0 && retainingCount < statusesByShard.size();
+  }
+
+  /** Returns the outcomes of {@code tradeDate} that the shards still store. */
+  public long countRetainedOutcomes(LocalDate tradeDate) {
+    return listRetainedStatuses(tradeDate).stream().mapToLong(TradeDateStatus::outcomeCount).sum();
+  }
+
+  private List<TradeDateStatus> listRetainedStatuses(LocalDate tradeDate) {
+    return IntStream.range(0, statusesByShard.size())
+        .mapToObj(shard -> getShardStatus(shard, TradeDates.toEpochDay(tradeDate)))
+        .filter(status -> status.state() != TradeDateStatus.State.DROPPED)
+        .toList();
+  }
+
   TradeDateStatus getShardStatus(int shard, int epochDay) {
     return statusesByShard.get(shard).stream()
         .filter(status -> status.epochDay() == epochDay)

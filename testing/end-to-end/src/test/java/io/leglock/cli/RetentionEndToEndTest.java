@@ -3,6 +3,8 @@ package io.leglock.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.leglock.client.LeglockClient;
+import io.leglock.client.TradeDateList;
 import io.leglock.harness.benchmark.FixInitiator;
 import io.leglock.operations.Polling;
 import io.leglock.protocol.group.Group;
@@ -172,6 +174,30 @@ class RetentionEndToEndTest extends TradingFixture {
     assertExecutedOnce(kept);
     assertThat(cluster.runCommand("ledger export --trade-date 2027-01-04")).isEmpty();
     Polling.waitUntilClear(CliCluster.TIMEOUT, () -> findFile(date + ".groups"));
+  }
+
+  @Test
+  void retiresADateThatOnlySomeShardsHaveDropped() throws Exception {
+    LocalDate date = LocalDate.of(2027, 2, 1);
+    for (int index = 0; index < 20; index++) {
+      assertThat(postGroup("id-" + index, "2027-02-01").statusCode()).isEqualTo(200);
+    }
+    try (LeglockClient admin =
+        cluster.directory.connectClient(
+            cluster.directory.readConfig(), cluster.directory.readCallerToken())) {
+      TradeDateList outdated = admin.listTradeDates().join();
+      assertThat(postGroup("late", "2027-02-01").statusCode()).isEqualTo(200);
+      cluster.runCommand("trade-date close 2027-02-01");
+      admin.dropTradeDate(date, outdated).join();
+    }
+
+    cluster.runCommand("trade-date export 2027-02-01 --output " + scratch);
+
+    assertThat(Files.readAllLines(scratch.resolve("2027-02-01.remaining.jsonl")))
+        .hasSizeLessThan(21)
+        .anyMatch(line -> line.contains("\"late\""));
+    assertThat(cluster.runCommand("trade-date drop 2027-02-01 --export " + scratch))
+        .contains("DROPPED");
   }
 
   private void restartWithEmptyDisks(String... names) throws IOException {

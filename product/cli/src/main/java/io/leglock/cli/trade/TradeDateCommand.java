@@ -13,6 +13,7 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.TradeDates;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -88,9 +89,19 @@ public final class TradeDateCommand {
       throws IOException {
     LocalDate date = target.parseDate();
     try (LeglockClient client = target.options.connectClient()) {
-      TradeDateStatus status = requireFinished(fetchDates(client).getStatus(date));
-      getExportFile(target, outputDirectory, date)
-          .writeFiles(out -> writeOutcomes(client, status, out));
+      TradeDateList dates = fetchDates(client);
+      TradeDateStatus status = requireFinished(dates.getStatus(date));
+      boolean isRemainder = dates.isPartlyDropped(date);
+      ExportFile export = getExportFile(target, outputDirectory, date, isRemainder);
+      export.writeFiles(out -> writeOutcomes(client, date, dates, out));
+      if (isRemainder) {
+        System.err.println(
+            "Some shards have dropped "
+                + date
+                + ", so "
+                + export.path()
+                + " has only the outcomes of the others. Keep the earlier export too.");
+      }
       printStatus(status);
     }
   }
@@ -108,12 +119,19 @@ public final class TradeDateCommand {
           Path exportDirectory)
       throws IOException {
     LocalDate date = target.parseDate();
-    ExportFile export = getExportFile(target, exportDirectory, date);
-    long exportedCount = export.countVerifiedLines();
     try (LeglockClient client = target.options.connectClient()) {
       TradeDateList dates = fetchDates(client);
+      boolean isRemainder =
+          dates.isPartlyDropped(date)
+              && Files.exists(getExportFile(target, exportDirectory, date, true).path());
+      ExportFile export = getExportFile(target, exportDirectory, date, isRemainder);
+      long exportedCount = export.countVerifiedLines();
+      TradeDateStatus status = requireFinished(dates.getStatus(date));
       requireAllOutcomes(
-          requireFinished(dates.getStatus(date)), exportedCount, export.path() + " has");
+          date,
+          isRemainder ? dates.countRetainedOutcomes(date) : status.outcomeCount(),
+          exportedCount,
+          export.path() + " has");
       printStatus(
           requireState(
               ClientOptions.awaitReply(client.dropTradeDate(date, dates)).getStatus(date),
@@ -121,30 +139,37 @@ public final class TradeDateCommand {
     }
   }
 
-  private static void writeOutcomes(LeglockClient client, TradeDateStatus status, OutputStream out)
+  private static void writeOutcomes(
+      LeglockClient client, LocalDate date, TradeDateList dates, OutputStream out)
       throws IOException {
+    boolean isRemainder = dates.isPartlyDropped(date);
     ResultPrinter printer = new ResultPrinter(client, out);
     long outcomeCount = 0;
     FeedBatch batch = new FeedBatch(List.of(), LeglockClient.FIRST_CURSOR, false);
     while (!batch.atEnd()) {
       batch =
-          ClientOptions.awaitReply(client.readFeed(batch.cursor(), null, status.getTradeDate()));
+          ClientOptions.awaitReply(
+              isRemainder
+                  ? client.readRetainedFeed(batch.cursor(), date, dates)
+                  : client.readFeed(batch.cursor(), null, date));
       for (FinalGroup entry : batch.groups()) {
         printer.printGroup(entry.group(), entry.outcome());
       }
       outcomeCount += batch.groups().size();
     }
     printer.flushOutput();
-    requireAllOutcomes(status, outcomeCount, "the token can read");
+    requireAllOutcomes(date, dates.countRetainedOutcomes(date), outcomeCount, "the token can read");
   }
 
   private static TradeDateList fetchDates(LeglockClient client) {
     return ClientOptions.awaitReply(client.listTradeDates());
   }
 
-  private static ExportFile getExportFile(Target target, Path directory, LocalDate date) {
+  /** A remainder has its own name, so that no earlier export is taken for it. */
+  private static ExportFile getExportFile(
+      Target target, Path directory, LocalDate date, boolean isRemainder) {
     return new ExportFile(
-        directory.resolve(date + ".outcomes.jsonl"),
+        directory.resolve(date + (isRemainder ? ".remaining.jsonl" : ".outcomes.jsonl")),
         target.options.getDirectory().readConfig().clusterId());
   }
 
@@ -176,11 +201,11 @@ public final class TradeDateCommand {
   }
 
   private static void requireAllOutcomes(
-      TradeDateStatus status, long outcomeCount, String subject) {
-    if (outcomeCount != status.outcomeCount()) {
+      LocalDate date, long expectedCount, long outcomeCount, String subject) {
+    if (outcomeCount != expectedCount) {
       throw new ClusterException(
           "%s %d outcomes, but tradeDate %s has %d"
-              .formatted(subject, outcomeCount, status.getTradeDate(), status.outcomeCount()));
+              .formatted(subject, outcomeCount, date, expectedCount));
     }
   }
 
