@@ -10,3 +10,18 @@
 - **Cost.** 8 bytes in memory, and a varint in each snapshot and logon, for each such group until its venue is verified.
 - **Tests.** `RollbackTest.venueThatExecutedAnAbortedGroupStopsTheShardWhenItReturns` and
   `replyToALogonOfTheLostHistoryVerifiesNoVenue`.
+
+## The split stays
+
+The variant in [`experiments/cold-start-abort`](../../experiments/cold-start-abort/README.md) aborts an inherited group only
+once all its venues are verified. The simulation was unchanged, and each script ran once, on a loaded machine.
+
+| Check | ed1ea102 | With the variant |
+|---|---|---|
+| The rollback above | V01 releases, and the shard stops when V00 resumes | V01 executes when V00 resumes |
+| Simulation seeds 0 to 1,999 | Seeds 516 and 1496 pass | Seeds 516 and 1496 violate `TERMINATION` |
+| All nodes restart on current disks, V00 died before its vote, TTL 10 s | V01's lock ends after 3.9 s | Still open after 34 s |
+
+The nodes and V01 have the same disks and get the same messages in the first and the last row. V01 must release in the last,
+which is within the disk tolerance, and must not in the first. So no rule keeps both promises, and the product keeps the
+one within the tolerance. The fault scenarios were not run with the variant.

@@ -205,6 +205,9 @@ class RollbackTest {
   void venueThatExecutedAnAbortedGroupStopsTheShardWhenItReturns() {
     restartWithUndecidedGroup();
     script.advanceTime(300);
+    // The abort is proposed, and not yet applied.
+    script.advanceTime(50);
+    assertThat(script.lastLogonByVenue.get(1).undecidedSequences()).containsExactly(0L);
     script.commitLog();
     assertThat(script.shard.getOutcomeCount()).isOne();
 

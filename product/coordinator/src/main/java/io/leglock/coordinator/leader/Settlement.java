@@ -139,7 +139,8 @@ final class Settlement {
     }
     for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
       int venue = attempt.getVenue(participant);
-      if (attempt.hasFlag(Flag.INHERITED) && attempt.getProposal() == Attempt.Proposal.BEGIN) {
+      if (attempt.hasFlag(Flag.INHERITED)
+          && attempt.getOpenGroup().getPhase() == OpenGroup.Phase.BEGUN) {
         watermarks.addUndecidedGroup(venue, attempt.getSequence());
       }
       if (isPending) {
