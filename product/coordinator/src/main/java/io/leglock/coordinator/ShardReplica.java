@@ -68,6 +68,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   private final ArchiveTransfer archiveTransfer;
   private final FeedPages feedPages;
   private final OverdueGroups overdueGroups;
+  private final OutcomeOutbox outcomeOutbox;
   private final PeerArchives peerArchives = new PeerArchives();
   private final Consumer<LeaderNotice> noticeBroadcaster;
   private final ReplicaHost host;
@@ -100,6 +101,7 @@ final class ShardReplica implements ReplicatedStateMachine {
     this.archiveTransfer = new ArchiveTransfer(index, lane, archive);
     this.feedPages = new FeedPages(state, archive);
     this.overdueGroups = new OverdueGroups(index, lane, state);
+    this.outcomeOutbox = new OutcomeOutbox(lane, archive);
     this.noticeBroadcaster = noticeBroadcaster;
     this.host = host;
     this.createdNs = lane.nowNs;
@@ -170,7 +172,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   private void answerResubmission(Requester requester, FinalGroup archived, Group submitted) {
     Outcome outcome = Resubmissions.findOutcome(lane.policy.markets(), archived, submitted);
     if (outcome != null) {
-      requester.sendOutcome(outcome);
+      outcomeOutbox.wrapRequester(requester).sendOutcome(outcome);
     } else {
       requester.sendConflict(submitted.id());
     }
@@ -179,7 +181,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   void readStatus(Requester requester, GroupId id) {
     FinalGroup archived = findArchived(id);
     if (archived != null) {
-      requester.sendStatus(archived.group(), archived.outcome());
+      outcomeOutbox.wrapRequester(requester).sendStatus(archived.group(), archived.outcome());
       return;
     }
     ShardLeader localLeader = getLeaderOrRedirect(requester);
@@ -195,13 +197,15 @@ final class ShardReplica implements ReplicatedStateMachine {
           "tradeDate " + TradeDates.formatEpochDay(query.epochDay()) + " is dropped");
       return;
     }
-    if (caughtUp && feedPages.trySendInnerPage(requester, grant, query)) {
+    Requester pageRequester = outcomeOutbox.wrapRequester(requester);
+    if (caughtUp && feedPages.trySendInnerPage(pageRequester, grant, query)) {
       return;
     }
     // Only a leader with a quorum knows that no later outcome has been reported.
     ShardLeader localLeader = getLeaderOrRedirect(requester);
     if (localLeader != null) {
-      localLeader.readLinearizably(requester, () -> feedPages.sendPage(requester, grant, query));
+      localLeader.readLinearizably(
+          requester, () -> feedPages.sendPage(pageRequester, grant, query));
     }
   }
 
@@ -234,7 +238,8 @@ final class ShardReplica implements ReplicatedStateMachine {
       replica.readLinearizably(() -> requester.sendError(ErrorCode.SHARD_STOPPED, detail));
     } else if (hasLeadership && replica != null) {
       RecoveryService service =
-          new RecoveryService(new ShardContext(index, lane, replica, state, archive));
+          new RecoveryService(
+              new ShardContext(index, lane, replica, state, archive, outcomeOutbox));
       if (leader != null && !request.stopsShard() && request.change() == null) {
         // This waits for a venue, without which the shard may be about to stop.
         leader.readLinearizably(requester, () -> service.onRequest(requester, request));
@@ -351,7 +356,8 @@ final class ShardReplica implements ReplicatedStateMachine {
       archiveTransfer.requestPageIfDue();
       return lane.nowNs + OPENING_STEP_NS;
     }
-    return leader == null ? Actor.NO_DEADLINE : leader.poll();
+    long deadlineNs = leader == null ? Actor.NO_DEADLINE : leader.poll();
+    return Math.min(deadlineNs, outcomeOutbox.poll());
   }
 
   long getOutcomeCount() {
@@ -529,7 +535,8 @@ final class ShardReplica implements ReplicatedStateMachine {
     Runnable announcer = () -> noticeBroadcaster.accept(new LeaderNotice(index, term));
     leader =
         new ShardLeader(
-            new ShardContext(index, lane, Objects.requireNonNull(replica), state, archive),
+            new ShardContext(
+                index, lane, Objects.requireNonNull(replica), state, archive, outcomeOutbox),
             term,
             isColdStart,
             announcer);

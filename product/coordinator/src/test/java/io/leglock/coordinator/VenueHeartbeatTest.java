@@ -82,7 +82,10 @@ class VenueHeartbeatTest {
     lane.nowNs = script.lane.nowNs;
     ShardArchive archive = ArchiveStore.createInMemory().openArchive(0);
     ShardState state = new ShardState(archive, 4, lane.getMetrics());
-    return new VenueLinks(new ShardContext(0, lane, script, state, archive), 1, Set::of);
+    return new VenueLinks(
+        new ShardContext(0, lane, script, state, archive, new OutcomeOutbox(lane, archive)),
+        1,
+        Set::of);
   }
 
   private void pollAfter(VenueLinks links, long delayMs) {

@@ -39,6 +39,10 @@ public final class MessageBuffer {
     return messageCount;
   }
 
+  public int getByteCount() {
+    return bytes.getLength();
+  }
+
   public boolean isEmpty() {
     return messageCount == 0;
   }

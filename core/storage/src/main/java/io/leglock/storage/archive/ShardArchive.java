@@ -227,6 +227,19 @@ public final class ShardArchive {
         });
   }
 
+  /** Starts making every group durable, and returns the argument for {@link #isDurable}. */
+  public Map<Integer, Long> startSync() {
+    Map<Integer, Long> sizesByEpochDay = new HashMap<>();
+    partitions.forEach(
+        (epochDay, partition) -> {
+          if (partition.getDurableSize() < partition.getSize()) {
+            partition.flush();
+            sizesByEpochDay.put(epochDay, partition.getSize());
+          }
+        });
+    return sizesByEpochDay;
+  }
+
   /** Only appends add to a backlog, so it suffices to check the partition of the last one. */
   public boolean isBacklogged() {
     return currentPartition.isBacklogged();

@@ -197,8 +197,9 @@ public final class ShardLeader implements GroupListener {
     }
     for (Requester requester : attempt.takeRequesters()) {
       SubmitReply.writeFields(replyFields.clear(), requester.requestId(), outcome);
-      lane.getNetwork()
-          .send(
+      context
+          .outcomeOutbox()
+          .addReply(
               requester.client(),
               encodedReply.wrap(MessageType.SUBMIT_REPLY, EncodedMessage.NO_SHARD, replyFields));
     }

@@ -67,7 +67,10 @@ final class StatusReader {
     FinalGroup archived = context.archive().find(id);
     Attempt attempt = attempts.findById(id);
     if (archived != null) {
-      requester.sendStatus(archived.group(), archived.outcome());
+      context
+          .outcomeOutbox()
+          .wrapRequester(requester)
+          .sendStatus(archived.group(), archived.outcome());
     } else if (context.archive().isDropped(id.epochDay())) {
       requester.sendError(ErrorCode.TRADE_DATE_DROPPED, TradeDateAdmission.describeDrop(id));
     } else if (attempt != null

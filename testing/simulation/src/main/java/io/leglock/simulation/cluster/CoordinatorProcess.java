@@ -1,7 +1,5 @@
 package io.leglock.simulation.cluster;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.protocol.access.AccessPolicy;
@@ -10,9 +8,7 @@ import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.EventLoop;
@@ -33,7 +29,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A coordinator node: a production {@link CoordinatorLane} for each lane, on simulated disks. */
 public final class CoordinatorProcess extends NodeProcess {
@@ -101,15 +96,6 @@ public final class CoordinatorProcess extends NodeProcess {
 
   public List<Path> listLogSegments(int lane) {
     return DiskFiles.listFiles(getPath("log-" + lane), ".log");
-  }
-
-  /** Returns whether a log segment or group file of {@code shard} has the bytes of {@code id}. */
-  public boolean storesId(int shard, GroupId id) {
-    String encodedId = new String(new Encoder().write(id).toByteArray(), ISO_8859_1);
-    return Stream.concat(
-            listLogSegments(cluster.getTopology().getLane(shard)).stream(),
-            listGroupFiles(shard).stream())
-        .anyMatch(file -> new String(DiskFiles.readFile(file), ISO_8859_1).contains(encodedId));
   }
 
   public void beginShutdown() {

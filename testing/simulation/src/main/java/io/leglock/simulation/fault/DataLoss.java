@@ -2,7 +2,6 @@ package io.leglock.simulation.fault;
 
 import static io.leglock.simulation.runtime.Scheduler.MILLISECOND_NS;
 
-import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.CoordinatorProcess;
@@ -12,13 +11,11 @@ import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.RunContext;
 import io.leglock.simulation.runtime.SeededRandom;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * Ends a run with more damage than the protocol tolerates. Every safety invariant stays in force,
- * so a shard that cannot recover all its outcomes must stop. Only an abort of which no disk and no
- * venue has any evidence may be forgotten.
+ * so a shard that cannot recover all its outcomes must stop.
  */
 public final class DataLoss {
   /** Faults that delay the discovery of a loss, or could make a replica forget its stop. */
@@ -123,17 +120,8 @@ public final class DataLoss {
     recordLoss("loss_all_logs");
     cluster.getCoordinators().forEach(faults::crashNode);
     cluster.getCoordinators().forEach(node -> damage.damageLog(node, lane));
-    shards.forEach(this::excuseLossWithoutEvidence);
     cluster.getMessageInvariants().forgetLeaders();
     return shards;
-  }
-
-  private void excuseLossWithoutEvidence(int damagedShard) {
-    Predicate<GroupId> isOnADisk =
-        id -> cluster.getCoordinators().stream().anyMatch(node -> node.storesId(damagedShard, id));
-    while (cluster.getHistory().forgetLastAbortWithoutEvidence(damagedShard, isOnADisk)) {
-      recordLoss("loss_without_evidence");
-    }
   }
 
   /** Returns all replicas of the shard, of which none, some or all have stopped. */

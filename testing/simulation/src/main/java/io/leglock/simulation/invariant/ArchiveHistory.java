@@ -1,8 +1,6 @@
 package io.leglock.simulation.invariant;
 
-import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
-import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.disk.FileLabel;
@@ -23,17 +21,17 @@ public final class ArchiveHistory {
 
   private static final class Partition {
     final List<byte[]> payloads = new ArrayList<>();
-    Encoder records = new Encoder();
+    final Encoder records = new Encoder();
     int encodedCount;
   }
 
   private final Map<Integer, Partition> partitionsByEpochDay =
       new TreeMap<>(Map.of(TradeDates.NONE, new Partition()));
   private final Set<Integer> droppableEpochDays = new TreeSet<>();
-  private final List<Integer> epochDaysByPosition = new ArrayList<>();
+  private int size;
 
   public int getSize() {
-    return epochDaysByPosition.size();
+    return size;
   }
 
   public int getPartitionSize(int epochDay) {
@@ -77,19 +75,7 @@ public final class ArchiveHistory {
   void addPayload(int epochDay, byte[] payload) {
     Partition partition = partitionsByEpochDay.computeIfAbsent(epochDay, unused -> new Partition());
     partition.payloads.add(payload);
-    epochDaysByPosition.add(epochDay);
-  }
-
-  FinalGroup getLastGroup() {
-    List<byte[]> payloads = getPartition(epochDaysByPosition.get(getSize() - 1)).payloads;
-    return FinalGroup.decode(new Decoder(payloads.get(payloads.size() - 1)));
-  }
-
-  void removeLastGroup() {
-    Partition partition = getPartition(epochDaysByPosition.remove(getSize() - 1));
-    partition.payloads.remove(partition.payloads.size() - 1);
-    partition.records = new Encoder();
-    partition.encodedCount = 0;
+    size++;
   }
 
   /** Shares no code with the product's {@code RecordFormat}, so that it detects a defect there. */

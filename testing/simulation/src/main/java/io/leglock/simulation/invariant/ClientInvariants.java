@@ -92,7 +92,7 @@ public final class ClientInvariants {
   }
 
   private void recordOutcome(int client, GroupHistory group, @Nullable Outcome outcome) {
-    if (outcome != null && !outcome.equals(group.forgottenOutcome)) {
+    if (outcome != null) {
       history.checkGroup(
           group.outcome != null,
           Invariant.DURABILITY,

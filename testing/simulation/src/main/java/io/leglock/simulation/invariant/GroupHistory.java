@@ -35,9 +35,6 @@ final class GroupHistory {
   @Nullable Address reservingLeader;
   @Nullable Outcome outcome;
 
-  /** An abort that was lost without evidence. A reply from before the loss may still carry it. */
-  @Nullable Outcome forgottenOutcome;
-
   long firstOutcomeReportNs = NEVER;
   long firstPendingReportNs = NEVER;
   int unrefusedSubmitCount;
@@ -47,16 +44,6 @@ final class GroupHistory {
   GroupHistory(Group group) {
     this.group = group;
     group.legs().forEach(leg -> venues.add(leg.venue()));
-  }
-
-  void forgetAttempt() {
-    forgottenOutcome = outcome;
-    outcome = null;
-    key = null;
-    clientsWithOutcome.clear();
-    firstOutcomeReportNs = NEVER;
-    firstPendingReportNs = NEVER;
-    originalResultCount = 0;
   }
 
   boolean hasOpenLock(int venue) {

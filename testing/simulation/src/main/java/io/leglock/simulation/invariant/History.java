@@ -35,7 +35,6 @@ public final class History {
   private final Map<GroupId, GroupHistory> groupsById = new LinkedHashMap<>();
   private final Map<GroupKey, GroupHistory> groupsByKey = new HashMap<>();
   private final Map<Integer, ArchiveHistory> archivesByShard = new HashMap<>();
-  private final Map<Integer, Long> venueBoundsByShard = new HashMap<>();
   private final Map<GroupKey, Set<Integer>> abortAnnouncersByKey = new HashMap<>();
 
   public History(Consumer<Violation> violationHandler) {
@@ -83,34 +82,6 @@ public final class History {
 
   public long countExecutedGroups() {
     return groupsById.values().stream().filter(group -> !group.executingVenues.isEmpty()).count();
-  }
-
-  /**
-   * Forgets the last outcome of {@code shard} and returns true, if nothing can show that it
-   * existed: it is on no coordinator's disk, and no venue has received its sequence number, a later
-   * one or a watermark above it. Its ID, key and feed position may then be used again.
-   */
-  public boolean forgetLastAbortWithoutEvidence(int shard, Predicate<GroupId> isOnADisk) {
-    ArchiveHistory archive = getArchive(shard);
-    if (archive.getSize() == 0) {
-      return false;
-    }
-    FinalGroup last = archive.getLastGroup();
-    GroupHistory group = getGroup(last.group().id());
-    if (group.reservingLeader != null
-        || last.sequence() < venueBoundsByShard.getOrDefault(shard, 0L)
-        || isOnADisk.test(last.group().id())) {
-      return false;
-    }
-    archive.removeLastGroup();
-    groupsByKey.remove(group.key);
-    group.forgetAttempt();
-    return true;
-  }
-
-  /** Records that a venue can tell that {@code shard} has used the numbers below {@code bound}. */
-  void recordVenueBound(int shard, long bound) {
-    venueBoundsByShard.merge(shard, bound, Math::max);
   }
 
   /** Describes a begun group that has no outcome, or that is committed but not fully executed. */

@@ -6,11 +6,9 @@ import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.commit.Confirm;
-import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Vote;
-import io.leglock.protocol.message.session.Logon;
 import io.leglock.simulation.runtime.MessageObserver;
 import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.simulation.runtime.Violation.Invariant;
@@ -65,11 +63,7 @@ public final class MessageInvariants implements MessageObserver {
 
   @Override
   public void onDelivery(Address origin, Address receiver, Message body, long localNs) {
-    if (body instanceof Logon logon) {
-      history.recordVenueBound(logon.shard(), logon.watermark());
-    } else if (body instanceof GroupMessage message && receiver.role() == Address.Role.VENUE) {
-      history.recordVenueBound(message.shard(), message.sequence() + 1);
-    } else if (body instanceof Vote vote && vote.refusal() == null) {
+    if (body instanceof Vote vote && vote.refusal() == null) {
       GroupHistory group = history.getGroup(vote);
       if (receiver.equals(group.reservingLeader)
           && localNs < group.leaseEndsNs.getOrDefault(origin.index(), 0L)) {

@@ -1,0 +1,76 @@
+package io.leglock.coordinator;
+
+import io.leglock.protocol.actor.Actor;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageBuffer;
+import io.leglock.storage.archive.ShardArchive;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Holds each reply that shows an outcome until this replica's archive has synced it.
+ *
+ * <p>Damage to the end of a log reads as a torn write, so the logs alone could lose a reported
+ * outcome unnoticed. The archive is a second file, and one that is ahead of the log stops the
+ * shard. No message to a venue waits here, so the sync uses none of a lease.
+ */
+public final class OutcomeOutbox {
+  private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int MAX_WAITING_BYTES = 32 << 20;
+
+  private final LaneContext lane;
+  private final ShardArchive archive;
+
+  /** The replies that the running sync covers. One sync runs at a time. */
+  private MessageBuffer syncingReplies = new MessageBuffer();
+
+  private MessageBuffer waitingReplies = new MessageBuffer();
+  private Map<Integer, Long> syncingSizesByEpochDay = Map.of();
+
+  OutcomeOutbox(LaneContext lane, ShardArchive archive) {
+    this.lane = lane;
+    this.archive = archive;
+  }
+
+  /** Returns {@code requester} with replies that pass through this outbox. */
+  public Requester wrapRequester(Requester requester) {
+    Network network =
+        (client, reply) -> {
+          addReply(client, reply);
+          poll();
+        };
+    return new Requester(network, requester.client(), requester.requestId());
+  }
+
+  /** Copies {@code reply}. If a stalled disk has filled the queue, drops it as a network may. */
+  public void addReply(Address client, Message reply) {
+    if (waitingReplies.getByteCount() < MAX_WAITING_BYTES) {
+      waitingReplies.addMessage(client, reply);
+    } else {
+      lane.getMetrics().countEvent("outcome_outbox_overflow");
+    }
+  }
+
+  /** Sends the replies whose outcomes are synced, starts the next sync and returns the deadline. */
+  long poll() {
+    while (!syncingReplies.isEmpty() || !waitingReplies.isEmpty()) {
+      if (syncingReplies.isEmpty()) {
+        MessageBuffer emptyBuffer = syncingReplies;
+        syncingReplies = waitingReplies;
+        waitingReplies = emptyBuffer;
+        syncingSizesByEpochDay = archive.startSync();
+      }
+      if (!archive.isDurable(syncingSizesByEpochDay)) {
+        return lane.getNowNs() + POLL_INTERVAL_NS;
+      }
+      for (int index = 0; index < syncingReplies.getMessageCount(); index++) {
+        lane.getNetwork()
+            .send(syncingReplies.getPeer(index), syncingReplies.getEncodedMessage(index));
+      }
+      syncingReplies.clear();
+    }
+    return Actor.NO_DEADLINE;
+  }
+}
