@@ -4,6 +4,8 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.FileLocks;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.control.ConfigRecord;
+import io.leglock.runtime.control.RecordFile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,7 +154,14 @@ public final class ClusterOperator {
   }
 
   private void awaitShards(ShardHealth.State minimum) {
-    ClusterConfig config = directory.readConfig();
+    ClusterConfig file = directory.readConfig();
+    // A copy of hosts/HOST can have an earlier placement than this host's node.
+    ClusterConfig config =
+        RecordFile.ofHost(directory)
+            .findValidRecord(file.clusterId())
+            .map(ConfigRecord::config)
+            .filter(committed -> committed.revision() > file.revision())
+            .orElse(file);
     AdminClient admin = new AdminClient(directory, config);
     waitWithProgress(() -> admin.fetchHealth(config.coordinators()).findShardBelow(minimum));
   }

@@ -102,6 +102,10 @@ class ClusterCommandEndToEndTest {
       assertThat(moving.tryCommand("cluster up --host 127.0.0.1").stderr())
           .contains("Listening: C1");
       assertThat(moving.fetchStatus().at("/processes/0/state").asText()).isEqualTo("DRAINED");
+
+      // As after a copy of a hosts/HOST from before the drain.
+      moving.directory.writeConfig(config);
+      moving.runCommand("cluster restart --only C1 --timeout 60");
     }
   }
 

@@ -185,16 +185,17 @@ final class RaftReplica implements Replica {
   public ShardStatus getStatus() {
     ShardStatus status =
         new ShardStatus(
-            shard,
-            context.getNode(),
-            core.getLeaderNode(),
-            core.getTerm(),
-            applier.getAppliedIndex(),
-            core.getCommittedMembership().voters(),
-            findWaitReason(),
-            /* unverifiedVenues= */ List.of(),
-            /* stop= */ null,
-            List.of());
+                shard,
+                context.getNode(),
+                core.getLeaderNode(),
+                core.getTerm(),
+                applier.getAppliedIndex(),
+                core.getCommittedMembership().voters(),
+                findWaitReason(),
+                /* unverifiedVenues= */ List.of(),
+                /* stop= */ null,
+                List.of())
+            .withLatestMembers(core.getEffectiveMembership().listMembers());
     String dataLoss = findDataLoss();
     return dataLoss == null
         ? status

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param haltedAccounts the accounts whose kill switch is on, with -1 for that of all accounts
  * @param awaitedVenues the unverified venues without a waiver, for which new groups wait
  * @param overdueGroups describes the groups that have been open for too long, or is null
+ * @param latestMembers the voters and learners of the last logged membership, committed or not
  */
 public record ShardStatus(
     int shard,
@@ -28,14 +29,16 @@ public record ShardStatus(
     @Nullable ShardStop stop,
     List<Integer> haltedAccounts,
     List<Integer> awaitedVenues,
-    @Nullable String overdueGroups) {
+    @Nullable String overdueGroups,
+    List<Integer> latestMembers) {
 
   public ShardStatus {
     haltedAccounts = Objects.requireNonNullElse(haltedAccounts, List.of());
     awaitedVenues = Objects.requireNonNullElse(awaitedVenues, List.of());
+    latestMembers = Objects.requireNonNullElse(latestMembers, votingNodes);
   }
 
-  /** Creates a status with no awaited venue and no overdue group. */
+  /** Creates a status with no awaited venue, no overdue group and no membership change. */
   public ShardStatus(
       int shard,
       int node,
@@ -59,7 +62,8 @@ public record ShardStatus(
         stop,
         haltedAccounts,
         List.of(),
-        null);
+        null,
+        votingNodes);
   }
 
   /** Returns the status of a replica that has not joined its Raft group yet. */
@@ -80,6 +84,23 @@ public record ShardStatus(
     return copyWithState(accounts, overdueGroups);
   }
 
+  public ShardStatus withLatestMembers(List<Integer> members) {
+    return new ShardStatus(
+        shard,
+        node,
+        leaderNode,
+        term,
+        appliedIndex,
+        votingNodes,
+        waitReason,
+        unverifiedVenues,
+        stop,
+        haltedAccounts,
+        awaitedVenues,
+        overdueGroups,
+        members);
+  }
+
   public ShardStatus withOverdueGroups(@Nullable String description) {
     return copyWithState(haltedAccounts, description);
   }
@@ -97,7 +118,8 @@ public record ShardStatus(
         stop,
         accounts,
         awaitedVenues,
-        newOverdueGroups);
+        newOverdueGroups,
+        latestMembers);
   }
 
   /** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
@@ -122,6 +144,7 @@ public record ShardStatus(
         newStop,
         haltedAccounts,
         newAwaitedVenues,
-        overdueGroups);
+        overdueGroups,
+        latestMembers);
   }
 }

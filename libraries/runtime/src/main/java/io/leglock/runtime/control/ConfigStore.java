@@ -158,7 +158,7 @@ public final class ConfigStore implements PolicySource {
     return getMoves().departedNodes().contains(node) && !awaitedNodes.contains(node);
   }
 
-  /** Sets the voters of this node's replicas that have no leader. */
+  /** Sets the members of this node's replicas that lead or have no leader. */
   void setAwaitedNodes(Set<Integer> nodes) {
     awaitedNodes = nodes;
   }

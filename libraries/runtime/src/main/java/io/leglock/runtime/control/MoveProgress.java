@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the Raft groups whose leader has reported the desired nodes of the current revision as
- * its committed voters. Bit {@code s} is shard {@code s}, and the next bit is the config log. Polls
- * and replies spread the bits, and a process that has all of them finishes its {@link Moves}.
+ * its committed and only members. Bit {@code s} is shard {@code s}, and the next bit is the config
+ * log. Polls and replies spread the bits, and a process that has all of them finishes its {@link
+ * Moves}.
  */
 final class MoveProgress {
   private final ConfigStore store;
@@ -55,19 +56,23 @@ final class MoveProgress {
       addReport(getGroupCount() - 1, ConfigLog.HOST_SHARD, log);
     }
     finishIfComplete();
-    // A replica can restart before it has stored that a removal is committed.
+    // A replica can restart before it has stored that a removal is committed, and a leader with
+    // an older config can add a node again.
     Set<Integer> awaitedNodes =
         Stream.concat(shards.stream(), Stream.ofNullable(log))
-            .filter(replica -> replica.leaderNode() < 0)
-            .flatMap(replica -> replica.votingNodes().stream())
+            .filter(replica -> replica.leaderNode() < 0 || replica.leaderNode() == replica.node())
+            .flatMap(
+                replica ->
+                    Stream.concat(replica.votingNodes().stream(), replica.latestMembers().stream()))
             .collect(Collectors.toSet());
     store.setAwaitedNodes(awaitedNodes);
   }
 
   private void addReport(int group, int shard, ShardStatus replica) {
+    Set<Integer> desiredNodes = Set.copyOf(store.getTopology().shards().get(shard).nodes());
     if (replica.leaderNode() == replica.node()
-        && Set.copyOf(replica.votingNodes())
-            .equals(Set.copyOf(store.getTopology().shards().get(shard).nodes()))) {
+        && Set.copyOf(replica.votingNodes()).equals(desiredNodes)
+        && Set.copyOf(replica.latestMembers()).equals(desiredNodes)) {
       getPlacedGroups().set(group);
     }
   }

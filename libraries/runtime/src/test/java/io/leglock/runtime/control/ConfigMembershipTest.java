@@ -131,7 +131,7 @@ class ConfigMembershipTest {
   @Test
   void leaderlessReplicaAdmitsADepartedNodeThatItListsAsAVoter() {
     placeShards(List.of("C0", "C1", "C3"), 2, 4);
-    cluster.stalledVotersByShard.put(1, List.of(0, 1, 2, 3));
+    cluster.stalledVotersByShard.put(1, List.of(1, 0, 2, 3));
     cluster.advanceTime(100);
     assertThat(cluster.nodes[0].store.isRefused(2)).isTrue();
 
@@ -140,6 +140,18 @@ class ConfigMembershipTest {
 
     assertThat(cluster.nodes[0].store.isRefused(2)).isFalse();
     assertThat(cluster.nodes[0].store.isRefused(4)).isTrue();
+  }
+
+  @Test
+  void drainedNodeDoesNotDepartWhileItsPromotionIsUncommitted() {
+    cluster.pendingMembersByShard.put(1, List.of(0, 1, 2, 3));
+    placeShards(List.of("C0", "C1", "C2"), 3);
+    assertThat(cluster.nodes).noneMatch(node -> node.store.isRefused(3));
+
+    cluster.pendingMembersByShard.clear();
+    cluster.advanceTime(2_000);
+
+    assertThat(cluster.nodes).allMatch(node -> node.store.isRefused(3));
   }
 
   private void placeShards(List<String> names, int... drainedNodes) {

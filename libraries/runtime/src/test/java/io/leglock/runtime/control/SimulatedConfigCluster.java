@@ -101,7 +101,8 @@ final class SimulatedConfigCluster {
         int leader = areShardsLeaderless ? -1 : voters.get(0);
         if (voters.contains(node)) {
           statuses.add(
-              new ShardStatus(shard, node, leader, 1, 1, voters, null, List.of(), null, List.of()));
+              new ShardStatus(shard, node, leader, 1, 1, voters, null, List.of(), null, List.of())
+                  .withLatestMembers(pendingMembersByShard.getOrDefault(shard, voters)));
         }
       }
       return statuses;
@@ -134,6 +135,7 @@ final class SimulatedConfigCluster {
   int[] sides = new int[COORDINATOR_COUNT];
 
   final Map<Integer, List<Integer>> stalledVotersByShard = new HashMap<>();
+  final Map<Integer, List<Integer>> pendingMembersByShard = new HashMap<>();
   boolean areShardsLeaderless;
 
   Node venue;
