@@ -24,7 +24,9 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
@@ -160,7 +162,7 @@ public final class GroupJson {
     if (request.timeout() != null) {
       out.writeNumberField("timeoutMs", request.timeout().toMillis());
     }
-    writeLegs(out, request.group(), null, markets);
+    writeLegs(out, request.group(), null, OrderDetails.NONE, markets);
     out.writeEndObject();
   }
 
@@ -199,7 +201,13 @@ public final class GroupJson {
         && IntStream.range(0, group.legs().size()).noneMatch(outcome::hasLostFills)) {
       out.writeStringField("netCost", group.computeNetCost(outcome.fills()).toPlainString());
     }
-    writeLegs(out, group, outcome == null ? List.of() : outcome.fills(), markets);
+    Provenance provenance = outcome == null ? null : outcome.provenance();
+    writeLegs(
+        out,
+        group,
+        outcome == null ? List.of() : outcome.fills(),
+        provenance == null ? OrderDetails.NONE : provenance.submitter().details(),
+        markets);
   }
 
   /**
@@ -290,7 +298,11 @@ public final class GroupJson {
   }
 
   private static void writeLegs(
-      JsonGenerator out, Group group, @Nullable List<Fill> fills, Markets markets)
+      JsonGenerator out,
+      Group group,
+      @Nullable List<Fill> fills,
+      OrderDetails details,
+      Markets markets)
       throws IOException {
     if (group.maxNetCost() != null) {
       out.writeStringField("maxNetCost", group.maxNetCost().toPlainString());
@@ -307,7 +319,9 @@ public final class GroupJson {
       out.writeStringField("symbol", markets.formatSymbol(leg));
       out.writeStringField("side", leg.side().name());
       out.writeNumberField("quantity", markets.getQuantity(leg));
-      out.writeStringField("limitPrice", markets.getLimitPrice(leg).toPlainString());
+      if (!(details.isUnpriced(legIndex) && group.isNetPriced(leg))) {
+        out.writeStringField("limitPrice", markets.getLimitPrice(leg).toPlainString());
+      }
       if (fills != null) {
         writeFills(out, legIndex, fills);
       }

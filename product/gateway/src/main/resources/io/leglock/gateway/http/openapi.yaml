@@ -209,7 +209,7 @@ components:
     Price: {type: string, description: An exact multiple of the tick size., examples: ["100.25"]}
     Leg:
       type: object
-      required: [venue, symbol, side, quantity, limitPrice]
+      required: [venue, symbol, side, quantity]
       properties:
         venue: {type: string, examples: [V00]}
         symbol: {type: string, examples: [S0001]}
@@ -241,7 +241,7 @@ components:
           type: array
           minItems: 2
           maxItems: 6
-          items: {$ref: "#/components/schemas/Leg", unevaluatedProperties: false}
+          items: {$ref: "#/components/schemas/Leg", required: [limitPrice], unevaluatedProperties: false}
     GroupStatus:
       type: object
       required: [id, account, status, reason, legs]

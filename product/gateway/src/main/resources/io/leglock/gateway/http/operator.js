@@ -269,7 +269,7 @@ function createGroupView(group) {
     ["Symbol", (leg) => leg.symbol],
     ["Side", (leg) => leg.side],
     ["Quantity", (leg) => leg.quantity, "numeric"],
-    ["Limit", (leg) => leg.limitPrice, "numeric"],
+    ["Limit", (leg) => leg.limitPrice ?? "–", "numeric"],
     ["Fills", (leg) => leg.fills.map((fill) => `${fill.quantity}\u00a0@\u00a0${fill.price}`).join(", ") || "–", "numeric"],
   ], group.legs, "")];
 }

@@ -10,8 +10,11 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.market.Markets;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -64,11 +67,30 @@ class GroupJsonTest {
         .doesNotContain("V00", "netCost");
   }
 
+  @Test
+  void omitsOnlyTheLimitThatAFixLegDidNotHave() throws IOException {
+    Leg leg =
+        Markets.NUMBERED.createLeg(
+            "V00", "S0001", Side.SELL, BigDecimal.ONE, new BigDecimal("0.01"));
+    Group group = new Group(REQUEST.group().id(), List.of(leg, leg), BigDecimal.ZERO);
+    Outcome outcome =
+        Outcome.ofCommit(List.of(new Fill(0, 1, 10_000), new Fill(1, 1, 10_000)))
+            .withProvenance(
+                new Provenance(1, new Submitter("desk", 1, new OrderDetails(List.of(), 0b10))));
+
+    assertThat(formatStatus(group, outcome))
+        .containsOnlyOnce("limitPrice")
+        .containsSubsequence("\"limitPrice\":\"0.01\"", "\"venue\"");
+  }
+
   private static String formatCommit(List<Fill> fills) throws IOException {
-    Group group = REQUEST.group().withMaxNetCost(BigDecimal.ZERO);
+    return formatStatus(REQUEST.group().withMaxNetCost(BigDecimal.ZERO), Outcome.ofCommit(fills));
+  }
+
+  private static String formatStatus(Group group, Outcome outcome) throws IOException {
     StringWriter json = new StringWriter();
     try (JsonGenerator out = GroupJson.FACTORY.createGenerator(json)) {
-      GroupJson.writeStatus(out, group, Outcome.ofCommit(fills), Markets.NUMBERED);
+      GroupJson.writeStatus(out, group, outcome, Markets.NUMBERED);
     }
     return json.toString();
   }
