@@ -242,7 +242,7 @@ public final class ConfigClient {
   }
 
   /** See {@link ConfigLease} for why a change is complete after these waits. */
-  private void awaitDistribution(ClusterConfig config, boolean needsCompletion) {
+  void awaitDistribution(ClusterConfig config, boolean needsCompletion) {
     AdminClient admin = new AdminClient(directory, config);
     if (needsCompletion) {
       waitWithProgress(() -> findShardWithoutRevision(config, admin));
@@ -262,6 +262,14 @@ public final class ConfigClient {
               ? null
               : "leases on the previous revision have not ended";
         });
+    // A process that does not answer prolongs a poll, so the other answers can be seconds old.
+    revisions.putAll(
+        admin.fetchRevisions(
+            config.listProcesses().stream()
+                .filter(
+                    process ->
+                        revisions.getOrDefault(process.name(), Long.MAX_VALUE) < config.revision())
+                .toList()));
     progress.accept("Config revision " + config.revision() + " is active.");
     List<String> missing =
         config.listProcesses().stream()
