@@ -5,6 +5,7 @@ import static io.leglock.transport.TestHosts.V00;
 import static io.leglock.transport.TestHosts.takeNext;
 import static io.leglock.transport.TestHosts.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.client.Hello;
@@ -12,6 +13,7 @@ import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.transport.RecordingActor.Delivery;
 import io.netty.pkitesting.CertificateBuilder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -113,6 +115,18 @@ class TlsTest {
 
     sendClientHello(TlsSettings.forPinningClient(authority.caFile, List.of(servedFile)));
     assertThat(takeNext(server.deliveries).message()).isEqualTo(HELLO);
+  }
+
+  @Test
+  void readsTheFirstCertificateOfAFileAndRejectsAnEmptyOne() throws Exception {
+    Path file = directory.resolve("chain.pem");
+    authority.issueCredentials(new CertificateBuilder(), "C0", authority.caFile, file);
+    Files.writeString(file, Files.readString(file) + "\n" + Files.readString(authority.caFile));
+    assertThat(TlsIdentity.hasCommonName(TlsIdentity.readFirstCertificate(file), "C0")).isTrue();
+
+    Files.writeString(file, "");
+    assertThatThrownBy(() -> TlsIdentity.readFirstCertificate(file))
+        .hasMessage("no certificate found");
   }
 
   private void assertCoordinatorIsRejected(TlsSettings tls, LinkError expectedError)

@@ -85,7 +85,7 @@ class CredentialsEndToEndTest {
       operator.runCommand("cluster apply", editedFile.toString());
       operator.runCommand("cluster up --only V00");
 
-      assertThat(operator.runStatus("--wait")).contains("https://127.0.0.2");
+      assertThat(operator.runStatus("--wait", "--timeout", "120")).contains("https://127.0.0.2");
     }
   }
 }

@@ -240,6 +240,18 @@ class DiagnosisTest {
   }
 
   @Test
+  void namesAVenueAsItTrades() {
+    metrics.getCounter("groups_refused", "cause", "VENUE_SLOW").set(8);
+    metrics.getCounter("groups_failed_at_venue", "venue", "V00").set(8);
+    metrics.getGauge("venue_unreachable_shards", "venue", "V00").set(1);
+
+    assertThat(analyzeWithVenue(List.of()).alerts())
+        .map(Alert::text)
+        .anyMatch(text -> text.contains("Worst venue: NASDAQ (V00)"))
+        .anyMatch(text -> text.endsWith("NASDAQ (V00) from C0"));
+  }
+
+  @Test
   void namesTheProcessesOfEachCa() {
     metrics.getGauge("ca_key_checksum", "certificate", "ca").set(1);
     metrics.getGauge("ca_key_checksum", "certificate", "venue-ca").set(2);

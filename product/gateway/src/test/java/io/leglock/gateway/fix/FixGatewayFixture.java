@@ -16,6 +16,7 @@ import io.leglock.protocol.metrics.Metrics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +41,7 @@ abstract class FixGatewayFixture {
   FixSettings settings;
   FixGateway gateway;
   volatile boolean hasLease = true;
+  final AtomicBoolean failsNextLeaseCheck = new AtomicBoolean();
   volatile Markets markets = POLICY.markets();
 
   /** Blocks the thread of the next lease check for this long, like a pause of the process. */
@@ -67,7 +69,7 @@ abstract class FixGatewayFixture {
                 } catch (InterruptedException e) {
                   throw new AssertionError(e);
                 }
-                return hasLease;
+                return hasLease && !failsNextLeaseCheck.getAndSet(false);
               }
             },
             LocalOutcomes.NONE,

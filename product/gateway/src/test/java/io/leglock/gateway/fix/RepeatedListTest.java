@@ -102,4 +102,13 @@ class RepeatedListTest extends FixGatewayFixture {
       }
     }
   }
+
+  @Test
+  void listWaitsForTheConfigLease() throws Exception {
+    try (FixPeer peer = openSession("A")) {
+      failsNextLeaseCheck.set(true);
+      peer.runScript(COMMIT_SCRIPT);
+      assertThat(failsNextLeaseCheck).isFalse();
+    }
+  }
 }

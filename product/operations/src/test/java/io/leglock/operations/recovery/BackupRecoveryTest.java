@@ -18,6 +18,8 @@ import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.WatermarkExceptions;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
@@ -37,6 +39,16 @@ class BackupRecoveryTest {
   void createClusters(@TempDir Path root) {
     source = new RecoveryFixture(root.resolve("source"));
     target = new RecoveryFixture(root.resolve("target"));
+  }
+
+  @Test
+  void backupReplacesNoFileWhoseExistenceIsUnknown(@TempDir Path directory) throws IOException {
+    Path linkLoop =
+        Files.createSymbolicLink(directory.resolve("shard-0.gz"), Path.of("shard-0.gz"));
+
+    assertThatThrownBy(() -> new Backup(directory, "cluster").saveShard(source.shards.get(0)))
+        .isInstanceOf(FileSystemException.class);
+    assertThat(linkLoop).isSymbolicLink();
   }
 
   @Test
