@@ -2,6 +2,7 @@ package io.leglock.cli;
 
 import io.leglock.client.ClientSettings;
 import io.leglock.client.LeglockClient;
+import io.leglock.client.UnconfirmedHaltException;
 import io.leglock.operations.ClusterException;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.market.Markets;
@@ -58,6 +59,10 @@ final class KillSwitchCommand implements Runnable {
       Duration age = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
       client.setHalted(accountIndex, position == Position.ON, age).join();
     } catch (CompletionException e) {
+      if (e.getCause() instanceof UnconfirmedHaltException unconfirmed) {
+        throw new ClusterException(
+            unconfirmed.getMessage() + ": repeat the command once a venue is reachable", e);
+      }
       throw new ClusterException(
           "not every shard confirmed the kill switch, so repeat the command if it still applies: "
               + Objects.requireNonNullElse(e.getCause(), e).getMessage(),

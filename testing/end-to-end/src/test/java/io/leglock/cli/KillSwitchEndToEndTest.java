@@ -138,6 +138,20 @@ class KillSwitchEndToEndTest {
   }
 
   @Test
+  void takesEffectUnconfirmedWithNoVenueReachable() throws IOException {
+    cluster.killProcesses("V00", "V01");
+    try {
+      assertThat(exchangeText(formatRequest("PUT", PATH, "")))
+          .startsWith("HTTP/1.1 202")
+          .contains("\"halted\":true", "haltId");
+      assertHalted("no-venue");
+      cluster.assertCommandError("kill-switch on", "but unconfirmed");
+    } finally {
+      cluster.runCommand("cluster up");
+    }
+  }
+
+  @Test
   void submissionPipelinedBehindPutIsRefused() throws IOException {
     assertThat(exchangeText(formatRequest("PUT", PATH, "") + formatSubmission("pipelined")))
         .startsWith("HTTP/1.1 200")

@@ -81,7 +81,7 @@ final class KillSwitches {
         if (active != null && !active.isLiftedBy(request)) {
           requester.sendError(
               ErrorCode.CONFLICT,
-              "the kill switch stays on, with haltId %d, which may be later than this request"
+              "the kill switch stays on, with haltId %d, which may be later than this request: it was set, or the shard's leader started, after the request was made"
                   .formatted(active.haltId()));
           return;
         }
