@@ -14,8 +14,11 @@ import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.message.session.WatermarkExceptions;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group that waits for a dead venue holds back no watermark, and lengthens no replay. */
 class StrandedGroupTest {
@@ -64,15 +67,27 @@ class StrandedGroupTest {
   }
 
   @Test
-  void replaysAPendingGroupThatARecoveryStoredInSequenceOrder() {
-    for (int sequence = 0; sequence < GROUP_COUNT; sequence++) {
+  void replaysAPendingGroupAfterSkippedSequenceNumbers() {
+    decideCommit(0);
+    applyAndElectLeader(Collections.nCopies(9, new Command.SkipSequences(1)));
+    settleGroup(0);
+
+    assertThat(listReplayedSequences(10)).containsExactly(0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysAPendingGroupThatARecoveryStoredInSequenceOrder(boolean isSettled) {
+    decideCommit(0);
+    script.receiveFrom(0, new Resolved(0, 0, Verdict.COMMIT, script.getFirstEpoch()));
+    if (isSettled) {
+      settleGroup(0);
+    }
+    for (int sequence = 1; sequence < GROUP_COUNT; sequence++) {
       decideCommit(sequence);
       settleGroup(sequence);
     }
-    script.shard.onLeadershipLost();
-    List<Command> commands = List.of(new Command.BeginRecovery(77), new Command.SetStop(null));
-    script.shard.apply(new Encoder().write(new CommandBatch(1, 1, commands)).toByteArray());
-    script.electLeader();
+    applyAndElectLeader(List.of(new Command.BeginRecovery(77), new Command.SetStop(null)));
 
     assertThat(listReplayedSequences(GROUP_COUNT)).containsExactly(0L);
   }
@@ -94,6 +109,13 @@ class StrandedGroupTest {
     restarted.answerLogon(0, 2, progress);
     restarted.commitLog();
     assertThat(restarted.shard.getStop()).isNotNull();
+  }
+
+  private void applyAndElectLeader(List<Command> commands) {
+    script.shard.onLeadershipLost();
+    script.shard.apply(new Encoder().write(new CommandBatch(1, 1, commands)).toByteArray());
+    script.electLeader().commitLog();
+    script.discardMessages();
   }
 
   private void strandFirstGroup() {

@@ -113,21 +113,11 @@ final class ReplayResponder {
         state.getHistory().isAbandoned(request.ledgerMark()));
   }
 
-  /**
-   * A pending group had no outcome when the shard reached the watermark, so it is archived at most
-   * one position before the watermark's start. But a recovery stores outcomes in another order.
-   */
   private long computeStartPosition(ReplayRequest request) {
     ShardState state = context.state();
-    long position = state.getReplayStart(request.watermark());
-    if (request.pendingSequences().isEmpty()) {
-      return position;
-    }
-    boolean hasRecovered = state.getFeedOffset() != 0;
     return request.pendingSequences().stream()
-        .filter(sequence -> hasRecovered && state.isClosed(sequence))
-        .map(state::getReplayStart)
-        .reduce(Math.max(0, position - 1), Math::min);
+        .map(sequence -> state.getPendingReplayStart(sequence, request.watermark()))
+        .reduce(state.getReplayStart(request.watermark()), Math::min);
   }
 
   private void collectExecution(FinalGroup archived, int venue, List<Execution> executions) {

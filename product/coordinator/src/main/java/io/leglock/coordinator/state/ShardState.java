@@ -81,7 +81,10 @@ public final class ShardState {
   private long batchTimeMs;
   private long maxDecidedAtMs;
 
-  /** The most groups that had no outcome when another began. */
+  /**
+   * The most other groups that had no outcome when one began or got its outcome. A short gap counts
+   * as such groups.
+   */
   private long maxPendingCount;
 
   Consumer<Command> recoveryListener = applied -> {};
@@ -446,6 +449,8 @@ public final class ShardState {
       hasDivergedArchive |= archive.contradictsIndex(id, recordIndex);
     }
     archive.appendIfAbsent(id, recordIndex, out -> writeRecord(out, open, archived));
+    maxPendingCount =
+        Math.max(maxPendingCount, gaps.countGroupsBelow(nextSequence) - 1 - outcomeCount);
     outcomeCount++;
     listener.onOutcome(open, abortReason, archived);
   }
@@ -487,6 +492,21 @@ public final class ShardState {
    */
   public long getReplayStart(long watermark) {
     return Math.max(0, gaps.countGroupsBelow(watermark) - maxPendingCount);
+  }
+
+  /**
+   * Returns an archive position that {@code sequence} does not precede, if it had no outcome when
+   * the shard reached {@code watermark}. It returns {@code Long.MAX_VALUE} if it still has none.
+   */
+  public long getPendingReplayStart(long sequence, long watermark) {
+    OpenGroup open = findOpenGroup(sequence);
+    if (open != null && open.getPhase() != Phase.COMMITTED) {
+      return Long.MAX_VALUE;
+    }
+    // A recovery stores outcomes in another order, so only the group's own number bounds its
+    // position.
+    boolean hasRecovered = feedOffset != 0;
+    return hasRecovered ? getReplayStart(sequence) : Math.max(0, getReplayStart(watermark) - 1);
   }
 
   /** Returns the archive position after the last committed group with a leg at {@code venue}. */

@@ -1,0 +1,9 @@
+# After many halts, the replay omitted a pending group, and an old disk released a committed leg
+
+- **Found by** a model that tested the fix of [the pinned watermark](stranded-group-pins-watermark.md), which introduced it. No release has it.
+- **Cause.** The replay assumed that a pending group is archived no earlier than one position before the watermark's start. That start
+  counts short gaps of sequence numbers as groups, and corrected for them only at the next BEGIN. Each halt skips a number.
+- **Fix.** The correction is also updated when an outcome is archived. The bound then follows in one step: at that moment the shard's next
+  sequence number is at least the watermark.
+- **Same kind.** After a recovery, the longer replay covered only closed pending groups. It now covers each one that has an outcome.
+- **Test.** `StrandedGroupTest`.
