@@ -5,5 +5,6 @@
 - **Cause:** A FIX leg without LegPrice is encoded as the widest limit, so admission could not tell the two apart.
 - **Fix:** The FIX gateway marks the legs without a price in `OrderDetails`, and only those are exempt from the collar
   and valued at the reference price.
-- **Cost:** One byte for each FIX group.
+- **Cost:** One byte for each FIX group. A Java leg from the undocumented `Markets.createNetPricedLeg` equals one with that
+  explicit limit, so it is now refused under a collar or a notional limit, as a model that tested this fix showed.
 - **Test:** `OrderDetailsTest.collarRefusesAnExplicitLimitAtTheWidestPrice`.

@@ -136,7 +136,10 @@ public final class Markets {
         venue, symbol, side, quantity, Objects.requireNonNull(limitPrice, "limitPrice"));
   }
 
-  /** Creates a leg that every price meets, for a group whose {@code maxNetCost} bounds it. */
+  /**
+   * Creates a leg that every price meets, for a group whose {@code maxNetCost} bounds it. Except
+   * over FIX, the price collar and the notional limit treat that price as the leg's limit.
+   */
   public Leg createNetPricedLeg(String venue, String symbol, Side side, BigDecimal quantity) {
     return resolveLeg(venue, symbol, side, quantity, null);
   }
