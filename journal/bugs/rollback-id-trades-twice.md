@@ -11,6 +11,8 @@
   the venue may have returned and traded in between.
 - **Rejected.** Waiting for a majority of the venues misses a loss that only a minority has stored. Refusing at once would
   refuse groups after every ordinary restart, in the milliseconds before the logons, so they wait in the start queue.
+- **First attempt.** Reads still needed one verified venue, which was inferred from the bounds that remained. A model that
+  waived V00 of a cluster grown from one venue could trade, but got no feed and no backup. A waiver now suffices.
 - **Cost.** After a restart of all replicas, a first start or a recovery, one venue that is down stops all new groups until
   an operator acts. With one replica, that is every restart of its node. With all venues up, the first group waits for the
   slowest logon of all instead of the slowest of its own venues.

@@ -77,6 +77,20 @@ class ColdStartWaitTest {
   }
 
   @Test
+  void feedEndsOnceEveryVenueIsWaived() {
+    script = new ScriptedShard();
+    script.startNextTerm();
+    for (int venue = 0; venue < ScriptedShard.VENUE_COUNT; venue++) {
+      assertThat(readFeed()).singleElement().isInstanceOf(Rejection.class);
+      waiveVenue(venue);
+    }
+
+    assertThat(readFeed()).singleElement().isInstanceOf(FeedPage.class);
+    script.shard.readStatus(script.createRequester(), new GroupId(0, "absent"));
+    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.UNKNOWN);
+  }
+
+  @Test
   void waitAndWaiverSurviveAFailover() {
     restartFromSnapshot(/* hasContinuousVoter= */ true);
     assertThat(readFeed()).singleElement().isInstanceOf(Rejection.class);

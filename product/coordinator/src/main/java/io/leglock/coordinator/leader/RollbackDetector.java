@@ -60,6 +60,7 @@ final class RollbackDetector {
   private boolean isAwaitingLogons = true;
   private boolean isStopProposed;
   private boolean hasBegunGroup;
+  private boolean hasRemovedBound;
 
   /** Appends the first command of {@code term}, so {@code log} must be empty. */
   RollbackDetector(
@@ -213,8 +214,14 @@ final class RollbackDetector {
             && Collections.disjoint(boundByVenue.keySet(), venuesWithLoggedBound));
   }
 
-  /** A venue that was added after the cold start has no bound, but proves nothing. */
-  boolean isAnyVenueVerified() {
+  /**
+   * Returns whether a venue is verified, or an operator has waived all that are not. A venue that
+   * was added after the cold start has no bound, but proves nothing.
+   */
+  boolean canServeReads() {
+    if (hasRemovedBound || (awaitedVenues.isEmpty() && !venuesWithLoggedBound.isEmpty())) {
+      return true;
+    }
     int initialVenueCount = context.lane().getTopology().catalog().manifest().initialVenueCount();
     return boundByVenue.size() < initialVenueCount || boundByVenue.size() <= boundByVenue.lastKey();
   }
@@ -256,6 +263,7 @@ final class RollbackDetector {
       loggedOnVenues.add(venue);
       awaitedVenues.remove(venue);
       if (boundByVenue.remove(venue) != null) {
+        hasRemovedBound = true;
         log.append(new Command.VerifyVenue(venue));
       }
       verificationListener.run();

@@ -41,7 +41,7 @@ final class StatusReader {
   }
 
   private void startRead(Requester requester, Runnable read) {
-    if (!rollbackDetector.isAnyVenueVerified()) {
+    if (!rollbackDetector.canServeReads()) {
       requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
       return;
     }
