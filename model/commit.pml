@@ -37,6 +37,7 @@
 #define IGNORE_ACCEPTED 7    /* a ballot's owner always proposes ABORT */
 #define REUSE_BALLOT 8       /* a venue on an old disk proposes again in a ballot that it used */
 #define PROMISE_UNDECIDED 9  /* the shard joins a ballot before it has a decision */
+#define LEARN_WITHOUT_OWNER 10 /* a venue ends its lock on an ACCEPT that the owner has not accepted */
 
 #define SHARD N
 #define BALLOTS (N * ROUNDS)
@@ -118,8 +119,8 @@ active proctype Protocol() {
       /* Learn the outcome from any node that has one. */
       :: select(quorum : 0 .. N); bestValue = outcome[quorum];
         if :: bestValue != NONE -> setOutcome(a, bestValue) :: else fi
-      /* PREPARE: the owner starts ballot b, or another acceptor receives it. */
-      :: IS_ACCEPTOR && promised[a] < b && (OWNER(b) == a || promiseSenders[b]) -> sendPromise()
+      /* PREPARE of ballot b, which its owner may send before its own promise is durable. */
+      :: IS_ACCEPTOR && promised[a] < b -> sendPromise()
       /* The owner proposes the highest accepted value in a quorum, else ABORT. */
       :: OWNER(b) == a && proposal[b] == NONE && promiseSenders[b] ->
         select(quorum : 1 .. (BIT(N + 1) - 1));
@@ -145,7 +146,12 @@ active proctype Protocol() {
         fi;
         restartedAccepters[b] = restartedAccepters[b] | (restarted & BIT(a));
         acceptedSenders[b] = acceptedSenders[b] | BIT(a)
-      :: OWNER(b) == a && HAS_QUORUM(acceptedSenders[b], restartedAccepters[b]) ->
+      /* The owner learns the chosen value. So does the second of two venues, on ACCEPT. */
+      :: (OWNER(b) == a || (N == 2 && IS_RESERVED)) &&
+          HAS_QUORUM(acceptedSenders[b], restartedAccepters[b]) ->
+        setOutcome(a, proposal[b])
+      :: MUTANT == LEARN_WITHOUT_OWNER && IS_RESERVED && OWNER(b) != a &&
+          (acceptedSenders[b] & BIT(a)) ->
         setOutcome(a, proposal[b])
       :: MUTANT == TIMER_RELEASE && IS_RESERVED -> setOutcome(a, ABORT)
       :: MUTANT == REPORT_AT_DECISION && a == SHARD && confirmSent -> setOutcome(a, COMMIT)

@@ -1,5 +1,6 @@
 package io.leglock.participant;
 
+import io.leglock.participant.lock.RecoveryBudget;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.link.Outbox;
 import io.leglock.participant.link.PeerPacer;
@@ -103,10 +104,11 @@ public final class Participant implements Actor {
     this.metrics = metrics;
     ledger = new LedgerWriter(venue, log, hostMicros, venueMicros);
     checkpointWriter = () -> Checkpoint.writeState(shards, ledger);
-    peerPacer = new PeerPacer(network, metrics);
+    peerPacer = new PeerPacer(network, this::isPendingRequest, metrics);
     outbox = new Outbox(ledger, network, peerPacer, metrics);
     syncDelay = new SyncDelaySampler(ledger);
-    lockTable = new LockTable(liquidity, ledger, settings.maxOpenLocks(), metrics);
+    RecoveryBudget recoveryBudget = new RecoveryBudget(venue, peerPacer, syncDelay);
+    lockTable = new LockTable(liquidity, ledger, recoveryBudget, settings.maxOpenLocks(), metrics);
     int witness = Witnesses.findWitness(venue, topology.catalog().manifest().initialVenueCount());
     witnessLink = new WitnessLink(witness, lockTable, outbox, peerPacer, metrics);
     // The time keeps incarnations distinct even if the host reuses the seed of random.
@@ -119,6 +121,7 @@ public final class Participant implements Actor {
             outbox,
             syncDelay,
             peerPacer,
+            recoveryBudget,
             witnessLink,
             random,
             metrics);
@@ -250,7 +253,7 @@ public final class Participant implements Actor {
     if (message instanceof Prepare prepare) {
       return acceptor.answerBallot(shard, prepare.sequence(), prepare.ballot(), null);
     } else if (message instanceof Accept accept) {
-      return acceptor.answerBallot(shard, accept.sequence(), accept.ballot(), accept.value());
+      return acceptor.answerAccept(shard, accept, nowNs);
     } else if (message instanceof BallotReply reply) {
       shard.onBallotReply(sender, reply, nowNs);
     } else if (message instanceof IntentRequest request) {
@@ -267,6 +270,11 @@ public final class Participant implements Actor {
           message instanceof Throttled ? "peer_throttled" : "venue_unexpected_message");
     }
     return null;
+  }
+
+  private boolean isPendingRequest(Message message) {
+    return message instanceof GroupMessage request
+        && shards.get(request.shard()).isPendingRequest(request);
   }
 
   private long pollReplays(long nowNs) {

@@ -1,5 +1,7 @@
 package io.leglock.participant;
 
+import java.util.ArrayList;
+import io.leglock.protocol.message.Message;
 import static io.leglock.participant.ledger.LockEvent.EXECUTED;
 import static io.leglock.participant.ledger.LockEvent.EXPIRED;
 import static io.leglock.participant.ledger.LockEvent.IN_DOUBT;
@@ -98,6 +100,98 @@ class BallotTest extends GroupScript {
   }
 
   @Test
+  void endsTheLockOnAnAcceptThatCompletesTheQuorumOfTwoVenues() {
+    venue.requestVote(GROUP, 0, 1);
+    assertThat(venue.deliver(PEER, new Accept(0, GROUP, PEER_BALLOT, Verdict.ABORT, true)))
+        .containsExactly(ABORTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"third venue", "owner has not accepted", "restart", "higher promise"})
+  void keepsTheLockOnAnAcceptThatCompletesNoQuorum(String cause) {
+    venue.requestVote(
+        GROUP, cause.equals("third venue") ? new Integer[] {0, 1, 2} : new Integer[] {0, 1});
+    if (cause.equals("restart")) {
+      venue.restart(venue.log.crash());
+      venue.completeReplay(GROUP + 1);
+    } else if (cause.equals("higher promise")) {
+      venue.deliver(PEER, new Prepare(0, GROUP, new Ballot(4, 1, 42)));
+    }
+    boolean hasOwnerAccepted = !cause.equals("owner has not accepted");
+    venue.deliver(PEER, new Accept(0, GROUP, PEER_BALLOT, Verdict.ABORT, hasOwnerAccepted));
+    assertThat(venue.liquidity.heldCount).isEqualTo(1);
+  }
+
+  @Test
+  void claimsNoAcceptanceAfterARestartOrAHigherPromise() {
+    venue.requestVote(GROUP, 0, 1);
+    Ballot ballot = awaitPrepare();
+    venue.participant.onMessage(PEER, PEER_PREPARE, venue.nowNs);
+    assertThat(venue.deliver(LEADER, createReply(Acceptor.COMMIT_DECIDED.promise(ballot))))
+        .containsExactly(new Accept(0, GROUP, ballot, Verdict.COMMIT, false));
+
+    venue.restart(venue.log.crash());
+    venue.completeReplay(GROUP + 1);
+    venue.deliver(PEER, createReply(Acceptor.INITIAL));
+    assertThat(awaitPrepare()).isEqualTo(Ballot.ZERO);
+    assertThat(awaitPrepare()).isEqualTo(Ballot.ZERO);
+    venue.deliver(PEER, createReply(Acceptor.INITIAL));
+    ballot = ((Prepare) venue.deliver(LEADER, createReply(Acceptor.INITIAL)).get(0)).ballot();
+    venue.deliver(PEER, createReply(Acceptor.INITIAL.promise(ballot)));
+    assertThat(venue.deliver(LEADER, createReply(Acceptor.COMMIT_DECIDED.promise(ballot))))
+        .containsExactly(new Accept(0, GROUP, ballot, Verdict.COMMIT, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsPrepareButNotAcceptBeforeItsPromiseIsSynced(boolean hasThirdVenue) {
+    venue.requestVote(GROUP, hasThirdVenue ? new Integer[] {0, 1, 2} : new Integer[] {0, 1});
+    List<ScriptedVenue.SentMessage> messages = new ArrayList<>();
+    for (int elapsedMs = 0; elapsedMs < 220; elapsedMs++) {
+      venue.nowNs += ScriptedVenue.NS_PER_MS;
+      messages.addAll(venue.pollWithoutSync());
+    }
+    List<Message> requests = ScriptedVenue.selectMessages(messages, PEER);
+    assertThat(requests).singleElement().isInstanceOf(Prepare.class);
+
+    Ballot ballot = ((Prepare) requests.get(0)).ballot();
+    venue.participant.onMessage(LEADER, createReply(Acceptor.INITIAL.promise(ballot)), venue.nowNs);
+    assertThat(ScriptedVenue.selectMessages(venue.pollWithoutSync(), PEER)).isEmpty();
+  }
+
+  @Test
+  void claimsItsAcceptanceOnlyAfterItsSync() {
+    venue.requestVote(GROUP, 0, 1);
+    Ballot ballot = awaitPrepare();
+    venue.participant.onMessage(PEER, createReply(Acceptor.INITIAL.promise(ballot)), venue.nowNs);
+    assertThat(ScriptedVenue.selectMessages(venue.pollWithoutSync(), PEER)).isEmpty();
+    assertThat(ScriptedVenue.selectMessages(venue.pollAndSync(), PEER))
+        .containsExactly(new Accept(0, GROUP, ballot, Verdict.ABORT, true));
+  }
+
+  @Test
+  void repeatsAPhaseThatTheShardHasAnsweredOnceASecond() {
+    venue.requestVote(GROUP, 0, 1);
+    venue.restart(venue.log.crash());
+    venue.completeReplay(GROUP + 1);
+    venue.deliver(LEADER, createReply(Acceptor.COMMIT_DECIDED.promise(awaitPrepare())));
+    assertThat(advanceMs(10_000)).hasSizeBetween(7, 10);
+  }
+
+  @Test
+  void waitsForAPeersBacklogOnlyUntilTheShardAnswers() {
+    venue.requestVote(GROUP, 1, 0);
+    List<Message> requests = new ArrayList<>();
+    for (long backlogMs = 1; backlogMs < 1_500; backlogMs += 100) {
+      venue.deliver(PEER, new PeerHeartbeat(0, false, 500, backlogMs * ScriptedVenue.NS_PER_MS));
+      requests.addAll(advanceMs(100));
+    }
+    assertThat(requests).containsOnly(INQUIRY, new Prepare(0, GROUP, Ballot.ZERO));
+    venue.deliver(LEADER, createReply(Acceptor.COMMIT_DECIDED));
+    assertThat(((Prepare) advanceMs(10).get(0)).ballot()).isGreaterThan(Ballot.ZERO);
+  }
+
+  @Test
   void reportsAnAdoptedOutcomeToThePeersThatWaitForItsBallot() {
     venue.requestVote(GROUP, 0, 1, 2);
     awaitPrepare();
@@ -117,6 +211,7 @@ class BallotTest extends GroupScript {
       venue.deliver(Address.ofVenue(2), new Resolved(0, sequence, Verdict.ABORT, 0));
     }
     venue.deliver(PEER, new Prepare(0, GROUP + 9, Ballot.ZERO));
+    venue.deliver(PEER, new PeerHeartbeat(venue.nowNs, /* isReply= */ true, /* windowLimit= */ 1));
     assertThat(ScriptedVenue.selectMessages(venue.advanceMs(400), PEER))
         .containsExactly(new Resolved(0, GROUP + 9, Verdict.ABORT, 0));
   }
@@ -128,7 +223,7 @@ class BallotTest extends GroupScript {
     Ballot ballot = answerProbe(Acceptor.COMMIT_DECIDED);
     assertThat(ballot).isGreaterThan(PEER_BALLOT);
     assertThat(venue.deliver(LEADER, createReply(Acceptor.COMMIT_DECIDED.promise(ballot))))
-        .containsExactly(new Accept(0, GROUP, ballot, Verdict.ABORT));
+        .containsExactly(new Accept(0, GROUP, ballot, Verdict.ABORT, true));
   }
 
   @Test

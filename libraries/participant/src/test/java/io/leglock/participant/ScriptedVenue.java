@@ -57,6 +57,7 @@ final class ScriptedVenue {
   final Metrics metrics = new Metrics();
   ParticipantSettings settings = ParticipantSettings.DEFAULT;
   LocalDate tradeDate;
+  int ttlMs = TTL_MS;
   MemoryLog log;
   List<Integer> droppedEpochDays = List.of();
   CountingLiquidity liquidity;
@@ -82,7 +83,7 @@ final class ScriptedVenue {
 
   Reserve createReserve(long sequence, Integer... venues) {
     return new Reserve(
-        0, sequence, createOrder(sequence), TTL_MS, nowNs / NS_PER_MS, LEASE_MS, List.of(venues));
+        0, sequence, createOrder(sequence), ttlMs, nowNs / NS_PER_MS, LEASE_MS, List.of(venues));
   }
 
   Execution createExecution(long sequence) {

@@ -1,5 +1,6 @@
 package io.leglock.certifier;
 
+import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
@@ -127,6 +128,9 @@ final class ScriptedNode implements AutoCloseable {
 
     @Override
     public void onMessage(Address sender, Message message, long nowNs) {
+      if (message instanceof PeerHeartbeat heartbeat && !heartbeat.isReply()) {
+        network.send(sender, new PeerHeartbeat(heartbeat.sentNs(), true, heartbeat.windowLimit()));
+      }
       inbox.offer(message);
     }
 

@@ -40,6 +40,10 @@ public final class WheelQuorum {
     return true;
   }
 
+  public boolean hasShard() {
+    return hasShard;
+  }
+
   public boolean isReached() {
     return hasShard
         ? nonRestartedVenueMask != 0 || venueMask == allVenuesMask

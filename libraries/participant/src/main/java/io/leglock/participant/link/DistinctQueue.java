@@ -1,5 +1,6 @@
 package io.leglock.participant.link;
 
+import java.util.function.Predicate;
 import io.leglock.protocol.message.Message;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,7 +10,9 @@ import java.util.TreeMap;
 final class DistinctQueue {
   private static final int CAPACITY = 8192;
 
-  private final TreeMap<Long, Message> messagesByRank = new TreeMap<>();
+  private record Entry(Message message, long addTimeNs) {}
+
+  private final TreeMap<Long, Entry> messagesByRank = new TreeMap<>();
   private final Map<Message, Long> rankByMessage = new HashMap<>();
   private final boolean isLastInFirstOut;
   private long addCount;
@@ -19,18 +22,19 @@ final class DistinctQueue {
   }
 
   /** Returns false if the queue is full. A duplicate keeps the better of its two positions. */
-  boolean tryAdd(Message message) {
+  boolean tryAdd(Message message, long nowNs) {
     Long oldRank = rankByMessage.get(message);
     if (oldRank == null && rankByMessage.size() >= CAPACITY) {
       return false;
     }
     long rank = isLastInFirstOut ? -addCount : addCount;
     addCount++;
+    Entry entry = new Entry(message, nowNs);
     if (oldRank != null) {
-      messagesByRank.remove(oldRank);
+      entry = messagesByRank.remove(oldRank);
       rank = Math.min(rank, oldRank);
     }
-    messagesByRank.put(rank, message);
+    messagesByRank.put(rank, entry);
     rankByMessage.put(message, rank);
     return true;
   }
@@ -39,8 +43,18 @@ final class DistinctQueue {
     return messagesByRank.isEmpty();
   }
 
+  /** Returns when the next message was added, or {@link Long#MAX_VALUE} if there is none. */
+  long getNextAddTimeNs() {
+    return isEmpty() ? Long.MAX_VALUE : messagesByRank.firstEntry().getValue().addTimeNs();
+  }
+
+  void retainIf(Predicate<Message> predicate) {
+    rankByMessage.keySet().removeIf(predicate.negate());
+    messagesByRank.values().removeIf(entry -> !rankByMessage.containsKey(entry.message()));
+  }
+
   Message removeNext() {
-    Message message = messagesByRank.pollFirstEntry().getValue();
+    Message message = messagesByRank.pollFirstEntry().getValue().message();
     rankByMessage.remove(message);
     return message;
   }

@@ -15,7 +15,8 @@ import java.util.ArrayDeque;
 /**
  * Durable, then send. Every message of the participant passes through here, and leaves only when
  * each ledger entry appended before it is on disk. So no vote, promise or outcome that another node
- * has seen can be undone by a crash.
+ * has seen can be undone by a crash. The exception is a ballot's request to a peer that relies on
+ * no unsynced entry.
  */
 public final class Outbox {
   static final int CAPACITY = 1 << 20;
@@ -55,6 +56,15 @@ public final class Outbox {
     newMessages.addMessage(receiver, message);
   }
 
+  /** Returns the position that {@link #isDurable} takes for the entries appended so far. */
+  public long getLedgerPosition() {
+    return ledger.getAppendedPosition();
+  }
+
+  public boolean isDurable(long ledgerPosition) {
+    return ledgerPosition <= ledger.getDurablePosition();
+  }
+
   /**
    * Sends the messages whose ledger entries are on disk. Call it after each flush of the ledger.
    */
@@ -64,8 +74,7 @@ public final class Outbox {
       batchedMessageCount += newMessages.getMessageCount();
       newMessages = freeBuffers.isEmpty() ? new MessageBuffer() : freeBuffers.pop();
     }
-    long durablePosition = ledger.getDurablePosition();
-    while (!batches.isEmpty() && batches.getFirst().ledgerPosition() <= durablePosition) {
+    while (!batches.isEmpty() && isDurable(batches.getFirst().ledgerPosition())) {
       sendBatch(batches.removeFirst(), nowNs);
     }
   }
@@ -76,7 +85,7 @@ public final class Outbox {
       Address receiver = messages.getPeer(index);
       EncodedMessage message = messages.getEncodedMessage(index);
       if (receiver.role() == Address.Role.VENUE) {
-        peerPacer.enqueue(receiver, message.toRecord());
+        peerPacer.enqueue(receiver, message.toRecord(), nowNs);
       } else if (message.getType() == MessageType.VENUE_TIMING) {
         long fsyncNs = Math.max(0, nowNs - batch.flushNs());
         network.send(

@@ -8,17 +8,21 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>After contact returns, a retransmission follows within 400 ms (500 ms on a slow disk), and if
  * that finds a higher ballot, a new ballot within 800 ms more, or 1,400 ms if a peer session is
- * full. These caps keep the lock final within 2 s.
+ * full or slow. These caps keep the lock final within 2 s. A ballot also waits for the backlog of
+ * a peer, which {@link RecoveryBudget} bounds.
  */
 public final class BallotSchedule {
   /** How long the shard has to answer the inquiry. */
-  private static final long INQUIRY_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
+  static final long INQUIRY_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** How long a new leader has to log on after the old one's connection closed. */
   private static final long LOGON_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(30);
 
   /** The delay per participant index, so that usually one venue runs the only ballot. */
   private static final long STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  /** Covers the transit of the first venue's backlog report, and the difference of the TTLs. */
+  private static final long BACKLOG_ALLOWANCE_NS = TimeUnit.MILLISECONDS.toNanos(120);
 
   /** Longer than a message delay: a CONFIRM that was sent during a pause arrives within it. */
   private static final long PAUSE_GRACE_NS = TimeUnit.MILLISECONDS.toNanos(60);
@@ -31,8 +35,11 @@ public final class BallotSchedule {
 
   private static final long PEER_QUERY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Covers the round trip of the slowest ballot that can finish within 2 s at all. */
+  /** Covers the phase of a peer's ballot, unless that is measured to take longer. */
   private static final long BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
+  /** Covers the phase of the slowest ballot that can finish within 2 s at all. */
+  private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(1_200);
 
   private static final long BACKOFF_JITTER_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -44,19 +51,26 @@ public final class BallotSchedule {
   private long dueNs;
   private long peerQueryDueNs;
   private long outcomeQueryDueNs = Long.MAX_VALUE;
+  private long deferralQueryDueNs = Long.MIN_VALUE;
+  private long shardQueryDueNs;
   private boolean awaitingInquiry = true;
   private int preemptionCount;
   private boolean backingOff;
   private boolean pauseGraceUsed;
 
   /**
-   * {@code syncDelayNs} is this venue's wait for its disk, and its estimate of its peers' waits.
+   * Schedules the first ballot.
+   *
+   * @param syncDelayNs this venue's wait for its disk, and its estimate of its peers' waits
+   * @param expectsBacklog whether the open locks exceed a window of a peer session
    */
-  public BallotSchedule(int participantIndex, long syncDelayNs, Random random, long nowNs) {
+  public BallotSchedule(
+      int participantIndex, long syncDelayNs, boolean expectsBacklog, Random random, long nowNs) {
     this.random = random;
     this.syncAllowanceNs = Math.min(2 * syncDelayNs, MAX_SYNC_ALLOWANCE_NS);
-    // A PREPARE leaves only after its fsync. With a shorter stagger, every venue would propose.
-    this.staggerNs = participantIndex * STAGGER_NS + (participantIndex == 0 ? 0 : syncAllowanceNs);
+    this.staggerNs =
+        participantIndex * STAGGER_NS
+            + (participantIndex > 0 && expectsBacklog ? BACKLOG_ALLOWANCE_NS : 0);
     // Counted from now and not from the TTL's end, which a pause may have left far behind.
     this.dueNs = nowNs + INQUIRY_TIMEOUT_NS + staggerNs;
     this.peerQueryDueNs = dueNs;
@@ -85,6 +99,38 @@ public final class BallotSchedule {
    */
   boolean canDeferBallot(long nowNs) {
     return (backingOff || staggerNs > 0) && nowNs < dueNs + MAX_DEFERRAL_NS;
+  }
+
+  /** Returns the latest time at which a peer queued the message that this lock is waiting for. */
+  long getAwaitedQueueTimeNs() {
+    return dueNs + BACKLOG_ALLOWANCE_NS;
+  }
+
+  /** Returns whether a peer's phase that takes {@code phaseNs} outlasts the due backoff. */
+  boolean isPeerPhaseRunning(long phaseNs, long nowNs) {
+    return backingOff && nowNs < dueNs - BACKOFF_NS + Math.min(phaseNs, MAX_BACKOFF_NS);
+  }
+
+  /** Returns true at each interval of a ballot that a peer's backlog defers. */
+  boolean takeDeferralQuery(long nowNs) {
+    boolean isQueryDue = nowNs >= Math.max(dueNs + BACKOFF_NS / 2, deferralQueryDueNs);
+    if (isQueryDue) {
+      deferralQueryDueNs = nowNs + BACKOFF_NS;
+    }
+    return isQueryDue;
+  }
+
+  /** Returns true once a second, for a phase that the shard has answered. */
+  boolean takeShardQuery(long nowNs) {
+    boolean isQueryDue = nowNs >= shardQueryDueNs;
+    if (isQueryDue) {
+      postponeShardQuery(nowNs);
+    }
+    return isQueryDue;
+  }
+
+  void postponeShardQuery(long nowNs) {
+    shardQueryDueNs = nowNs + PEER_QUERY_INTERVAL_NS;
   }
 
   /** Stops waiting for the inquiry's answer once the shard has had no leader for long enough. */

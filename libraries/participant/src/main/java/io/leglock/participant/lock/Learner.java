@@ -138,7 +138,7 @@ public final class Learner {
     Proposer proposer = lock.proposer;
     lockTable.finishLock(lock, verdict, nowNs);
     if (proposer != null) {
-      proposer.onOutcomeAdopted(verdict);
+      proposer.onOutcomeAdopted(verdict, nowNs);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.leglock.participant.lock;
 
+import java.util.List;
 import io.leglock.participant.Liquidity;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.protocol.message.commit.Inquiry;
@@ -25,6 +26,9 @@ public final class Lock {
 
   public final Liquidity.Hold hold;
 
+  /** The venues of the group, including this one. */
+  final List<Integer> venues;
+
   /** The end of the TTL. For a lock restored from the ledger, the start of this process. */
   final long expiryNs;
 
@@ -37,10 +41,14 @@ public final class Lock {
   /** Set by {@link WitnessLink}. It need not be durable, because a restart fences CONFIRM too. */
   boolean hasAbortIntent;
 
+  /** Whether {@link RecoveryBudget} counts this lock. */
+  boolean isBudgeted;
+
   /** Non-null while the lock is IN_DOUBT. */
   @Nullable Proposer proposer;
 
-  Lock(Shard shard, long sequence, byte[] encodedTerms, Liquidity.Hold hold, long expiryNs) {
+  Lock(Shard shard, long sequence, byte[] encodedTerms, List<Integer> venues, Liquidity.Hold hold, long expiryNs) {
+    this.venues = List.copyOf(venues);
     this.shard = shard;
     this.sequence = sequence;
     this.encodedTerms = encodedTerms;

@@ -25,12 +25,14 @@ public final class LockTable {
 
   private final Liquidity liquidity;
   private final LedgerWriter ledger;
+  private final RecoveryBudget recoveryBudget;
   private final Metrics metrics;
   private final LockMetrics lockMetrics;
   private final int maxOpenLocks;
   private int openLockCount;
 
-  public LockTable(Liquidity liquidity, LedgerWriter ledger, int maxOpenLocks, Metrics metrics) {
+  public LockTable(Liquidity liquidity, LedgerWriter ledger, RecoveryBudget recoveryBudget, int maxOpenLocks, Metrics metrics) {
+    this.recoveryBudget = recoveryBudget;
     this.liquidity = liquidity;
     this.ledger = ledger;
     this.maxOpenLocks = maxOpenLocks;
@@ -51,6 +53,8 @@ public final class LockTable {
       Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs, long nowNs) {
     Lock lock = registerLock(shard, sequence, terms, hold, expiryNs);
     shard.openLocks.addReservedLock(lock);
+    recoveryBudget.addLock(lock.venues);
+    lock.isBudgeted = true;
     ledger.recordTime(nowNs);
     ledger.appendEncodedTerms(EntryType.RESERVED, shard.index, sequence, lock.encodedTerms);
     return lock;
@@ -175,13 +179,16 @@ public final class LockTable {
 
   private void unregisterLock(Lock lock) {
     lock.shard.openLocks.removeLock(lock);
+    if (lock.isBudgeted) {
+      recoveryBudget.removeLock(lock.venues);
+    }
     lockMetrics.openLocks.lazySet(--openLockCount);
     lock.proposer = null;
   }
 
   private Lock registerLock(
       Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs) {
-    Lock lock = new Lock(shard, sequence, ledger.encodeTerms(terms), hold, expiryNs);
+    Lock lock = new Lock(shard, sequence, ledger.encodeTerms(terms), terms.venues(), hold, expiryNs);
     shard.nextLockSequence = Math.max(shard.nextLockSequence, sequence + 1);
     lockMetrics.openLocks.lazySet(++openLockCount);
     return lock;

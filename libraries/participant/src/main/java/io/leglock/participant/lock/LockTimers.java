@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class LockTimers {
   private static final long SCAN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long OVERDUE_NS = TimeUnit.SECONDS.toNanos(2);
+  static final long OVERDUE_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final List<Lock> locksInDoubt = new ArrayList<>();
   public final OverdueLockQueue overdueLocks = new OverdueLockQueue();

@@ -47,6 +47,11 @@ final class Proposal {
     return quorum.isReached();
   }
 
+  /** Returns whether the shard has answered the current phase. */
+  boolean hasShardReply() {
+    return quorum.hasShard();
+  }
+
   /** Counts the state of {@code sender}, if it is a participant's answer to the current phase. */
   void addReply(Address sender, Acceptor acceptor, boolean restarted) {
     if (!ballot.equals(accepting ? acceptor.acceptedBallot() : acceptor.promised())
@@ -72,9 +77,11 @@ final class Proposal {
     return accepting ? acceptor.accept(ballot, value) : acceptor.promise(ballot);
   }
 
-  GroupMessage createRequest(int shard, long sequence) {
+  GroupMessage createRequest(Lock lock) {
+    boolean hasAccepted =
+        venues.size() == 2 && lock.acceptor.acceptedBallot().equals(ballot) && !lock.precedesRestart();
     return accepting
-        ? new Accept(shard, sequence, ballot, value)
-        : new Prepare(shard, sequence, ballot);
+        ? new Accept(lock.shard.index, lock.sequence, ballot, value, hasAccepted)
+        : new Prepare(lock.shard.index, lock.sequence, ballot);
   }
 }

@@ -1,5 +1,9 @@
 package io.leglock.participant.lock;
 
+import io.leglock.protocol.message.commit.Accept;
+import io.leglock.participant.link.PeerSession;
+import java.util.concurrent.TimeUnit;
+import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.BallotReply;
@@ -27,6 +31,11 @@ import org.jspecify.annotations.Nullable;
  * venue that cannot reach a quorum from preempting one that can.
  */
 final class Proposer {
+  /** Two venues sync in a phase, and each may first wait for the sync in progress. */
+  private static final int SYNCS_PER_PHASE = 4;
+
+  private static final long PHASE_MARGIN_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final VenueContext context;
   private final Lock lock;
   private final List<Integer> venues;
@@ -36,21 +45,24 @@ final class Proposer {
   private Ballot observedAcceptedBallot = Ballot.ZERO;
   private @Nullable Proposal activeProposal;
   private @Nullable WheelQuorum probeQuorum;
+  private long promisePosition;
   private int attemptCount;
   private int answeredProbeCount;
   private boolean awaitingReplay;
   private boolean inquiryRepeated;
+  private boolean hasShardReplied;
 
   Proposer(VenueContext context, Lock lock, long nowNs) {
     this.context = context;
     this.lock = lock;
     this.inquiryTerm = lock.shard.link.getTerm();
     this.awaitingReplay = !lock.shard.replay.hasFirstPage();
-    this.venues = context.lockTable().decodeTerms(lock).venues();
+    this.venues = lock.venues;
     this.schedule =
         new BallotSchedule(
             venues.indexOf(context.venue()),
             context.syncDelay().getDelayNs(),
+            context.recoveryBudget().exceedsWindow(venues),
             context.random(),
             nowNs);
   }
@@ -69,29 +81,66 @@ final class Proposer {
     }
     if (schedule.takeOutcomeQuery(nowNs)) {
       // A node with an outcome answers a probe with it.
-      broadcast(createProbe(), /* isRetransmission= */ true);
+      broadcast(createProbe(), /* isRetransmission= */ true, nowNs);
     }
-    if (!schedule.isDue(nowNs)
-        || (activeProposal == null && schedule.canDeferBallot(nowNs) && isAnyPeerBacklogged())) {
+    if (!schedule.isDue(nowNs) || (activeProposal == null && deferBallot(nowNs))) {
       return;
     }
     schedule.onAttempt(nowNs);
     attemptCount++;
     if (venues.size() == 1) {
-      context.witnessLink().requestOutcome(lock, /* isRetry= */ attemptCount > 1);
+      context.witnessLink().requestOutcome(lock, /* isRetry= */ attemptCount > 1, nowNs);
     } else if (highestBallot.equals(Ballot.ZERO)) {
       startBallot(nowNs);
     } else if (activeProposal == null) {
-      sendProbe();
+      sendProbe(nowNs);
     } else {
       context.metrics().countEvent("ballot_retransmitted");
-      broadcast(
-          activeProposal.createRequest(lock.shard.index, lock.sequence),
-          /* isRetransmission= */ true);
+      retransmit(activeProposal.createRequest(lock), activeProposal.hasShardReply(), nowNs);
     }
   }
 
+  /** Returns whether another venue's ballot may be on its way, which a new one would preempt. */
+  private boolean deferBallot(long nowNs) {
+    if (schedule.canDeferBallot(nowNs) && isAnyPeerBacklogged(nowNs)) {
+      return true;
+    }
+    if (highestBallot.round() > 0 && highestBallot.venue() != context.venue()) {
+      long phaseNs =
+          context.peerPacer().getSession(highestBallot.venue()).getRoundTripNs(nowNs)
+              + SYNCS_PER_PHASE * context.syncDelay().getDelayNs();
+      if (schedule.isPeerPhaseRunning(phaseNs + PHASE_MARGIN_NS, nowNs)) {
+        return true;
+      }
+    }
+    // A ballot with the shard needs no peer session, so it does not wait for one.
+    if (hasShardReplied || !isRivalBallotQueued(nowNs)) {
+      return false;
+    }
+    if (schedule.takeDeferralQuery(nowNs)) {
+      lock.shard.link.send(createProbe(), /* isRetry= */ true);
+      sendToPeers(createProbe(), /* skipIfBacklogged= */ true, nowNs);
+    }
+    return true;
+  }
+
+  private boolean isRivalBallotQueued(long nowNs) {
+    List<Integer> rivals =
+        highestBallot.round() > 0
+            ? List.of(highestBallot.venue())
+            : venues.subList(0, venues.indexOf(context.venue()));
+    return rivals.stream().anyMatch(rival -> hasPeerBacklog(rival, nowNs));
+  }
+
+  private boolean hasPeerBacklog(int peer, long nowNs) {
+    return context
+        .peerPacer()
+        .getSession(peer)
+        .hasPeerBacklogSince(schedule.getAwaitedQueueTimeNs(), nowNs);
+  }
+
   void onBallotReply(Address sender, BallotReply reply, long nowNs) {
+    hasShardReplied |= sender.role() == Address.Role.COORDINATOR;
     if (probeQuorum != null) {
       onProbeReply(probeQuorum, sender, reply, nowNs);
       return;
@@ -111,9 +160,16 @@ final class Proposer {
    * peer needs none: the outcome came from it, or from the shard, which tells it too. A backlogged
    * peer asks instead, so that its answers do not queue behind reports it may not need.
    */
-  void onOutcomeAdopted(Verdict verdict) {
-    if (activeProposal != null && venues.size() > 2) {
-      sendToPeers(lock.shard.createResolved(lock.sequence, verdict), /* skipIfBacklogged= */ true);
+  void onOutcomeAdopted(Verdict verdict, long nowNs) {
+    if (activeProposal == null) {
+      return;
+    }
+    Resolved resolved = lock.shard.createResolved(lock.sequence, verdict);
+    if (venues.size() > 2) {
+      sendToPeers(resolved, /* skipIfBacklogged= */ true, nowNs);
+    } else if (activeProposal.isAccepting()) {
+      // The sole peer may have completed the quorum, and it tells only this venue.
+      sendToShard(resolved);
     }
   }
 
@@ -128,18 +184,19 @@ final class Proposer {
       inquiryTerm = lock.shard.link.getTerm();
       sendToShard(lock.createInquiry());
     } else if (schedule.takePeerQuery(nowNs)) {
-      sendToPeers(createProbe(), /* skipIfBacklogged= */ true);
+      sendToPeers(createProbe(), /* skipIfBacklogged= */ true, nowNs);
     }
   }
 
-  private void sendProbe() {
+  private void sendProbe(long nowNs) {
     context.metrics().countEvent("quorum_probed");
-    boolean isRetransmission = probeQuorum != null;
-    if (!isRetransmission) {
-      probeQuorum = new WheelQuorum(venues);
-      probeQuorum.addAcceptor(Address.ofVenue(context.venue()), lock.precedesRestart());
+    if (probeQuorum != null) {
+      retransmit(createProbe(), probeQuorum.hasShard(), nowNs);
+      return;
     }
-    broadcast(createProbe(), isRetransmission);
+    probeQuorum = new WheelQuorum(venues);
+    probeQuorum.addAcceptor(Address.ofVenue(context.venue()), lock.precedesRestart());
+    broadcast(createProbe(), /* isRetransmission= */ false, nowNs);
   }
 
   private Prepare createProbe() {
@@ -154,7 +211,7 @@ final class Proposer {
       probeQuorum = null;
       schedule.onAttempt(nowNs);
       if (++answeredProbeCount < schedule.getProbeRoundCount()) {
-        sendProbe();
+        sendProbe(nowNs);
       } else {
         startBallot(nowNs);
       }
@@ -173,9 +230,9 @@ final class Proposer {
     }
   }
 
-  private boolean isAnyPeerBacklogged() {
+  private boolean isAnyPeerBacklogged(long nowNs) {
     for (int venue : venues) {
-      if (context.peerPacer().isBacklogged(Address.ofVenue(venue))) {
+      if (context.peerPacer().getSession(venue).isBacklogged(nowNs)) {
         return true;
       }
     }
@@ -219,12 +276,14 @@ final class Proposer {
 
   private void startPhase(Proposal proposal, long nowNs) {
     context.lockTable().updateAcceptor(lock, proposal.applyTo(lock.acceptor));
+    if (!proposal.isAccepting()) {
+      promisePosition = context.outbox().getLedgerPosition();
+    }
     proposal.addReply(Address.ofVenue(context.venue()), lock.acceptor, lock.precedesRestart());
     if (proposal.hasQuorum()) {
       completePhase(proposal, nowNs);
     } else {
-      broadcast(
-          proposal.createRequest(lock.shard.index, lock.sequence), /* isRetransmission= */ false);
+      broadcast(proposal.createRequest(lock), /* isRetransmission= */ false, nowNs);
     }
   }
 
@@ -240,23 +299,55 @@ final class Proposer {
         .metrics()
         .countEvent(verdict == Verdict.COMMIT ? "ballot_chose_commit" : "ballot_chose_abort");
     context.lockTable().finishLock(lock, verdict, nowNs);
-    broadcast(lock.shard.createResolved(lock.sequence, verdict), /* isRetransmission= */ false);
+    broadcast(lock.shard.createResolved(lock.sequence, verdict), /* isRetransmission= */ false, nowNs);
   }
 
-  /** A retransmission skips a backlogged peer, whose queue may still hold the original. */
-  private void broadcast(GroupMessage message, boolean isRetransmission) {
+  /** Each answer of the shard uses session budget, for as long as a dead peer blocks the lock. */
+  private void retransmit(GroupMessage request, boolean hasShardReply, long nowNs) {
+    if (!hasShardReply) {
+      broadcast(request, /* isRetransmission= */ true, nowNs);
+      return;
+    }
+    if (schedule.takeShardQuery(nowNs)) {
+      sendToShard(request);
+    }
+    sendToPeers(request, /* skipIfBacklogged= */ true, nowNs);
+  }
+
+  /** A retransmission skips a backlogged session, which may hold the original or its answer. */
+  private void broadcast(GroupMessage message, boolean isRetransmission, long nowNs) {
     sendToShard(message);
-    sendToPeers(message, /* skipIfBacklogged= */ isRetransmission);
+    schedule.postponeShardQuery(nowNs);
+    sendToPeers(message, /* skipIfBacklogged= */ isRetransmission, nowNs);
   }
 
-  private void sendToPeers(GroupMessage message, boolean skipIfBacklogged) {
+  private void sendToPeers(GroupMessage message, boolean skipIfBacklogged, long nowNs) {
     for (int venue : venues) {
       Address peer = Address.ofVenue(venue);
-      if (venue != context.venue()
-          && !(skipIfBacklogged && context.peerPacer().isBacklogged(peer))) {
+      if (venue == context.venue() || (skipIfBacklogged && !hasRoomFor(message, venue, nowNs))) {
+        continue;
+      }
+      if (canPrecedeSync(message)) {
+        context.peerPacer().enqueue(peer, message, nowNs);
+      } else {
         context.outbox().send(peer, message);
       }
     }
+  }
+
+  /** PREPARE states nothing. ACCEPT relies on this venue's promise, and may state its acceptance. */
+  private boolean canPrecedeSync(GroupMessage message) {
+    return message instanceof Prepare
+        || (message instanceof Accept accept
+            && !accept.hasOwnerAccepted()
+            && context.outbox().isDurable(promisePosition));
+  }
+
+  private boolean hasRoomFor(GroupMessage message, int peer, long nowNs) {
+    PeerSession session = context.peerPacer().getSession(peer);
+    return message instanceof Resolved
+        ? !session.isBacklogged(nowNs)
+        : !hasPeerBacklog(peer, nowNs) && session.admitRetransmission(nowNs);
   }
 
   private void sendToShard(GroupMessage message) {

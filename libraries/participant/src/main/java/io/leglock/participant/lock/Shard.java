@@ -1,5 +1,9 @@
 package io.leglock.participant.lock;
 
+import io.leglock.protocol.message.commit.Accept;
+import io.leglock.protocol.message.commit.Prepare;
+import io.leglock.protocol.message.commit.IntentRequest;
+import io.leglock.protocol.paxos.Ballot;
 import io.leglock.participant.link.Replay;
 import io.leglock.participant.link.ShardLink;
 import io.leglock.protocol.actor.Address;
@@ -76,6 +80,18 @@ public final class Shard {
     if (lock != null && lock.proposer != null) {
       lock.proposer.onBallotReply(sender, reply, nowNs);
     }
+  }
+
+  /** Returns whether an open lock still needs a peer's answer to {@code message}. */
+  public boolean isPendingRequest(GroupMessage message) {
+    Lock lock = openLocks.findLock(message.sequence());
+    if (lock == null) {
+      return false;
+    }
+    if (message instanceof Prepare prepare) {
+      return prepare.ballot().equals(Ballot.ZERO) || lock.acceptor.canAccept(prepare.ballot());
+    }
+    return message instanceof Accept || message instanceof IntentRequest;
   }
 
   /** Returns the message that states the group's outcome, or null if this venue knows none. */

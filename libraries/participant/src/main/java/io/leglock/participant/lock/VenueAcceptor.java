@@ -1,5 +1,6 @@
 package io.leglock.participant.lock;
 
+import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.GroupMessage;
@@ -28,7 +29,7 @@ public final class VenueAcceptor {
   public GroupMessage answerConfirm(Shard shard, long sequence, long nowNs) {
     Lock lock = shard.openLocks.findLock(sequence);
     if (lock == null) {
-      return answerConfirmWithoutLock(shard, sequence);
+      return answerConfirmWithoutLock(shard, sequence, nowNs);
     }
     if (lock.precedesRestart()) {
       metrics.countEvent("confirm_after_restart");
@@ -41,6 +42,24 @@ public final class VenueAcceptor {
     // The shard has accepted COMMIT, and with this venue it is a quorum.
     lockTable.finishLock(lock, Verdict.COMMIT, nowNs);
     return shard.createResolved(sequence, Verdict.COMMIT);
+  }
+
+  /**
+   * Ends the lock if the ballot's owner and this venue are a quorum, which saves the owner's report.
+   */
+  public @Nullable GroupMessage answerAccept(Shard shard, Accept accept, long nowNs) {
+    long sequence = accept.sequence();
+    Lock lock = shard.openLocks.findLock(sequence);
+    if (lock != null
+        && lock.venues.size() == 2
+        && accept.hasOwnerAccepted()
+        && !lock.precedesRestart()
+        && lock.acceptor.canAccept(accept.ballot())) {
+      lockTable.finishLock(lock, accept.value(), nowNs);
+      metrics.countEvent(
+          accept.value() == Verdict.COMMIT ? "ballot_chose_commit" : "ballot_chose_abort");
+    }
+    return answerBallot(shard, sequence, accept.ballot(), accept.value());
   }
 
   /**
@@ -82,7 +101,7 @@ public final class VenueAcceptor {
     return new IntentReport(shard.index, sequence, shard.finishedGroups.hasAbortIntent(sequence));
   }
 
-  private GroupMessage answerConfirmWithoutLock(Shard shard, long sequence) {
+  private GroupMessage answerConfirmWithoutLock(Shard shard, long sequence, long nowNs) {
     GroupMessage outcome = shard.findOutcomeMessage(sequence);
     if (outcome != null) {
       return outcome;
@@ -90,7 +109,7 @@ public final class VenueAcceptor {
     Learner.requireLostVote(shard, sequence);
     metrics.countEvent("confirm_without_lock");
     // The lost lock may have been the only one of its group.
-    witnessLink.queryIntent(shard, sequence);
+    witnessLink.queryIntent(shard, sequence, nowNs);
     return new BallotReply(shard.index, sequence, Acceptor.INITIAL, true);
   }
 

@@ -17,6 +17,7 @@ public record VenueContext(
     Outbox outbox,
     SyncDelaySampler syncDelay,
     PeerPacer peerPacer,
+    RecoveryBudget recoveryBudget,
     WitnessLink witnessLink,
     Random random,
     Metrics metrics) {}

@@ -31,27 +31,31 @@ public final class WitnessLink {
     this.metrics = metrics;
   }
 
+  public boolean hasWitness() {
+    return witness != null;
+  }
+
   /** Sends the requests whose answers end {@code lock}. The caller repeats it until they do. */
-  void requestOutcome(Lock lock, boolean isRetry) {
+  void requestOutcome(Lock lock, boolean isRetry, long nowNs) {
     Shard shard = lock.shard;
     if (lock.precedesRestart()) {
       // An earlier process may have executed the group, so this one declares no intent.
       shard.link.send(lock.createInquiry(), isRetry);
-      queryIntent(shard, lock.sequence);
+      queryIntent(shard, lock.sequence, nowNs);
       return;
     }
     lock.hasAbortIntent = true;
     shard.link.send(new IntentReport(shard.index, lock.sequence, true), isRetry);
-    if (witness != null && !(isRetry && peerPacer.isBacklogged(witness))) {
+    if (witness != null && (!isRetry || peerPacer.getSession(witness.index()).admitRetransmission(nowNs))) {
       outbox.send(witness, new IntentRequest(shard.index, lock.sequence, true));
     }
   }
 
   /** Finds out for the shard whether an earlier process may have released the group. */
-  void queryIntent(Shard shard, long sequence) {
+  void queryIntent(Shard shard, long sequence, long nowNs) {
     if (witness == null) {
       shard.link.send(new IntentReport(shard.index, sequence, false), /* isRetry= */ true);
-    } else if (!peerPacer.isBacklogged(witness)) {
+    } else if (!peerPacer.getSession(witness.index()).isBacklogged(nowNs)) {
       outbox.send(witness, new IntentRequest(shard.index, sequence, false));
     }
   }

@@ -47,7 +47,7 @@ public final class ReserveQueue {
 
   public void onReserve(PendingReserve pending, long nowNs) {
     retryReserves(nowNs);
-    if (tryAnswerWithoutLocking(pending)) {
+    if (tryAnswerWithoutLocking(pending, nowNs)) {
       return;
     }
     if (waitingCount >= CAPACITY || isWaitOver(pending)) {
@@ -90,7 +90,7 @@ public final class ReserveQueue {
         continue;
       }
       waitingCount--;
-      if (tryAnswerWithoutLocking(entry.pending())) {
+      if (tryAnswerWithoutLocking(entry.pending(), nowNs)) {
         continue;
       }
       if (!isLastTry) {
@@ -105,8 +105,8 @@ public final class ReserveQueue {
     return nextRetryNs > pending.getWaitDeadlineNs();
   }
 
-  private boolean tryAnswerWithoutLocking(PendingReserve pending) {
-    GroupMessage answer = voter.findAnswer(pending);
+  private boolean tryAnswerWithoutLocking(PendingReserve pending, long nowNs) {
+    GroupMessage answer = voter.findAnswer(pending, nowNs);
     if (answer != null) {
       outbox.send(pending.sender(), answer);
     }

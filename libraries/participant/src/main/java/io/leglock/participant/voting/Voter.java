@@ -38,7 +38,7 @@ public final class Voter {
   }
 
   /** Returns the answer that needs no new lock, or null if {@code pending} may lock now. */
-  @Nullable GroupMessage findAnswer(PendingReserve pending) {
+  @Nullable GroupMessage findAnswer(PendingReserve pending, long nowNs) {
     Shard shard = pending.shard();
     ReserveView reserve = pending.reserve();
     long sequence = reserve.sequence();
@@ -68,6 +68,11 @@ public final class Voter {
     if (!context.lockTable().hasCapacity()) {
       // Nothing is recorded, which leaves the remaining disk space to the open locks.
       context.metrics().countEvent("reserve_over_capacity");
+      return createNoVote(reserve, AbortCode.VENUE_REFUSED);
+    }
+    if (context.witnessLink().hasWitness()
+        && !context.recoveryBudget().admitLock(reserve.getVenues(), nowNs)) {
+      context.metrics().countEvent("reserve_over_recovery_budget");
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);
     }
     if (!backlog.admitReserve(reserve, pending.ageNs())) {

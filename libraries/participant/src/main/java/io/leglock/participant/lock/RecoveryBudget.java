@@ -1,0 +1,99 @@
+package io.leglock.participant.lock;
+
+import io.leglock.participant.link.PeerPacer;
+import io.leglock.participant.link.PeerSession;
+import io.leglock.protocol.paxos.Witnesses;
+import java.util.List;
+import org.agrona.collections.Int2IntCounterMap;
+
+/**
+ * Admits no more locks than this venue and its peers can end within 2 s with every coordinator
+ * down. It counts, for each peer, the messages that the open locks would need in one direction of
+ * that session. A restored lock does not count, because it runs no ballot without its shard.
+ */
+public final class RecoveryBudget {
+  /** PREPARE and ACCEPT. An intent counts the same, since the witness's own share the session. */
+  private static final int MESSAGES_WITH_ONE_PEER = 2;
+
+  /** PREPARE, ACCEPT and the outcome. */
+  private static final int MESSAGES_WITH_SEVERAL_PEERS = 3;
+
+  /** Three messages of a ballot follow a sync, and may first wait for the sync in progress. */
+  private static final int SYNCS_PER_BALLOT = 6;
+
+  /** Five messages, each of which can be slower than half of the measured round trip. */
+  private static final int ROUND_TRIPS_PER_BALLOT = 4;
+
+  private final Int2IntCounterMap messageCountByPeer = new Int2IntCounterMap(0);
+  private final int venue;
+  private final List<Integer> witnessAsPeers;
+  private final PeerPacer peerPacer;
+  private final SyncDelaySampler syncDelay;
+
+  public RecoveryBudget(int venue, PeerPacer peerPacer, SyncDelaySampler syncDelay) {
+    this.venue = venue;
+    this.witnessAsPeers = List.of(Witnesses.findWitness(venue, Integer.MAX_VALUE));
+    this.peerPacer = peerPacer;
+    this.syncDelay = syncDelay;
+  }
+
+  /** Returns whether one more lock of a group on {@code venues} fits each of its sessions. */
+  public boolean admitLock(List<Integer> venues, long nowNs) {
+    for (int peer : listPeers(venues)) {
+      long openCount = messageCountByPeer.get(peer);
+      if (peer != venue && openCount > 0) {
+        PeerSession session = peerPacer.getSession(peer);
+        long messageCount = openCount + getMessageCount(venues);
+        if (messageCount > session.getMinWindowLimit()) {
+          session.sendHeartbeatIfDue(nowNs);
+          if (messageCount > computeBudget(session, nowNs)) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the open locks need more than one window of a session to {@code venues}. */
+  boolean exceedsWindow(List<Integer> venues) {
+    return venues.stream()
+        .filter(peer -> peer != venue)
+        .anyMatch(
+            peer -> messageCountByPeer.get(peer) > peerPacer.getSession(peer).getMinWindowLimit());
+  }
+
+  void addLock(List<Integer> venues) {
+    addMessages(venues, getMessageCount(venues));
+  }
+
+  void removeLock(List<Integer> venues) {
+    addMessages(venues, -getMessageCount(venues));
+  }
+
+  private void addMessages(List<Integer> venues, int messageCount) {
+    for (int peer : listPeers(venues)) {
+      messageCountByPeer.addAndGet(peer, messageCount);
+    }
+  }
+
+  /** The last window must leave time for a whole ballot, and room for retransmissions. */
+  private long computeBudget(PeerSession session, long nowNs) {
+    long remainingNs =
+        LockTimers.OVERDUE_NS
+            - BallotSchedule.INQUIRY_TIMEOUT_NS
+            - ROUND_TRIPS_PER_BALLOT * session.getRoundTripNs(nowNs)
+            - SYNCS_PER_BALLOT * syncDelay.getDelayNs();
+    long windowCount = 1 + Math.max(0, remainingNs) / session.getWindowPeriodNs(nowNs);
+    return windowCount * session.getMinWindowLimit() - session.getMinWindowLimit() / 4;
+  }
+
+  /** The result may include this venue. */
+  private List<Integer> listPeers(List<Integer> venues) {
+    return venues.size() == 1 ? witnessAsPeers : venues;
+  }
+
+  private static int getMessageCount(List<Integer> venues) {
+    return venues.size() <= 2 ? MESSAGES_WITH_ONE_PEER : MESSAGES_WITH_SEVERAL_PEERS;
+  }
+}
