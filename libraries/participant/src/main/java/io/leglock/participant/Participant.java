@@ -1,6 +1,5 @@
 package io.leglock.participant;
 
-import io.leglock.participant.lock.RecoveryBudget;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.link.Outbox;
 import io.leglock.participant.link.PeerPacer;
@@ -13,6 +12,8 @@ import io.leglock.participant.lock.LockTable;
 import io.leglock.participant.lock.LockTimers;
 import io.leglock.participant.lock.OpenLocks;
 import io.leglock.participant.lock.OverdueLockQueue;
+import io.leglock.participant.lock.RecentAborts;
+import io.leglock.participant.lock.RecoveryBudget;
 import io.leglock.participant.lock.Shard;
 import io.leglock.participant.lock.SyncDelaySampler;
 import io.leglock.participant.lock.VenueAcceptor;
@@ -108,7 +109,14 @@ public final class Participant implements Actor {
     outbox = new Outbox(ledger, network, peerPacer, metrics);
     syncDelay = new SyncDelaySampler(ledger);
     RecoveryBudget recoveryBudget = new RecoveryBudget(venue, peerPacer, syncDelay);
-    lockTable = new LockTable(liquidity, ledger, recoveryBudget, settings.maxOpenLocks(), metrics);
+    lockTable =
+        new LockTable(
+            liquidity,
+            ledger,
+            recoveryBudget,
+            new RecentAborts(venue),
+            settings.maxOpenLocks(),
+            metrics);
     int witness = Witnesses.findWitness(venue, topology.catalog().manifest().initialVenueCount());
     witnessLink = new WitnessLink(witness, lockTable, outbox, peerPacer, metrics);
     // The time keeps incarnations distinct even if the host reuses the seed of random.
@@ -251,7 +259,7 @@ public final class Participant implements Actor {
   private @Nullable GroupMessage handleRecoveryMessage(
       Shard shard, Address sender, Message message, long nowNs) {
     if (message instanceof Prepare prepare) {
-      return acceptor.answerBallot(shard, prepare.sequence(), prepare.ballot(), null);
+      return acceptor.answerPrepare(shard, sender, prepare);
     } else if (message instanceof Accept accept) {
       return acceptor.answerAccept(shard, accept, nowNs);
     } else if (message instanceof BallotReply reply) {

@@ -1,7 +1,5 @@
 package io.leglock.participant;
 
-import java.util.ArrayList;
-import io.leglock.protocol.message.Message;
 import static io.leglock.participant.ledger.LockEvent.EXECUTED;
 import static io.leglock.participant.ledger.LockEvent.EXPIRED;
 import static io.leglock.participant.ledger.LockEvent.IN_DOUBT;
@@ -10,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.Prepare;
@@ -18,6 +17,7 @@ import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -3,17 +3,7 @@ package io.leglock.participant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.session.PeerHeartbeat;
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Random;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -56,7 +46,8 @@ class CoordinatorDownTest {
     PeerNetwork network = new PeerNetwork(venueCount, seed);
     // A venue under load has measured its round trips, by which it admits locks.
     for (ScriptedVenue venue : network.venues) {
-      PeerHeartbeat reply = new PeerHeartbeat(venue.nowNs - 16 * ScriptedVenue.NS_PER_MS, true, 500);
+      PeerHeartbeat reply =
+          new PeerHeartbeat(venue.nowNs - 16 * ScriptedVenue.NS_PER_MS, true, 500);
       network.venues.forEach(peer -> venue.deliver(Address.ofVenue(peer.index), reply));
     }
     for (int sequence = 0; sequence < OPEN_GROUP_COUNT; sequence++) {

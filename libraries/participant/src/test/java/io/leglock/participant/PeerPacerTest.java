@@ -1,9 +1,5 @@
 package io.leglock.participant;
 
-import java.util.Set;
-import java.util.HashSet;
-import io.leglock.protocol.message.commit.Prepare;
-import io.leglock.protocol.paxos.Ballot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.participant.link.PeerPacer;
@@ -12,12 +8,16 @@ import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.Forgotten;
+import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
+import io.leglock.protocol.paxos.Ballot;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +28,8 @@ class PeerPacerTest {
   private final List<Message> sentMessages = new ArrayList<>();
   private final Set<Message> pendingRequests = new HashSet<>();
   private final PeerPacer pacer =
-      new PeerPacer((peer, message) -> sentMessages.add(message), pendingRequests::contains, new Metrics());
+      new PeerPacer(
+          (peer, message) -> sentMessages.add(message), pendingRequests::contains, new Metrics());
 
   @BeforeEach
   void fillTheWindow() {

@@ -6,11 +6,16 @@ import static io.leglock.participant.ledger.LockEvent.IN_DOUBT;
 import static io.leglock.participant.ledger.LockEvent.RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Accept;
+import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.Prepare;
+import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.ReplayPage;
@@ -140,6 +145,34 @@ class RestartTest extends GroupScript {
     venue.completeReplay(1_000_000);
     venue.sendLogon(0, 1_000_001);
     assertThat(venue.deliver(PEER, PEER_PREPARE)).containsExactly(FORGOTTEN);
+  }
+
+  @Test
+  void tellsARestartedPeerOfAnAbortBelowTheWatermark() {
+    ScriptedVenue peer = new ScriptedVenue(1);
+    peer.requestVote(GROUP, 0, 1);
+    venue.requestVote(GROUP, 0, 1);
+    venue.deliver(LEADER, RELEASE);
+    venue.deliver(LEADER, new Release(0, GROUP + 1));
+    venue.requestVote(GROUP + 2, 0, 1);
+    venue.deliver(LEADER, new Confirm(0, GROUP + 2));
+    // The aborts of other peers do not displace those of a peer that is down.
+    for (long sequence = 100; sequence < 20_100; sequence++) {
+      venue.participant.onMessage(LEADER, venue.createReserve(sequence, 0, 2), venue.nowNs);
+      venue.participant.onMessage(LEADER, new Release(0, sequence), venue.nowNs);
+    }
+    venue.sendLogon(0, 1_000_000);
+
+    peer.restart(peer.log.crash());
+    Address address = Address.ofVenue(0);
+    for (Message query : ScriptedVenue.selectMessages(peer.advanceMs(500), address)) {
+      venue.deliver(PEER, query).forEach(answer -> peer.deliver(address, answer));
+    }
+    assertThat(peer.readEvents(GROUP)).containsExactly(RESERVED, IN_DOUBT, EXPIRED);
+    assertThat(venue.deliver(PEER, new Prepare(0, GROUP + 1, Ballot.ZERO)))
+        .containsExactly(new Resolved(0, GROUP + 1, Verdict.ABORT, 0));
+    assertThat(venue.deliver(PEER, new Prepare(0, GROUP + 2, Ballot.ZERO)))
+        .containsExactly(new Forgotten(0, GROUP + 2));
   }
 
   @Test

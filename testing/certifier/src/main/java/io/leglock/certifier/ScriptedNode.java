@@ -1,11 +1,11 @@
 package io.leglock.certifier;
 
-import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.ServerRunner;
 import io.leglock.runtime.config.ClusterConfig;

@@ -1,10 +1,10 @@
 package io.leglock.participant.link;
 
-import java.util.function.Predicate;
 import io.leglock.protocol.message.Message;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A bounded queue that holds each message once. */
 final class DistinctQueue {

@@ -1,10 +1,10 @@
 package io.leglock.participant.lock;
 
-import java.util.List;
 import io.leglock.participant.Liquidity;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.paxos.Acceptor;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,13 @@ public final class Lock {
   /** Non-null while the lock is IN_DOUBT. */
   @Nullable Proposer proposer;
 
-  Lock(Shard shard, long sequence, byte[] encodedTerms, List<Integer> venues, Liquidity.Hold hold, long expiryNs) {
+  Lock(
+      Shard shard,
+      long sequence,
+      byte[] encodedTerms,
+      List<Integer> venues,
+      Liquidity.Hold hold,
+      long expiryNs) {
     this.venues = List.copyOf(venues);
     this.shard = shard;
     this.sequence = sequence;

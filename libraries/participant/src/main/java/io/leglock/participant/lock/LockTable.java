@@ -26,13 +26,21 @@ public final class LockTable {
   private final Liquidity liquidity;
   private final LedgerWriter ledger;
   private final RecoveryBudget recoveryBudget;
+  final RecentAborts recentAborts;
   private final Metrics metrics;
   private final LockMetrics lockMetrics;
   private final int maxOpenLocks;
   private int openLockCount;
 
-  public LockTable(Liquidity liquidity, LedgerWriter ledger, RecoveryBudget recoveryBudget, int maxOpenLocks, Metrics metrics) {
+  public LockTable(
+      Liquidity liquidity,
+      LedgerWriter ledger,
+      RecoveryBudget recoveryBudget,
+      RecentAborts recentAborts,
+      int maxOpenLocks,
+      Metrics metrics) {
     this.recoveryBudget = recoveryBudget;
+    this.recentAborts = recentAborts;
     this.liquidity = liquidity;
     this.ledger = ledger;
     this.maxOpenLocks = maxOpenLocks;
@@ -95,6 +103,7 @@ public final class LockTable {
       }
       return;
     }
+    recentAborts.addAbort(lock.shard.index, lock.sequence, lock.venues);
     if (lock.state == LockEvent.IN_DOUBT) {
       changeState(lock, LockEvent.EXPIRED, EntryType.EXPIRED, nowNs);
     } else {
@@ -115,11 +124,13 @@ public final class LockTable {
     ledger.recordTime(nowNs);
     ledger.appendTerms(EntryType.REJECTED, shard.index, reserve.sequence(), terms);
     shard.finishedGroups.addVerdict(reserve.sequence(), Verdict.ABORT);
+    recentAborts.addAbort(shard.index, reserve.sequence(), terms.venues());
   }
 
   void addTombstone(Shard shard, long sequence) {
     ledger.appendKey(EntryType.TOMBSTONE, shard.index, sequence);
     shard.finishedGroups.addVerdict(sequence, Verdict.ABORT);
+    recentAborts.addAbort(shard.index, sequence, List.of());
     metrics.countEvent("tombstone_written");
   }
 
@@ -188,7 +199,8 @@ public final class LockTable {
 
   private Lock registerLock(
       Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs) {
-    Lock lock = new Lock(shard, sequence, ledger.encodeTerms(terms), terms.venues(), hold, expiryNs);
+    Lock lock =
+        new Lock(shard, sequence, ledger.encodeTerms(terms), terms.venues(), hold, expiryNs);
     shard.nextLockSequence = Math.max(shard.nextLockSequence, sequence + 1);
     lockMetrics.openLocks.lazySet(++openLockCount);
     return lock;

@@ -79,7 +79,9 @@ final class Proposal {
 
   GroupMessage createRequest(Lock lock) {
     boolean hasAccepted =
-        venues.size() == 2 && lock.acceptor.acceptedBallot().equals(ballot) && !lock.precedesRestart();
+        venues.size() == 2
+            && lock.acceptor.acceptedBallot().equals(ballot)
+            && !lock.precedesRestart();
     return accepting
         ? new Accept(lock.shard.index, lock.sequence, ballot, value, hasAccepted)
         : new Prepare(lock.shard.index, lock.sequence, ballot);

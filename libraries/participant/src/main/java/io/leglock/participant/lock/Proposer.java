@@ -1,17 +1,17 @@
 package io.leglock.participant.lock;
 
-import io.leglock.protocol.message.commit.Accept;
 import io.leglock.participant.link.PeerSession;
-import java.util.concurrent.TimeUnit;
-import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Prepare;
+import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.paxos.Ballot;
 import io.leglock.protocol.paxos.WheelQuorum;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -299,7 +299,8 @@ final class Proposer {
         .metrics()
         .countEvent(verdict == Verdict.COMMIT ? "ballot_chose_commit" : "ballot_chose_abort");
     context.lockTable().finishLock(lock, verdict, nowNs);
-    broadcast(lock.shard.createResolved(lock.sequence, verdict), /* isRetransmission= */ false, nowNs);
+    broadcast(
+        lock.shard.createResolved(lock.sequence, verdict), /* isRetransmission= */ false, nowNs);
   }
 
   /** Each answer of the shard uses session budget, for as long as a dead peer blocks the lock. */
@@ -335,7 +336,9 @@ final class Proposer {
     }
   }
 
-  /** PREPARE states nothing. ACCEPT relies on this venue's promise, and may state its acceptance. */
+  /**
+   * PREPARE states nothing. ACCEPT relies on this venue's promise, and may state its acceptance.
+   */
   private boolean canPrecedeSync(GroupMessage message) {
     return message instanceof Prepare
         || (message instanceof Accept accept

@@ -1,19 +1,19 @@
 package io.leglock.participant.lock;
 
-import io.leglock.protocol.message.commit.Accept;
-import io.leglock.protocol.message.commit.Prepare;
-import io.leglock.protocol.message.commit.IntentRequest;
-import io.leglock.protocol.paxos.Ballot;
 import io.leglock.participant.link.Replay;
 import io.leglock.participant.link.ShardLink;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.commit.IntentRequest;
+import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.ShardProgress;
+import io.leglock.protocol.paxos.Ballot;
 import org.jspecify.annotations.Nullable;
 
 /** What a venue knows about one coordinator shard and its groups. */

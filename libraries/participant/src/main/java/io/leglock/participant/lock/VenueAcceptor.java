@@ -1,11 +1,13 @@
 package io.leglock.participant.lock;
 
-import io.leglock.protocol.message.commit.Accept;
+import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.IntentRequest;
+import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
@@ -44,8 +46,19 @@ public final class VenueAcceptor {
     return shard.createResolved(sequence, Verdict.COMMIT);
   }
 
+  public @Nullable GroupMessage answerPrepare(Shard shard, Address sender, Prepare prepare) {
+    long sequence = prepare.sequence();
+    if (shard.finishedGroups.isForgotten(sequence)
+        && lockTable.recentAborts.hasAbort(sender.index(), shard.index, sequence)) {
+      metrics.countEvent("abort_recalled");
+      return shard.createResolved(sequence, Verdict.ABORT);
+    }
+    return answerBallot(shard, sequence, prepare.ballot(), null);
+  }
+
   /**
-   * Ends the lock if the ballot's owner and this venue are a quorum, which saves the owner's report.
+   * Ends the lock if the ballot's owner and this venue are a quorum, which saves the owner's
+   * report.
    */
   public @Nullable GroupMessage answerAccept(Shard shard, Accept accept, long nowNs) {
     long sequence = accept.sequence();
@@ -67,7 +80,7 @@ public final class VenueAcceptor {
    *
    * @return null if the venue cannot answer before its replay is complete
    */
-  public @Nullable GroupMessage answerBallot(
+  private @Nullable GroupMessage answerBallot(
       Shard shard, long sequence, Ballot ballot, @Nullable Verdict value) {
     Lock lock = shard.openLocks.findLock(sequence);
     if (lock != null) {

@@ -46,7 +46,8 @@ public final class WitnessLink {
     }
     lock.hasAbortIntent = true;
     shard.link.send(new IntentReport(shard.index, lock.sequence, true), isRetry);
-    if (witness != null && (!isRetry || peerPacer.getSession(witness.index()).admitRetransmission(nowNs))) {
+    if (witness != null
+        && (!isRetry || peerPacer.getSession(witness.index()).admitRetransmission(nowNs))) {
       outbox.send(witness, new IntentRequest(shard.index, lock.sequence, true));
     }
   }

@@ -69,7 +69,9 @@ public final class VenueWarmUp {
         && IntStream.range(0, OUTAGE_COUNT).allMatch(unused -> runTerm())
         && shard.getExecutionCount() > 0
         && shard.getRefusalCount() > 0
-        && venueMetrics.stream().anyMatch(metrics -> metrics.getCounter("events", "event", "ballot_chose_abort").get() > 0);
+        && venueMetrics.stream()
+            .anyMatch(
+                metrics -> metrics.getCounter("events", "event", "ballot_chose_abort").get() > 0);
   }
 
   private SimulatedVenue addVenue(int venue, Metrics metrics) {

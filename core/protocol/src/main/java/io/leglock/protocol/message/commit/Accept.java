@@ -27,10 +27,15 @@ public record Accept(
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeLong(sequence).write(ballot).write(value).writeBoolean(hasOwnerAccepted);
+    out.writeInt(shard)
+        .writeLong(sequence)
+        .write(ballot)
+        .write(value)
+        .writeBoolean(hasOwnerAccepted);
   }
 
   public static Accept decode(Decoder in) {
-    return new Accept(in.readInt(), in.readLong(), Ballot.decode(in), Verdict.decode(in), in.readBoolean());
+    return new Accept(
+        in.readInt(), in.readLong(), Ballot.decode(in), Verdict.decode(in), in.readBoolean());
   }
 }
