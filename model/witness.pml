@@ -5,6 +5,8 @@
  * prefix of its ledger, and with LOST_DISK=WITNESS the witness may. HAS_WITNESS=0 is a cluster of
  * one venue. With UPGRADE=1 the venue's first process follows ledger format 1: it releases the lock
  * alone, and the witness's watermark ignores the group. No disk is lost in that instance.
+ * With ADDED=1 the cluster gets the witness at any step, and the venue's config may lack it after
+ * any restart.
  *
  * A sent message is a flag that stays set, so delivery may be delayed, reordered, repeated or
  * omitted. The decision and the replay are one step each; decision.pml and replay.pml check them.
@@ -21,6 +23,9 @@
 #ifndef HAS_WITNESS
 #define HAS_WITNESS 1
 #endif
+#ifndef ADDED
+#define ADDED 0
+#endif
 #ifndef MUTANT
 #define MUTANT 0
 #endif
@@ -31,19 +36,21 @@
 #define RELEASE_AFTER_RESTART 5 /* a restarted venue releases on the witness's report */
 #define COMMIT_WITHOUT_WITNESS 6 /* a restarted venue reports no intent without a query */
 #define FORGET_OPEN_INTENT 7    /* the witness forgets the intent of a group that is open */
+#define ADDED_STALE_REPORT 8    /* the shard trusts a venue whose config lacks the witness */
+#define ADDED_BEFORE_LOG 9      /* a new witness stores an intent before the shard knows of it */
 
 mtype = { BEGUN, COMMIT_DECIDED, COMMITTED, SETTLED, ABORTED };
 mtype = { UNKNOWN, LOCKED, EXECUTED, RELEASED };
 
 /* The shard's log, the venue's ledger and the witness's ledger. The venue has voted yes. */
 mtype phase = BEGUN, state = LOCKED;
-bool intentStored;
+bool intentStored, witnessLogged = !ADDED && HAS_WITNESS;
 
 /* The venue's process. */
-bool restarted, hasAbortIntent;
+bool restarted, hasAbortIntent, knowsWitness = !ADDED && HAS_WITNESS;
 
 /* Messages. Each report array is indexed by whether the report has an intent. */
-bool confirmSent, intentSent, querySent, executedSent, releasedSent;
+bool confirmSent, intentSent, querySent, executedSent, releasedSent, noWitnessSent;
 bool witnessReports[2], venueReports[2];
 
 #define HAS_COMMIT_OUTCOME (phase == COMMITTED || phase == SETTLED)
@@ -67,21 +74,23 @@ active proctype Protocol() {
         (!hasAbortIntent || MUTANT == CONFIRM_AFTER_INTENT) ->
       executeGroup()
     :: state == LOCKED && !UPGRADE && (!restarted || MUTANT == INTENT_AFTER_RESTART) ->
-      hasAbortIntent = true; intentSent = HAS_WITNESS; venueReports[true] = true
+      hasAbortIntent = true; intentSent = intentSent || knowsWitness; venueReports[true] = true
     :: witnessReports[true] && state == LOCKED &&
         (hasAbortIntent || MUTANT == RELEASE_AFTER_RESTART) ->
       releaseGroup()
     :: state == LOCKED && !restarted && (UPGRADE || MUTANT == RELEASE_ALONE) -> releaseGroup()
     :: restarted && HAS_NO_OUTCOME ->
       if
-      :: HAS_WITNESS && MUTANT != COMMIT_WITHOUT_WITNESS -> querySent = true
+      :: !knowsWitness -> noWitnessSent = true
+      :: knowsWitness && MUTANT != COMMIT_WITHOUT_WITNESS -> querySent = true
       :: else -> venueReports[false] = true
       fi
+    :: ADDED && !knowsWitness -> knowsWitness = true
     :: witnessReports[false] && HAS_NO_OUTCOME -> venueReports[false] = true
     :: witnessReports[true] && HAS_NO_OUTCOME -> venueReports[true] = true
     :: HAS_COMMIT_OUTCOME && HAS_NO_OUTCOME -> executeGroup()
     :: phase == ABORTED && state == LOCKED -> releaseGroup()
-    :: restarted = true; hasAbortIntent = false;
+    :: restarted = true; hasAbortIntent = false; knowsWitness = knowsWitness && !ADDED;
       if
       :: skip
       :: LOST_DISK == VENUE -> state = LOCKED
@@ -89,15 +98,20 @@ active proctype Protocol() {
       fi
 
     /* The witness. */
-    :: intentSent -> intentStored = MUTANT != INTENT_NOT_DURABLE; witnessReports[true] = true
+    :: intentSent && (witnessLogged || MUTANT == ADDED_BEFORE_LOG) ->
+      intentStored = MUTANT != INTENT_NOT_DURABLE; witnessReports[true] = true
     :: querySent -> witnessReports[intentStored] = true
     :: IS_CLOSED || UPGRADE || LOST_DISK == WITNESS || MUTANT == FORGET_OPEN_INTENT ->
       intentStored = false
 
     /* The shard. Its first logged outcome is the only one. */
+    :: ADDED && !witnessLogged -> witnessLogged = true
     :: phase == BEGUN -> phase = ABORTED
     :: phase == BEGUN -> phase = COMMIT_DECIDED; confirmSent = true
     :: phase == COMMIT_DECIDED && (executedSent || venueReports[false]) -> phase = COMMITTED
+    :: phase == COMMIT_DECIDED && noWitnessSent &&
+        (!witnessLogged || MUTANT == ADDED_STALE_REPORT) ->
+      phase = COMMITTED
     :: phase == COMMIT_DECIDED && (releasedSent || venueReports[true]) -> phase = ABORTED
     :: phase == COMMITTED && executedSent -> phase = SETTLED
     fi;

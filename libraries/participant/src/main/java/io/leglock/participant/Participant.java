@@ -117,8 +117,8 @@ public final class Participant implements Actor {
             new RecentAborts(venue),
             settings.maxOpenLocks(),
             metrics);
-    int witness = Witnesses.findWitness(venue, topology.catalog().manifest().initialVenueCount());
-    witnessLink = new WitnessLink(witness, lockTable, outbox, peerPacer, metrics);
+    witnessLink = new WitnessLink(venue, lockTable, outbox, peerPacer, metrics);
+    witnessLink.updateCatalog(topology.catalog());
     // The time keeps incarnations distinct even if the host reuses the seed of random.
     long incarnation = (random.nextLong() ^ hostMicros.getAsLong()) & Long.MAX_VALUE;
     VenueContext context =
@@ -167,6 +167,7 @@ public final class Participant implements Actor {
 
   public void updateTopology(Topology topology) {
     shards.forEach(shard -> shard.link.updateTopology(topology));
+    witnessLink.updateCatalog(topology.catalog());
   }
 
   /** Sets the messages that this venue accepts from a peer in any 100 ms. The default is 500. */
@@ -265,7 +266,7 @@ public final class Participant implements Actor {
     } else if (message instanceof BallotReply reply) {
       shard.onBallotReply(sender, reply, nowNs);
     } else if (message instanceof IntentRequest request) {
-      return acceptor.answerIntentRequest(shard, request);
+      return acceptor.answerIntentRequest(shard, sender, request);
     } else if (message instanceof IntentReport report) {
       witnessLink.onReport(shard, report, nowNs);
     } else if (message instanceof Resolved resolved) {

@@ -58,6 +58,7 @@ final class ScriptedVenue {
   ParticipantSettings settings = ParticipantSettings.DEFAULT;
   LocalDate tradeDate;
   int ttlMs = TTL_MS;
+  Topology topology = TOPOLOGY;
   MemoryLog log;
   List<Integer> droppedEpochDays = List.of();
   CountingLiquidity liquidity;
@@ -109,7 +110,7 @@ final class ScriptedVenue {
     participant =
         new Participant(
             index,
-            TOPOLOGY,
+            topology,
             settings,
             liquidity,
             this::recordMessage,

@@ -1,5 +1,8 @@
 package io.leglock.participant;
 
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.actor.Address;
 import static io.leglock.participant.ScriptedVenue.selectMessages;
 import static io.leglock.participant.ledger.LockEvent.EXECUTED;
 import static io.leglock.participant.ledger.LockEvent.EXPIRED;
@@ -92,6 +95,46 @@ class WitnessTest extends GroupScript {
     venue.sendLogon(0, 1_001);
     assertThat(venue.deliver(PEER, QUERY_INTENT)).containsExactly(NO_INTENT);
     assertThat(venue.readLedger()).isEmpty();
+  }
+
+  @Test
+  void gainsAWitnessWhenItsClusterGetsASecondVenue() {
+    venue.topology = createGrownTopology(1);
+    venue.restart(new MemoryLog());
+    venue.completeReplay(0);
+    venue.requestVote(GROUP, 0);
+    assertThat(selectMessages(venue.advanceMs(1000), PEER)).isEmpty();
+    venue.participant.updateTopology(createGrownTopology(2));
+    assertThat(selectMessages(venue.advanceMs(410), PEER)).containsOnly(STORE_INTENT);
+    venue.deliver(PEER, HAS_INTENT);
+    assertThat(venue.readEvents(GROUP)).containsExactly(RESERVED, IN_DOUBT, EXPIRED);
+  }
+
+  @Test
+  void tellsTheShardThatItsConfigHasNoWitness() {
+    venue.topology = createGrownTopology(1);
+    venue.restart(new MemoryLog());
+    venue.completeReplay(GROUP + 1);
+    assertThat(venue.deliver(LEADER, CONFIRM)).contains(new IntentReport(0, GROUP, false, true));
+  }
+
+  @Test
+  void servesAsAnAddedWitnessOnlyOnceTheShardHasAnswered() {
+    ScriptedVenue witness = new ScriptedVenue(1);
+    witness.topology = createGrownTopology(2);
+    witness.restart(new MemoryLog());
+    assertThat(witness.deliver(Address.ofVenue(0), STORE_INTENT)).isEmpty();
+    witness.completeReplay(0);
+    witness.sendLogon(0, GROUP);
+    witness.restart(witness.log.crash());
+    assertThat(witness.deliver(Address.ofVenue(0), STORE_INTENT)).containsExactly(HAS_INTENT);
+  }
+
+  /** Returns a cluster that was created with one venue. */
+  private static Topology createGrownTopology(int venueCount) {
+    Catalog catalog = new Catalog(venueCount, 1000, 3000, new Catalog(1, 1000, 3000).manifest());
+    return new Topology(
+        venueCount, catalog, 1, List.of(), List.of(), ScriptedVenue.TOPOLOGY.shards());
   }
 
   /** Returns what the venue sends to the leader after {@code report} from its witness. */

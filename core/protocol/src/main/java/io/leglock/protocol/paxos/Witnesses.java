@@ -1,19 +1,18 @@
 package io.leglock.protocol.paxos;
 
 /**
- * Assigns each venue the witness that stores its abort intents for one-venue groups. Safety needs
- * shards and venues to agree on it, so it depends only on the venue count at the cluster's
- * creation.
+ * Assigns each venue the witness that stores its abort intents for one-venue groups. A
+ * witness never changes, except that venue 0 gains one when its cluster gets a second venue.
  */
 public final class Witnesses {
-  /** The witness of a venue that was the only one when its cluster was created. */
+  /** The witness of the only venue of a cluster. */
   public static final int NONE = -1;
 
   private Witnesses() {}
 
   /** Returns the index of the witness of {@code venue}, or {@link #NONE}. */
-  public static int findWitness(int venue, int initialVenueCount) {
-    if (venue == 0 && initialVenueCount == 1) {
+  public static int findWitness(int venue, int venueCount) {
+    if (venue == 0 && venueCount == 1) {
       return NONE;
     }
     return venue == 0 ? 1 : venue - 1;

@@ -106,7 +106,10 @@ public final class VenueAcceptor {
   /**
    * Answers as a witness. An intent matters only if its sender lost a disk, so this one is intact.
    */
-  public IntentReport answerIntentRequest(Shard shard, IntentRequest request) {
+  public @Nullable IntentReport answerIntentRequest(Shard shard, Address sender, IntentRequest request) {
+    if (request.hasAbortIntent() && !witnessLink.canWitness(shard, sender)) {
+      return null;
+    }
     long sequence = request.sequence();
     if (request.hasAbortIntent() && !shard.finishedGroups.hasAbortIntent(sequence)) {
       lockTable.addAbortIntent(shard, sequence);

@@ -1,5 +1,6 @@
 package io.leglock.participant.lock;
 
+import io.leglock.protocol.group.Catalog;
 import io.leglock.participant.link.Outbox;
 import io.leglock.participant.link.PeerPacer;
 import io.leglock.protocol.actor.Address;
@@ -16,19 +17,38 @@ import org.jspecify.annotations.Nullable;
  * releases the lock once its witness or the shard has stored that. See journal/witness.md.
  */
 public final class WitnessLink {
-  private final @Nullable Address witness;
+  private final int venue;
   private final LockTable lockTable;
   private final Outbox outbox;
   private final PeerPacer peerPacer;
   private final Metrics metrics;
+  private @Nullable Address witness;
+  private boolean isAddedWitness;
 
   public WitnessLink(
-      int witness, LockTable lockTable, Outbox outbox, PeerPacer peerPacer, Metrics metrics) {
-    this.witness = witness == Witnesses.NONE ? null : Address.ofVenue(witness);
+      int venue, LockTable lockTable, Outbox outbox, PeerPacer peerPacer, Metrics metrics) {
+    this.venue = venue;
     this.lockTable = lockTable;
     this.outbox = outbox;
     this.peerPacer = peerPacer;
     this.metrics = metrics;
+  }
+
+  public void updateCatalog(Catalog catalog) {
+    int index = Witnesses.findWitness(venue, catalog.venueCount());
+    witness = index == Witnesses.NONE ? null : Address.ofVenue(index);
+    isAddedWitness = venue == 1 && catalog.manifest().initialVenueCount() == 1;
+  }
+
+  /**
+   * Venue 0 can return on a disk whose config has no witness. So a witness that was added later
+   * serves it only once {@code shard} has logged that, which it does before any replay page.
+   */
+  boolean canWitness(Shard shard, Address sender) {
+    return !isAddedWitness
+        || sender.index() != 0
+        || shard.replay.hasFirstPage()
+        || shard.finishedGroups.getWatermark() > 0;
   }
 
   public boolean hasWitness() {
@@ -55,7 +75,7 @@ public final class WitnessLink {
   /** Finds out for the shard whether an earlier process may have released the group. */
   void queryIntent(Shard shard, long sequence, long nowNs) {
     if (witness == null) {
-      shard.link.send(new IntentReport(shard.index, sequence, false), /* isRetry= */ true);
+      shard.link.send(new IntentReport(shard.index, sequence, false, /* lacksWitness= */ true), /* isRetry= */ true);
     } else if (!peerPacer.getSession(witness.index()).isBacklogged(nowNs)) {
       outbox.send(witness, new IntentRequest(shard.index, sequence, false));
     }

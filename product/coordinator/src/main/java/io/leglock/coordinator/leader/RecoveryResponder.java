@@ -88,7 +88,9 @@ final class RecoveryResponder {
 
   /** Logs the outcome of a one-venue group from its first report, and answers with the outcome. */
   void onIntentReport(VenueLink link, Address route, IntentReport report) {
-    if (!isFirstCopy(link, route, report)) {
+    // The venue's config is older than its witness, which may have an intent of a lost disk.
+    boolean isOutdated = report.lacksWitness() && context.state().hasAddedWitness();
+    if (isOutdated || !isFirstCopy(link, route, report)) {
       return;
     }
     Runnable replySender =

@@ -1,5 +1,6 @@
 package io.leglock.coordinator.leader;
 
+import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.Attempt.Mark;
 import io.leglock.coordinator.session.VenueLink;
@@ -36,6 +37,20 @@ final class ReplayResponder {
     this.log = log;
     this.attempts = attempts;
     this.scannedGroupCounter = context.lane().getMetrics().getCounter("replay_scanned_groups");
+    if (context.lane().getTopology().catalog().venueCount() > 1) {
+      logAddedWitness();
+    }
+  }
+
+  /**
+   * Venue 1 stores intents of venue 0 once it has its first page, or a watermark from an earlier
+   * release. By then every later leader must know that, even one whose config is outdated.
+   */
+  private void logAddedWitness() {
+    if (context.lane().getTopology().catalog().manifest().initialVenueCount() == 1
+        && !context.state().hasAddedWitness()) {
+      log.append(new Command.AddWitness());
+    }
   }
 
   void onRequest(VenueLink link, Address route, ReplayRequest request) {
@@ -49,6 +64,9 @@ final class ReplayResponder {
     } else if (log.hasCallbackCapacity()) {
       if (!isDuplicate) {
         voidAcknowledgements(link);
+      }
+      if (link.getVenue() > 0) {
+        logAddedWitness();
       }
       // The log entry proves that this leader is current. It also follows the outcome of every
       // group that was settled on a voided acknowledgement, so the replay includes those groups.

@@ -62,6 +62,7 @@ public sealed interface Command extends Encodable {
       case StartTerm.CODE -> new StartTerm(in.readList(ShardProgress::decode));
       case VerifyVenue.CODE -> new VerifyVenue(in.readInt());
       case WaiveVenue.CODE -> new WaiveVenue(in.readInt());
+      case AddWitness.CODE -> new AddWitness();
       case ChangeTradeDate.CODE -> new ChangeTradeDate(TradeDateChange.decode(in));
       case RecordHaltChange.CODE ->
           new RecordHaltChange(in.readOptionalIndex(), in.readBoolean(), in.readString());
@@ -215,6 +216,21 @@ public sealed interface Command extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.writeInt(CODE).writeInt(venue);
+    }
+  }
+
+  /** Records that venue 0, which was the only venue, may have abort intents at venue 1. */
+  record AddWitness() implements Command {
+    private static final int CODE = 25;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.addWitness();
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE);
     }
   }
 

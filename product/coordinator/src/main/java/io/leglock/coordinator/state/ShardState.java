@@ -78,6 +78,7 @@ public final class ShardState {
   private CompletedGroups completedGroups = new CompletedGroups();
   private long feedOffset;
   private boolean hasDivergedArchive;
+  private boolean hasAddedWitness;
   private long batchTimeMs;
   private long maxDecidedAtMs;
 
@@ -403,6 +404,14 @@ public final class ShardState {
     return history;
   }
 
+  void addWitness() {
+    hasAddedWitness = true;
+  }
+
+  public boolean hasAddedWitness() {
+    return hasAddedWitness;
+  }
+
   public VenueBounds getVenueBounds() {
     return venueBounds;
   }
@@ -569,7 +578,7 @@ public final class ShardState {
     Arrays.stream(replayEndByVenue).forEach(out::writeLong);
     out.writeNullable(stop).write(venueBounds).write(gaps).write(haltHistory);
     out.writeLong(feedOffset).write(completedGroups).write(haltCalls);
-    return out.write(history).write(haltEntries).write(closeEntries).toByteArray();
+    return out.write(history).write(haltEntries).write(closeEntries).writeBoolean(hasAddedWitness).toByteArray();
   }
 
   /** Returns the size that each partition needs before {@code snapshot} is restored. */
@@ -620,5 +629,6 @@ public final class ShardState {
     history = version >= 6 ? ShardHistory.decode(in) : new ShardHistory();
     haltEntries = version >= 6 ? ControlEntries.decode(in) : new ControlEntries();
     closeEntries = version >= 6 ? ControlEntries.decode(in) : new ControlEntries();
+    hasAddedWitness = version >= 6 && in.readBoolean();
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
  * @param measuredStartMicros statistics cover the groups first scheduled from this time until
  *     {@code measuredEndMicros}. The promises are checked for every group.
  * @param shardReplicas for each shard, the names of the nodes that host it
- * @param hasWitnesses false if the cluster was created with one venue, which then has no witness
+ * @param hasWitnesses false if the cluster has only one venue
  */
 public record AuditSettings(
     int lockTtlMs,

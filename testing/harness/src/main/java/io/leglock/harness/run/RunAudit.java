@@ -92,7 +92,7 @@ final class RunAudit {
         ClusterAudit.listShardReplicas(config.toTopology()),
         ReportSplits.listSplits(scenario),
         faults,
-        config.toCatalog().manifest().initialVenueCount() > 1);
+        config.toCatalog().venueCount() > 1);
   }
 
   /** Returns the result of all groups on the first host, and an empty one on the others. */

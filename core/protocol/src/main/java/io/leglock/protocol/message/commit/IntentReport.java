@@ -7,9 +7,15 @@ import io.leglock.protocol.message.MessageType;
 /**
  * Witness to venue, and venue to shard: whether the only venue of a group has declared that it will
  * not execute on CONFIRM. It is not an outcome.
+ *
+ * @param lacksWitness whether the venue asked no witness, because its config has no other venue
  */
-public record IntentReport(int shard, long sequence, boolean hasAbortIntent)
+public record IntentReport(int shard, long sequence, boolean hasAbortIntent, boolean lacksWitness)
     implements GroupMessage {
+
+  public IntentReport(int shard, long sequence, boolean hasAbortIntent) {
+    this(shard, sequence, hasAbortIntent, false);
+  }
 
   @Override
   public MessageType getType() {
@@ -18,10 +24,10 @@ public record IntentReport(int shard, long sequence, boolean hasAbortIntent)
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeLong(sequence).writeBoolean(hasAbortIntent);
+    out.writeInt(shard).writeLong(sequence).writeBoolean(hasAbortIntent).writeBoolean(lacksWitness);
   }
 
   public static IntentReport decode(Decoder in) {
-    return new IntentReport(in.readInt(), in.readLong(), in.readBoolean());
+    return new IntentReport(in.readInt(), in.readLong(), in.readBoolean(), in.readBoolean());
   }
 }
