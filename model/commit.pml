@@ -10,6 +10,10 @@
  * but none of its later promises, accepts or outcome. With EMPTY_DISK=1 that disk lacks the vote
  * too, and venue 0 then answers ballots without keeping any state.
  *
+ * The LIMIT mutants show that no rule can end a lock in two states while the shard is down. A rule
+ * sees only that state, so it must release or execute there, and both violate an assertion.
+ * INTACT_DISKS=1 is the control of the second: without old disks, the release is safe.
+ *
  * decision.pml refines the shard's decision, and replay.pml what follows the outcome.
  * Each MUTANT value removes one rule and must produce a violation.
  */
@@ -25,6 +29,9 @@
 #ifndef EMPTY_DISK
 #define EMPTY_DISK 0
 #endif
+#ifndef INTACT_DISKS
+#define INTACT_DISKS 0
+#endif
 #ifndef MUTANT
 #define MUTANT 0
 #endif
@@ -38,6 +45,10 @@
 #define REUSE_BALLOT 8       /* a venue on an old disk proposes again in a ballot that it used */
 #define PROMISE_UNDECIDED 9  /* the shard joins a ballot before it has a decision */
 #define LEARN_WITHOUT_OWNER 10 /* a venue ends its lock on an ACCEPT that the owner has not accepted */
+#define LIMIT_DEAD_PEER_RELEASE 11 /* a venue that has heard only RESERVE releases */
+#define LIMIT_DEAD_PEER_EXECUTE 12 /* or it executes */
+#define LIMIT_RESTART_RELEASE 13 /* both ledgers have only the vote, one has restarted, both release */
+#define LIMIT_RESTART_EXECUTE 14 /* or both execute */
 
 #define SHARD N
 #define BALLOTS (N * ROUNDS)
@@ -88,6 +99,10 @@ inline sendPromise() {
 #define IS_RESERVED (a != SHARD && (yesVotes & BIT(a)))
 #define IS_ACCEPTOR (IS_RESERVED || (a == SHARD && (confirmSent || MUTANT == PROMISE_UNDECIDED)))
 
+#define HAS_ONLY_VOTE(v) ((yesVotes & BIT(v)) && outcome[v] == NONE && promised[v] == 0)
+#define IS_DEAD_PEER_STATE (a == 1 && HAS_ONLY_VOTE(1))
+#define IS_RESTART_STATE (HAS_ONLY_VOTE(0) && HAS_ONLY_VOTE(1) && restarted == BIT(0))
+
 active proctype Protocol() {
   do
   :: atomic {
@@ -97,7 +112,8 @@ active proctype Protocol() {
     :: RESTARTS && IS_RESERVED && !(restarted & BIT(a)) ->
       if :: MUTANT != TRUST_OLD_DISK -> restarted = restarted | BIT(a) :: else fi;
       if
-      :: a == 0 -> outcome[a] = NONE; promised[a] = 0; acceptedBallot[a] = 0; acceptedValue[a] = NONE;
+      :: a == 0 && !INTACT_DISKS ->
+        outcome[a] = NONE; promised[a] = 0; acceptedBallot[a] = 0; acceptedValue[a] = NONE;
         if :: MUTANT == REUSE_BALLOT -> proposal[1] = NONE :: else fi
       :: skip
       fi
@@ -153,6 +169,12 @@ active proctype Protocol() {
       :: MUTANT == LEARN_WITHOUT_OWNER && IS_RESERVED && OWNER(b) != a &&
           (acceptedSenders[b] & BIT(a)) ->
         setOutcome(a, proposal[b])
+      :: MUTANT == LIMIT_DEAD_PEER_RELEASE && IS_DEAD_PEER_STATE -> setOutcome(1, ABORT)
+      :: MUTANT == LIMIT_DEAD_PEER_EXECUTE && IS_DEAD_PEER_STATE -> setOutcome(1, COMMIT)
+      :: (MUTANT == LIMIT_RESTART_RELEASE || INTACT_DISKS) && IS_RESTART_STATE ->
+        setOutcome(0, ABORT); setOutcome(1, ABORT)
+      :: MUTANT == LIMIT_RESTART_EXECUTE && IS_RESTART_STATE ->
+        setOutcome(0, COMMIT); setOutcome(1, COMMIT)
       :: MUTANT == TIMER_RELEASE && IS_RESERVED -> setOutcome(a, ABORT)
       :: MUTANT == REPORT_AT_DECISION && a == SHARD && confirmSent -> setOutcome(a, COMMIT)
       :: MUTANT == NO_TOMBSTONE && a != SHARD && !IS_RESERVED -> neverReservedSent = true

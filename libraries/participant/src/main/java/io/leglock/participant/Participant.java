@@ -49,7 +49,6 @@ import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.protocol.paxos.Witnesses;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,5 @@
 package io.leglock.participant;
 
-import io.leglock.protocol.group.Catalog;
-import io.leglock.protocol.cluster.Topology;
-import io.leglock.protocol.actor.Address;
 import static io.leglock.participant.ScriptedVenue.selectMessages;
 import static io.leglock.participant.ledger.LockEvent.EXECUTED;
 import static io.leglock.participant.ledger.LockEvent.EXPIRED;
@@ -10,6 +7,9 @@ import static io.leglock.participant.ledger.LockEvent.IN_DOUBT;
 import static io.leglock.participant.ledger.LockEvent.RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.IntentRequest;

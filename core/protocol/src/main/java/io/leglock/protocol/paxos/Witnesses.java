@@ -1,8 +1,8 @@
 package io.leglock.protocol.paxos;
 
 /**
- * Assigns each venue the witness that stores its abort intents for one-venue groups. A
- * witness never changes, except that venue 0 gains one when its cluster gets a second venue.
+ * Assigns each venue the witness that stores its abort intents for one-venue groups. A witness
+ * never changes, except that venue 0 gains one when its cluster gets a second venue.
  */
 public final class Witnesses {
   /** The witness of the only venue of a cluster. */

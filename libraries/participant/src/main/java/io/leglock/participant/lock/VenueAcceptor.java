@@ -106,7 +106,8 @@ public final class VenueAcceptor {
   /**
    * Answers as a witness. An intent matters only if its sender lost a disk, so this one is intact.
    */
-  public @Nullable IntentReport answerIntentRequest(Shard shard, Address sender, IntentRequest request) {
+  public @Nullable IntentReport answerIntentRequest(
+      Shard shard, Address sender, IntentRequest request) {
     if (request.hasAbortIntent() && !witnessLink.canWitness(shard, sender)) {
       return null;
     }

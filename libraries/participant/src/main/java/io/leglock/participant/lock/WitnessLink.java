@@ -1,9 +1,9 @@
 package io.leglock.participant.lock;
 
-import io.leglock.protocol.group.Catalog;
 import io.leglock.participant.link.Outbox;
 import io.leglock.participant.link.PeerPacer;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.IntentRequest;
@@ -75,7 +75,9 @@ public final class WitnessLink {
   /** Finds out for the shard whether an earlier process may have released the group. */
   void queryIntent(Shard shard, long sequence, long nowNs) {
     if (witness == null) {
-      shard.link.send(new IntentReport(shard.index, sequence, false, /* lacksWitness= */ true), /* isRetry= */ true);
+      shard.link.send(
+          new IntentReport(shard.index, sequence, false, /* lacksWitness= */ true),
+          /* isRetry= */ true);
     } else if (!peerPacer.getSession(witness.index()).isBacklogged(nowNs)) {
       outbox.send(witness, new IntentRequest(shard.index, sequence, false));
     }

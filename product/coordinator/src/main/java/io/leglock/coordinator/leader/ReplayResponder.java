@@ -1,9 +1,9 @@
 package io.leglock.coordinator.leader;
 
-import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.Attempt.Mark;
 import io.leglock.coordinator.session.VenueLink;
+import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.FinalGroup;

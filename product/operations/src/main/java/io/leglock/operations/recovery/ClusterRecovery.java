@@ -243,8 +243,7 @@ public record ClusterRecovery(
 
   /** A witness forgets a one-venue group only once the shard has logged its outcome. */
   private boolean isForgottenByWitness(LedgerEvent lock) {
-    int witness =
-        Witnesses.findWitness(lock.venue(), markets.getCatalog().venueCount());
+    int witness = Witnesses.findWitness(lock.venue(), markets.getCatalog().venueCount());
     return witness != Witnesses.NONE && ledgers.isForgotten(witness, lock.shard(), lock.sequence());
   }
 
