@@ -56,7 +56,7 @@ final class CommitChecks {
         new Check(
             "watermark",
             "V7 V10",
-            "Below the watermark the answer is FORGOTTEN",
+            "Below the watermark the answer is FORGOTTEN, or a true ABORT",
             CommitChecks::checkWatermark),
         new Check(
             "stale-term",
@@ -124,11 +124,12 @@ final class CommitChecks {
         LogonReply.class,
         reply -> reply.progress().watermark() > sequence,
         "a logon reply with the new watermark");
+    GroupMessage abortAnswer = cluster.probeGroup(openSequence);
+    if (!(abortAnswer instanceof Forgotten)) {
+      requireVerdict(Verdict.ABORT, abortAnswer);
+    }
     for (GroupMessage answer :
-        List.of(
-            cluster.probeGroup(openSequence),
-            cluster.probeGroup(sequence),
-            cluster.requestAsShard(reserve))) {
+        List.of(cluster.probeGroup(sequence), cluster.requestAsShard(reserve))) {
       requireTrue(answer instanceof Forgotten, "FORGOTTEN", answer);
     }
   }

@@ -578,7 +578,11 @@ public final class ShardState {
     Arrays.stream(replayEndByVenue).forEach(out::writeLong);
     out.writeNullable(stop).write(venueBounds).write(gaps).write(haltHistory);
     out.writeLong(feedOffset).write(completedGroups).write(haltCalls);
-    return out.write(history).write(haltEntries).write(closeEntries).writeBoolean(hasAddedWitness).toByteArray();
+    return out.write(history)
+        .write(haltEntries)
+        .write(closeEntries)
+        .writeBoolean(hasAddedWitness)
+        .toByteArray();
   }
 
   /** Returns the size that each partition needs before {@code snapshot} is restored. */
