@@ -62,12 +62,12 @@ public final class Learner {
 
   public void onReplayPage(Shard shard, Address sender, ReplayPage page, long nowNs) {
     if (shard.replay.isExpected(page)) {
+      shard.recentExecutions.requireSameHistory(page, shard.finishedGroups);
       if (page.isLedgerAbandoned()) {
         throw RecentExecutions.createAbandonedException(
             "shard %d does not have the history of its watermark %d"
                 .formatted(shard.index, shard.finishedGroups.getWatermark()));
       }
-      shard.recentExecutions.requireSameHistory(page, shard.finishedGroups);
       for (Execution execution : page.executions()) {
         adoptExecution(shard, execution, nowNs);
       }
