@@ -4,6 +4,7 @@ import static io.leglock.coordinator.ScriptedShard.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Release;
@@ -35,7 +36,9 @@ class LateCommitTest {
     script.lane.clockNs = () -> script.lane.nowNs + 50 * MILLISECOND_NS;
     script.commitLog();
 
-    assertThat(takeAbortCodes()).containsExactly(AbortCode.LEASE_EXPIRED);
+    SubmitReply reply = (SubmitReply) script.takeMessages(ScriptedShard.CLIENT).get(0);
+    assertThat(reply.outcome().abortReason())
+        .isEqualTo(new AbortReason(AbortCode.LEASE_EXPIRED, 0, 0));
   }
 
   @Test

@@ -143,7 +143,7 @@ final class Voting {
       return commit;
     }
     lane.getMetrics().countEvent("commit_withdrawn");
-    AbortReason reason = AbortReason.of(AbortCode.LEASE_EXPIRED);
+    AbortReason reason = attempt.createAbortReason(AbortCode.LEASE_EXPIRED, 0);
     attempt.setProposal(Proposal.CLOSE);
     sendReleases(attempt);
     return new Command.DecideAbort(commit.sequence(), reason);
