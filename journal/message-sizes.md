@@ -18,13 +18,13 @@ commit protocol that can grow. The sizes are computed from the encodings.
 |---|---|---|
 | `Vote`, `Execution`, `SubmitReply`, `StatusReply` | Fills | 10,000 fills for a leg, so under 3 MiB |
 | `ArchivePage`, `FeedPage`, the groups of a `RecoveryReply` | Fills, history | 256 KiB and one group |
-| `ReplayPage` | Fills, history, dates | 512 KiB and one group, and 3 bytes for each of at most 36,525 dropped dates |
+| `ReplayPage` | Fills, history, dates | 512 KiB and one group, 4,096 aborted sequence numbers, and 3 bytes for each of at most 36,525 dropped dates |
 | A leader's log entry | Fills, load | 256 KiB and one command |
 | A Raft append | Entries | 256 KiB and one entry |
 | A shard snapshot | Open groups, halts, dates | 32 MiB of fills and one vote; 32,768 rows of about 200 bytes and 256 of fills; 10,000 halt calls and changes; the two rows below |
 | `HaltReply`, `ShardControls` | Accounts | About 10 bytes for each halted account, and 10,000 changes |
 | `TradeDateReply`, a probe's progress | Dates | About 20 bytes for each of at most 36,525 dates |
-| `Logon` | Open groups | 4,096 unsettled and 32,768 undecided sequence numbers |
+| `Logon` | Open groups | 32,768 unsettled or pending sequence numbers, and the undecided ones |
 | `Welcome`, `StartTerm` | Shards, venues | 4,096 of each |
 | `MarketTableReply` | Accounts, instruments | 15 MiB |
 | `RecoveryRequest` | Fills, halts, dates | Sent in fragments, of at most 63 MiB in all |

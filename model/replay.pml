@@ -172,6 +172,8 @@ inline runVenueStep() {
   :: HAS_COMMIT_OUTCOME -> adoptExecution()
   /* FORGOTTEN, and a logon's watermark and epoch. */
   :: IS_CLOSED && IS_LOCKED && (!IS_REPLAYING || MUTANT == FORGOTTEN_BEFORE_REPLAY) -> releaseGroup()
+  /* Any page of a replay can name the group as aborted. */
+  :: phase == ABORTED && IS_LOCKED -> releaseGroup()
   :: IS_CLOSED && !belowWatermark[venue] && !IS_REPLAYING -> advanceWatermark()
   /* A venue answers COMMIT for an unsettled group below its watermark, and takes no more fills. */
   :: venue == 0 && listedAsUnsettled && !replaying -> assert(executionCount[0] == 1)

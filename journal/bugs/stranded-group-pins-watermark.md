@@ -15,6 +15,9 @@
   the reply stopped an intact shard after a cold start. Only a logon and a reply of the current term now count.
 - **Rejected.** Answering an inquiry with the archived verdict: the venue would still take no group during the replay, and its
   state would still grow.
-- **What remains.** A venue on an old or empty disk has a long replay, and ignores FORGOTTEN until it ends.
+- **Same kind.** A venue on an old disk has a long replay too, and ignores FORGOTTEN until it ends. A page now names the venue's aborted
+  groups, so a restored lock ends with the page that has its outcome (`ReplayedAbortTest`).
+- **What remains.** That is an early page, unless the group stayed open long after the disk's copy. A replay onto an empty disk still
+  keeps a verdict for the whole history.
 - **Cost.** About a byte for each stranded group, in each logon and in each watermark entry of the ledger.
 - **Tests.** `StrandedGroupTest`, `PendingGroupTest`, two mutants of `replay.pml` and one of the simulation.

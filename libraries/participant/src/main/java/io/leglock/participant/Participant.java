@@ -53,6 +53,7 @@ import io.leglock.storage.log.DurableLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,9 @@ import org.jspecify.annotations.Nullable;
  * calls {@link #poll} after each batch: nothing is written or sent before that.
  */
 public final class Participant implements Actor {
+  /** A sync that outlasts the TTL by this much is a stalled disk, with which no vote is in time. */
+  private static final long MAX_STALL_AFTER_TTL_MS = 1_000;
+
   private final List<Shard> shards = new ArrayList<>();
   private final ParticipantSettings settings;
   private final Metrics metrics;
@@ -81,6 +85,7 @@ public final class Participant implements Actor {
   private final Learner learner;
   private final InputBacklog backlog = new InputBacklog();
   private boolean replaying = true;
+  private int lastTtlMs;
 
   /**
    * Reads the last segment of {@code log}, and restores its open locks in {@code liquidity}.
@@ -142,10 +147,14 @@ public final class Participant implements Actor {
   }
 
   /**
-   * Returns whether the replay of {@code shard} is complete and there is capacity for new locks.
+   * Returns whether the replay of {@code shard} is complete, the disk syncs and there is capacity
+   * for new locks.
    */
   public boolean isAccepting(int shard) {
-    return shards.get(shard).replay.isComplete() && lockTable.hasCapacity();
+    return shards.get(shard).replay.isComplete()
+        && lockTable.hasCapacity()
+        && syncDelay.getStallNs()
+            <= TimeUnit.MILLISECONDS.toNanos(lastTtlMs + MAX_STALL_AFTER_TTL_MS);
   }
 
   /** Returns what this venue has seen of a shard, for the reply to its {@code logon}. */
@@ -199,6 +208,7 @@ public final class Participant implements Actor {
     }
     if (isFromShard && message.getType() == MessageType.RESERVE) {
       ReserveView reserve = ReserveView.of(message);
+      lastTtlMs = reserve.getTtlMs();
       long ageNs = backlog.measureAgeNs(reserve, shard.link.getTransitTimer(), nowNs);
       reserves.onReserve(new PendingReserve(shard, sender, reserve, nowNs, ageNs), nowNs);
       return;

@@ -66,7 +66,8 @@ class AbandonedHistoryTest extends GroupScript {
               0,
               List.of(),
               List.of(),
-              true);
+              true,
+              List.of());
 
       assertThat(request.ledgerMark()).isEqualTo(new HistoryMark(77, 5_000));
       assertThatThrownBy(() -> venue.deliver(LEADER, page))

@@ -156,7 +156,9 @@ public final class VenueEngine implements Actor {
     return shard < 0
         ? Optional.empty()
         : Optional.of(
-            "takes no locks from shard " + shard + ": needs its logon, its replay and disk space");
+            "takes no locks from shard "
+                + shard
+                + ": needs its logon, its replay, disk space and a disk that syncs");
   }
 
   /**

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Resolved;
@@ -116,6 +120,24 @@ class StrandedGroupTest {
     script.shard.apply(new Encoder().write(new CommandBatch(1, 1, commands)).toByteArray());
     script.electLeader().commitLog();
     script.discardMessages();
+  }
+
+  @Test
+  void namesOnlyTheVenuesOwnAbortedGroupsInAReplayPage() {
+    script.submitGroup(ScriptedShard.createGroup(7, "aborted"));
+    script.submitGroup(
+        new Group(
+            new GroupId(7, "other"),
+            List.of(new Leg(1, 1, Side.BUY, 1, 1), new Leg(2, 1, Side.BUY, 1, 1))));
+    script.commitLog();
+    script.advanceTime(50);
+    decideCommit(2);
+    settleGroup(2);
+    script.receiveFrom(0, new ReplayRequest(0, 5, 0, ReplayRequest.FIRST_PAGE));
+    script.commitLog();
+
+    assertThat(((ReplayPage) script.takeVenueMessages(0).get(0)).abortedSequences())
+        .containsExactly(0L);
   }
 
   private void strandFirstGroup() {

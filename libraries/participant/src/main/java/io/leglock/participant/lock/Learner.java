@@ -71,6 +71,13 @@ public final class Learner {
       for (Execution execution : page.executions()) {
         adoptExecution(shard, execution, nowNs);
       }
+      for (long sequence : page.abortedSequences()) {
+        Lock lock = shard.openLocks.findLock(sequence);
+        if (lock != null) {
+          metrics.countEvent("lock_released_by_replay");
+          finishLock(lock, Verdict.ABORT, nowNs);
+        }
+      }
       if (!page.droppedEpochDays().isEmpty()) {
         for (Lock lock : shard.openLocks.listLocks()) {
           lock.isTradeDateDropped |=

@@ -10,6 +10,7 @@ public final class SyncDelaySampler {
   private long sampledPosition;
 
   private long sampleStartNs;
+  private long lastPollNs;
   private long lastSyncDelayNs;
   private long previousSyncDelayNs;
 
@@ -22,7 +23,13 @@ public final class SyncDelaySampler {
     return Math.min(lastSyncDelayNs, previousSyncDelayNs);
   }
 
+  /** Returns how long, at the last poll, the sampled append had waited without its sync. */
+  public long getStallNs() {
+    return sampledPosition > 0 ? lastPollNs - sampleStartNs : 0;
+  }
+
   public void poll(long nowNs) {
+    lastPollNs = nowNs;
     long durablePosition = ledger.getDurablePosition();
     if (sampledPosition > durablePosition) {
       return;

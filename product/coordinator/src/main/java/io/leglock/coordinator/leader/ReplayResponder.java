@@ -93,6 +93,7 @@ final class ReplayResponder {
     long position = request.position() >= 0 ? request.position() : computeStartPosition(request);
     Set<Long> pendingSequences = new HashSet<>(request.pendingSequences());
     List<Execution> executions = new ArrayList<>();
+    List<Long> abortedSequences = new ArrayList<>();
     long byteCount = 0;
     for (int readCount = 0;
         readCount < MAX_READS_PER_PAGE
@@ -106,12 +107,15 @@ final class ReplayResponder {
               .archive()
               .readGroups(group -> group.position() >= startPosition, endPosition, READ_GROUPS);
       for (ArchivedGroup group : page.groups()) {
-        long sequence = group.finalGroup().sequence();
-        if (sequence >= request.watermark() || pendingSequences.contains(sequence)) {
-          collectExecution(
-              state.getCompletedGroups().resolveGroup(group.finalGroup()),
-              link.getVenue(),
-              executions);
+        FinalGroup archived = state.getCompletedGroups().resolveGroup(group.finalGroup());
+        long sequence = archived.sequence();
+        if ((sequence >= request.watermark() || pendingSequences.contains(sequence))
+            && archived.group().listVenues().contains(link.getVenue())) {
+          if (archived.outcome().isCommitted()) {
+            executions.add(Execution.of(context.shard(), archived, link.getVenue()));
+          } else {
+            abortedSequences.add(sequence);
+          }
         }
         byteCount += group.byteCount();
       }
@@ -128,7 +132,8 @@ final class ReplayResponder {
         link.getEpoch(),
         executions,
         context.archive().listDroppedEpochDays(),
-        state.getHistory().isAbandoned(request.ledgerMark()));
+        state.getHistory().isAbandoned(request.ledgerMark()),
+        abortedSequences);
   }
 
   private long computeStartPosition(ReplayRequest request) {
@@ -136,12 +141,6 @@ final class ReplayResponder {
     return request.pendingSequences().stream()
         .map(sequence -> state.getPendingReplayStart(sequence, request.watermark()))
         .reduce(state.getReplayStart(request.watermark()), Math::min);
-  }
-
-  private void collectExecution(FinalGroup archived, int venue, List<Execution> executions) {
-    if (archived.outcome().isCommitted() && archived.group().listVenues().contains(venue)) {
-      executions.add(Execution.of(context.shard(), archived, venue));
-    }
   }
 
   /** A request and its page, which is read from the archive once. */

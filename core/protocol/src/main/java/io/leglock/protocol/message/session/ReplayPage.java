@@ -16,6 +16,8 @@ import java.util.List;
  *     heard of a group at or above it
  * @param droppedEpochDays the trade dates whose executions the shard can no longer replay
  * @param isLedgerAbandoned whether the request's {@code ledgerMark} is of another history
+ * @param abortedSequences the venue's aborted groups in this page, whose locks need not wait for
+ *     the last one
  */
 public record ReplayPage(
     int shard,
@@ -27,7 +29,8 @@ public record ReplayPage(
     long epoch,
     List<Execution> executions,
     List<Integer> droppedEpochDays,
-    boolean isLedgerAbandoned)
+    boolean isLedgerAbandoned,
+    List<Long> abortedSequences)
     implements ShardMessage {
   /** A recovery advances {@code nextSequence} at least this far past every group that it stores. */
   public static final long MIN_SEQUENCE_GAP = 1L << 40;
@@ -53,7 +56,8 @@ public record ReplayPage(
         epoch,
         executions,
         droppedEpochDays,
-        false);
+        false,
+        List.of());
   }
 
   @Override
@@ -72,7 +76,8 @@ public record ReplayPage(
         .writeLong(epoch)
         .writeList(executions)
         .writeIntList(droppedEpochDays)
-        .writeBoolean(isLedgerAbandoned);
+        .writeBoolean(isLedgerAbandoned)
+        .writeLongList(abortedSequences);
   }
 
   public static ReplayPage decode(Decoder in) {
@@ -86,6 +91,7 @@ public record ReplayPage(
         in.readLong(),
         in.readList(Execution::decode),
         in.readIntList(),
-        in.readBoolean());
+        in.readBoolean(),
+        in.readList(Decoder::readLong));
   }
 }
