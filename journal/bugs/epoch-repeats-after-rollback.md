@@ -6,6 +6,6 @@
   acknowledgements counted. It also kept that leader's transit times.
 - **Rejected:** Making the leader resign. A delayed logon of the lost leader would then fence the current one.
 - **Fix:** A logon has a random ID of its leadership. A venue that sees a second ID in one term takes that leader's epoch and
-  starts a new transit timer. `cluster status` also warns of a group that is open for over 90 s.
-- **Cost:** 9 bytes in each logon, and a scan of the open groups every 50 ms.
+  starts a new transit timer.
+- **Cost:** 9 bytes in each logon.
 - **Test:** `AbandonedHistoryTest.acknowledgesInTheEpochOfASecondLeaderOfOneTerm`, `HistoryIdTest.givesTwoLeadersOfOneTermDifferentIds`.

@@ -37,7 +37,6 @@ public record Diagnosis(
   private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(5);
 
   private static final int MIN_FREE_DISK_PERCENT = 10;
-  private static final int MAX_OPEN_GROUP_SECONDS = 90;
   private static final Comparator<LockReport> LOCK_ORDER =
       Comparator.comparing((LockReport lock) -> lock.nextStep() != null)
           .thenComparing(LockReport::overdueAt)
@@ -87,18 +86,6 @@ public record Diagnosis(
                     node.listUnreachableVenues().stream()
                         .map(venue -> Alert.formatProcess(venue, markets) + " from " + node.name()))
             .toList());
-    addAlert(
-        alerts,
-        Alert.Level.WARNING,
-        "Leaders with a group that is open for over %d s, since a venue has not acknowledged it"
-            .formatted(MAX_OPEN_GROUP_SECONDS),
-        selectNames(
-            statusesByName,
-            markets,
-            status ->
-                status
-                    .streamValues("oldest_open_group_seconds")
-                    .anyMatch(seconds -> seconds > MAX_OPEN_GROUP_SECONDS)));
 
     boolean allAccountsHalted = false;
     List<String> haltedAccounts = new ArrayList<>();

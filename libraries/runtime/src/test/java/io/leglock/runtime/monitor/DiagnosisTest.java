@@ -139,12 +139,6 @@ class DiagnosisTest {
   }
 
   @Test
-  void warnsOfAGroupThatStaysOpen() {
-    metrics.getGauge("oldest_open_group_seconds", "shard", "0").set(91);
-    assertThat(listAlerts()).singleElement().asString().contains("open for over 90 s", "C0");
-  }
-
-  @Test
   void recentCountsLeaveTheWindow() {
     try (ProcessMonitor monitor = new ProcessMonitor(metrics)) {
       metrics.getNoLeaderCounter().set(100);

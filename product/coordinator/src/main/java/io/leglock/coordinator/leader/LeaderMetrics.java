@@ -122,12 +122,6 @@ public final class LeaderMetrics {
     countVenueFailure(refusal.venue());
   }
 
-  void setOldestGroupAge(long ageNs) {
-    metrics
-        .getGauge("oldest_open_group_seconds", "shard", shardLabel)
-        .set(TimeUnit.NANOSECONDS.toSeconds(ageNs));
-  }
-
   void setGauges(int openGroupCount, long logDelayNs, int killSwitchCount) {
     metrics.getGauge("open_groups", "shard", shardLabel).set(openGroupCount);
     metrics

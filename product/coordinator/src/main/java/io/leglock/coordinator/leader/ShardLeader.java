@@ -355,13 +355,6 @@ public final class ShardLeader implements GroupListener {
     lane.getMetrics()
         .getGauge("stored_trade_dates", "shard", Integer.toString(context.shard()))
         .set(tradeDates.getStoredDateCount());
-    long oldestNs =
-        attempts
-            .streamAttempts()
-            .mapToLong(attempt -> attempt.getTimeNs(Time.ADMITTED))
-            .min()
-            .orElse(lane.getNowNs());
-    metrics.setOldestGroupAge(lane.getNowNs() - oldestNs);
     metrics.setGauges(attempts.size(), log.getDelayNs(), context.state().getKillSwitchCount());
   }
 
@@ -382,7 +375,6 @@ public final class ShardLeader implements GroupListener {
   public void close() {
     context.state().setListener(GroupListener.NONE);
     metrics.setGauges(0, 0, 0);
-    metrics.setOldestGroupAge(0);
     admission.close();
     attempts
         .streamAttempts()
