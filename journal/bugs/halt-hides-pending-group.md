@@ -5,5 +5,6 @@
   counts short gaps of sequence numbers as groups, and corrected for them only at the next BEGIN. Each halt skips a number.
 - **Fix.** The correction is also updated when an outcome is archived. The bound then follows in one step: at that moment the shard's next
   sequence number is at least the watermark.
-- **Same kind.** After a recovery, the longer replay covered only closed pending groups. It now covers each one that has an outcome.
+- **Precaution.** After a recovery, the longer replay now covers each pending group that has an outcome, not only a closed one. No run
+  showed a failure there, since a replay request voids the venue's acknowledgement of an open group.
 - **Test.** `StrandedGroupTest`.
