@@ -14,6 +14,7 @@ import io.leglock.participant.lock.OpenLocks;
 import io.leglock.participant.lock.OverdueLockQueue;
 import io.leglock.participant.lock.RecentAborts;
 import io.leglock.participant.lock.RecoveryBudget;
+import io.leglock.participant.lock.ReplayScheduler;
 import io.leglock.participant.lock.Shard;
 import io.leglock.participant.lock.SyncDelaySampler;
 import io.leglock.participant.lock.VenueAcceptor;
@@ -84,8 +85,8 @@ public final class Participant implements Actor {
   private final WitnessLink witnessLink;
   private final Learner learner;
   private final InputBacklog backlog = new InputBacklog();
-  private boolean replaying = true;
   private int lastTtlMs;
+  private final ReplayScheduler replays;
 
   /**
    * Reads the last segment of {@code log}, and restores its open locks in {@code liquidity}.
@@ -141,6 +142,7 @@ public final class Participant implements Actor {
     reserves = new ReserveQueue(context, new Voter(context, backlog), liquidity);
     acceptor = new VenueAcceptor(lockTable, witnessLink, metrics);
     confirms = new ConfirmBatch(acceptor, outbox);
+    replays = new ReplayScheduler(shards, nowNs);
     learner = new Learner(lockTable, metrics);
     restoreShards(
         Checkpoint.readState(log, venue, topology.shards().size()), topology, incarnation, nowNs);
@@ -233,9 +235,7 @@ public final class Participant implements Actor {
     confirms.answerConfirms(nowNs);
     long deadlineNs = reserves.poll(nowNs);
     deadlineNs = Math.min(deadlineNs, timers.poll(shards, nowNs));
-    if (replaying) {
-      deadlineNs = Math.min(deadlineNs, pollReplays(nowNs));
-    }
+    deadlineNs = Math.min(deadlineNs, replays.poll(nowNs));
     if (ledger.isSegmentFull(settings.segmentBytes()) && !Checkpoint.isOversized(shards)) {
       ledger.startSegment(checkpointWriter);
     }
@@ -293,15 +293,6 @@ public final class Participant implements Actor {
   private boolean isPendingRequest(Message message) {
     return message instanceof GroupMessage request
         && shards.get(request.shard()).isPendingRequest(request);
-  }
-
-  private long pollReplays(long nowNs) {
-    long deadlineNs = NO_DEADLINE;
-    for (Shard shard : shards) {
-      deadlineNs = Math.min(deadlineNs, shard.replay.poll(nowNs));
-    }
-    replaying = deadlineNs != NO_DEADLINE;
-    return deadlineNs;
   }
 
   private void restoreShards(

@@ -88,13 +88,17 @@ public final class Replay {
     nextRequestNs = 0;
   }
 
-  /** Sends the pending request if it is due, and returns the next deadline. */
-  public long poll(long nowNs) {
+  /**
+   * Sends the pending request if it is due, and returns the next deadline.
+   *
+   * @param mayRelay whether a retry also goes through the followers
+   */
+  public long poll(boolean mayRelay, long nowNs) {
     if (complete) {
       return Actor.NO_DEADLINE;
     }
     if (nowNs >= nextRequestNs) {
-      link.send(request, isRetry);
+      link.send(request, isRetry && mayRelay);
       isRetry = true;
       nextRequestNs = nowNs + RETRY_INTERVAL_NS;
     }

@@ -80,6 +80,10 @@ public final class OpenLocks {
     return lock;
   }
 
+  public boolean hasLockInDoubt() {
+    return !expiredLocks.isEmpty();
+  }
+
   List<Lock> listLocks() {
     return listLocksBelow(Long.MAX_VALUE);
   }

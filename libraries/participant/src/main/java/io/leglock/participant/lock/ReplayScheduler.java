@@ -1,0 +1,49 @@
+package io.leglock.participant.lock;
+
+import io.leglock.protocol.actor.Actor;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Polls the replays of all shards after a start. While the venue is still connecting to the
+ * leaders, an unanswered request shows no fault. Relaying each would then open a connection to
+ * every follower, and those handshakes would delay the shards that have restored locks.
+ */
+public final class ReplayScheduler {
+  /** Covers the first TLS handshake of a new JVM. */
+  private static final long FIRST_ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(750);
+
+  private static final long NEXT_ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final List<Shard> shards;
+  private long connectingUntilNs;
+  private int answeredShardCount;
+  private boolean isComplete;
+
+  public ReplayScheduler(List<Shard> shards, long nowNs) {
+    this.shards = shards;
+    this.connectingUntilNs = nowNs + FIRST_ANSWER_TIMEOUT_NS;
+  }
+
+  /** Sends the requests that are due, and returns the next deadline. */
+  public long poll(long nowNs) {
+    if (isComplete) {
+      return Actor.NO_DEADLINE;
+    }
+    int answeredCount = (int) shards.stream().filter(shard -> shard.replay.hasFirstPage()).count();
+    if (answeredCount > answeredShardCount) {
+      answeredShardCount = answeredCount;
+      connectingUntilNs = Math.max(connectingUntilNs, nowNs + NEXT_ANSWER_TIMEOUT_NS);
+    }
+    long deadlineNs = Actor.NO_DEADLINE;
+    for (Shard shard : shards) {
+      boolean mayRelay =
+          nowNs >= connectingUntilNs
+              || shard.replay.hasFirstPage()
+              || shard.openLocks.hasLockInDoubt();
+      deadlineNs = Math.min(deadlineNs, shard.replay.poll(mayRelay, nowNs));
+    }
+    isComplete = deadlineNs == Actor.NO_DEADLINE;
+    return deadlineNs;
+  }
+}
