@@ -85,7 +85,7 @@ public final class RecoveryBudget {
             - ROUND_TRIPS_PER_BALLOT * session.getRoundTripNs(nowNs)
             - SYNCS_PER_BALLOT * syncDelay.getDelayNs();
     long windowCount = 1 + Math.max(0, remainingNs) / session.getWindowPeriodNs(nowNs);
-    return windowCount * session.getMinWindowLimit() - session.getMinWindowLimit() / 4;
+    return windowCount * session.getMinWindowLimit() - session.getMinWindowLimit() / 6;
   }
 
   /** The result may include this venue. */
