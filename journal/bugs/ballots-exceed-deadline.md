@@ -13,6 +13,8 @@
 - **Failed attempts:** a budget from the fastest recent round trip admitted one window too many (TTL + 2.24 s in simulated
   time). Treating a message that was queued in the same poll as a backlog let only one lock act in each scan (3.2 s). Several
   groups in one message were ruled out, because the throttle counts instructions.
+- **Found in the fix:** a model that tested it showed that a venue admitted one-venue locks without knowing its witness's lower
+  limit. A witness now announces each change, and a venue with such locks asks once a second.
 - **Cost:** with the default throttle a pair of venues holds at most about 2,900 locks of two-venue groups, or 1,900 of
   larger ones. That falls to 1,700 with 80 ms round trips, and to 190 with a stalled disk. Further groups abort with
   `VENUE_REFUSED`. Busy venues exchange ten heartbeats a second. `Accept` and `PeerHeartbeat` each have one more field.

@@ -6,6 +6,7 @@
   once.
 - **Fix:** only a heartbeat reply frees the window. After 1 s without one, the queue keeps only the requests of open locks.
   Retransmissions stop while a quarter of the window is unconfirmed, so that they do not fill a slow link.
+- **Found in the fix:** it also dropped the first answer to a peer that had just returned. Only messages older than 1 s are dropped.
 - **Cost:** a link with a round trip above 260 ms carries fewer messages. A peer that does not echo heartbeats, as
   certification requires, gets one window and no more.
 - **Test:** `PeerPacerTest` and `RecoveryDeadlineTest.endsTheLocksAfterAPeerWithALowLimitResumes`. The first asserted the old

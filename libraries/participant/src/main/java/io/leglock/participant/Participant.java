@@ -241,6 +241,7 @@ public final class Participant implements Actor {
     }
     ledger.flush();
     syncDelay.poll(nowNs);
+    witnessLink.poll(nowNs);
     outbox.sendDurableMessages(nowNs);
     return Math.min(deadlineNs, peerPacer.poll(nowNs));
   }

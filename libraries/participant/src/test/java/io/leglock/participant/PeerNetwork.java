@@ -116,7 +116,7 @@ final class PeerNetwork {
   }
 
   private void transmit(int sender, ScriptedVenue.SentMessage sent) {
-    if (sent.receiver().role() == Address.Role.VENUE) {
+    if (sent.receiver().role() == Address.Role.VENUE && sent.receiver().index() < venues.size()) {
       int receiver = sent.receiver().index();
       long delayMs = Math.min(40, 1 + Math.round(7 * Math.exp(0.6 * random.nextGaussian())));
       long arrivalMs = Math.max(nowMs + extraDelayMs, getResumeMs(receiver)) + delayMs;

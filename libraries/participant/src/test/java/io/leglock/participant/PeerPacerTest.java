@@ -68,6 +68,17 @@ class PeerPacerTest {
   }
 
   @Test
+  void keepsANewAnswerForAPeerThatWasUnresponsive() {
+    countSentUntil(1000);
+    Message answer = new Resolved(0, 5000, Verdict.ABORT, 0);
+    pacer.enqueue(PEER, answer, 5000 * ScriptedVenue.NS_PER_MS);
+    countSentUntil(5000);
+    answerLastHeartbeat(5010);
+    countSentUntil(5150);
+    assertThat(sentMessages).contains(answer);
+  }
+
+  @Test
   void dropsAQueuedBallotWhoseLockHasEnded() {
     Message obsolete = new Prepare(0, 5000, Ballot.ZERO);
     pacer.enqueue(PEER, obsolete, 0);

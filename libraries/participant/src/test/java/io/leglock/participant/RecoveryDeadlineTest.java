@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With no coordinator, every lock that a venue admits ends within 2 s of its TTL. */
 class RecoveryDeadlineTest {
@@ -74,6 +75,27 @@ class RecoveryDeadlineTest {
     PeerNetwork network = new PeerNetwork(2, 1);
     network.venues.get(1).participant.setPeerWindowLimit(10);
     checkDeadline(network, 2, () -> new Integer[] {0, 1});
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void admitsByTheWitnessLimitIfThatIsLower(boolean hasVenueRestarted) {
+    PeerNetwork network = new PeerNetwork(2, 1);
+    network.venues.get(0).participant.setPeerWindowLimit(10);
+    network.advanceMs(100);
+    ScriptedVenue venue = network.venues.get(1);
+    if (hasVenueRestarted) {
+      venue.restart(venue.log.crash());
+      venue.completeReplay(0);
+    }
+    for (int elapsedMs = 0; elapsedMs < (hasVenueRestarted ? 120 : 1); elapsedMs++) {
+      for (int groupCount = 0; groupCount < (hasVenueRestarted ? 2 : 240); groupCount++) {
+        network.sendReserves(TTL_MS, 1);
+      }
+      network.advanceMs(1);
+    }
+    assertThat(network.runUntilFinal()).isLessThanOrEqualTo(TTL_MS + 2_000);
+    assertThat(network.lockedGroupCount).isBetween(30, 70);
   }
 
   @Test

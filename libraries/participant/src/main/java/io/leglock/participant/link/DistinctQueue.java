@@ -48,9 +48,12 @@ final class DistinctQueue {
     return isEmpty() ? Long.MAX_VALUE : messagesByRank.firstEntry().getValue().addTimeNs();
   }
 
-  void retainIf(Predicate<Message> predicate) {
-    rankByMessage.keySet().removeIf(predicate.negate());
-    messagesByRank.values().removeIf(entry -> !rankByMessage.containsKey(entry.message()));
+  /** Removes the messages that were added by {@code timeNs}, except the {@code retained} ones. */
+  void removeAddedBy(long timeNs, Predicate<Message> retained) {
+    messagesByRank
+        .values()
+        .removeIf(entry -> entry.addTimeNs() <= timeNs && !retained.test(entry.message()));
+    rankByMessage.values().removeIf(rank -> !messagesByRank.containsKey(rank));
   }
 
   Message removeNext() {

@@ -25,6 +25,7 @@ public final class PeerPacer {
   private final Predicate<Message> isPendingRequest;
   private final Metrics metrics;
   private int ownWindowLimit = DEFAULT_WINDOW_LIMIT;
+  private boolean hasNewLimit;
 
   /** {@code isPendingRequest} tests whether an open lock still needs the answer to a message. */
   public PeerPacer(Network network, Predicate<Message> isPendingRequest, Metrics metrics) {
@@ -35,7 +36,15 @@ public final class PeerPacer {
 
   /** Sets this venue's limit, which is also assumed of a peer that has not stated its own. */
   public void setWindowLimit(int windowLimit) {
+    hasNewLimit |= windowLimit != ownWindowLimit;
     ownWindowLimit = windowLimit;
+  }
+
+  /** Returns true once after each change of this venue's limit. */
+  public boolean takeLimitChange() {
+    boolean hasChanged = hasNewLimit;
+    hasNewLimit = false;
+    return hasChanged;
   }
 
   public PeerSession getSession(int venue) {

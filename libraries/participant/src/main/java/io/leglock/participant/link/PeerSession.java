@@ -120,6 +120,13 @@ public final class PeerSession {
     }
   }
 
+  /** Asks for the peer's limit about once a second. */
+  public void refreshLimit(long nowNs) {
+    if (nowNs - ROUND_TRIP_TTL_NS >= nextHeartbeatNs) {
+      sendHeartbeat(nowNs);
+    }
+  }
+
   /**
    * Returns whether the throttle is delaying messages. Nothing waits for the queue of an
    * unresponsive peer, which may never drain.
@@ -205,11 +212,11 @@ public final class PeerSession {
   private void purgeIfUnresponsive(long nowNs) {
     if (nowNs - UNRESPONSIVE_AFTER_NS >= Math.max(unansweredSinceNs, lastPurgeNs)) {
       lastPurgeNs = nowNs;
-      queues.forEach(queue -> queue.retainIf(isPendingRequest));
+      queues.forEach(queue -> queue.removeAddedBy(nowNs - UNRESPONSIVE_AFTER_NS, isPendingRequest));
     }
   }
 
-  private void sendHeartbeat(long nowNs) {
+  public void sendHeartbeat(long nowNs) {
     messagesUntilHeartbeat = 1 + getSendLimit() / HEARTBEATS_PER_FULL_WINDOW;
     nextHeartbeatNs = nowNs + HEARTBEAT_INTERVAL_NS;
     unansweredSinceNs = Math.min(unansweredSinceNs, nowNs);

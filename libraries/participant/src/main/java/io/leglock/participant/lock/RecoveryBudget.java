@@ -39,6 +39,10 @@ public final class RecoveryBudget {
 
   /** Returns whether one more lock of a group on {@code venues} fits each of its sessions. */
   public boolean admitLock(List<Integer> venues, long nowNs) {
+    if (venues.size() == 1) {
+      // A witness holds no lock, so it does not refuse one by its own limit as a peer does.
+      peerPacer.getSession(witnessAsPeers.get(0)).refreshLimit(nowNs);
+    }
     for (int peer : listPeers(venues)) {
       long openCount = messageCountByPeer.get(peer);
       if (peer != venue && openCount > 0) {

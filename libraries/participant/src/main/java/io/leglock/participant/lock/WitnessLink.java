@@ -9,6 +9,7 @@ import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.IntentRequest;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Witnesses;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ public final class WitnessLink {
   private final Metrics metrics;
   private @Nullable Address witness;
   private boolean isAddedWitness;
+  private int venueCount;
 
   public WitnessLink(
       int venue, LockTable lockTable, Outbox outbox, PeerPacer peerPacer, Metrics metrics) {
@@ -35,7 +37,8 @@ public final class WitnessLink {
   }
 
   public void updateCatalog(Catalog catalog) {
-    int index = Witnesses.findWitness(venue, catalog.venueCount());
+    venueCount = catalog.venueCount();
+    int index = Witnesses.findWitness(venue, venueCount);
     witness = index == Witnesses.NONE ? null : Address.ofVenue(index);
     isAddedWitness = venue == 1 && catalog.manifest().initialVenueCount() == 1;
   }
@@ -49,6 +52,15 @@ public final class WitnessLink {
         || sender.index() != 0
         || shard.replay.hasFirstPage()
         || shard.finishedGroups.getWatermark() > 0;
+  }
+
+  /** States a new limit to the venues whose witness this is, since they admit locks by it. */
+  public void poll(long nowNs) {
+    if (peerPacer.takeLimitChange()) {
+      IntStream.range(0, venueCount)
+          .filter(peer -> Witnesses.findWitness(peer, venueCount) == venue)
+          .forEach(peer -> peerPacer.getSession(peer).sendHeartbeat(nowNs));
+    }
   }
 
   public boolean hasWitness() {
