@@ -25,6 +25,7 @@ class BlockedStderrEndToEndTest {
     ProcessBuilder builder =
         CliProcess.createBuilder(
             List.of("coordinator", "--config", directory.configFile().toString(), "--name", "C0"));
+    builder.command().add(1, "-Dorg.slf4j.simpleLogger.log.io.leglock=info");
     builder.command().addAll(0, List.of("bash", "-c", SCRIPT, "bash"));
     Process node = builder.redirectError(ProcessBuilder.Redirect.PIPE).start();
     try {
@@ -32,7 +33,7 @@ class BlockedStderrEndToEndTest {
       Polling.waitUntilClear(
           CliCluster.TIMEOUT, () -> admin.isListening("C0") ? null : "C0 does not listen");
       // The config actor logs each revision that it applies.
-      new CliCluster(root).runCommand("limit set A0001 --max-quantity 5");
+      new CliCluster(root).runCommand("limit set A0001 --max-quantity 5 --timeout 120");
       assertThat(node.getErrorStream().available()).isGreaterThanOrEqualTo(4_096);
 
       // Process.destroy would also close the pipe.
