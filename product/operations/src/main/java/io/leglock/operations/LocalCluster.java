@@ -3,6 +3,7 @@ package io.leglock.operations;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.control.ConfigRecord;
 import io.leglock.runtime.control.RecordFile;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -109,8 +110,17 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns whether {@code process} is not drained, or may still vote with its data here. */
   public boolean isNeeded(ProcessConfig process) {
     return !process.drained()
-        || (RecordFile.readHostMoves(directory, config).isNeeded(process)
-            && Files.exists(directory.getDataDirectory(process)));
+        || (Files.exists(directory.getDataDirectory(process))
+            && RecordFile.ofHost(directory)
+                .findValidRecord(config.clusterId())
+                .filter(stored -> mayVote(stored, process))
+                .isPresent());
+  }
+
+  /** A crash can leave {@code stored} older than the file that marks {@code node} as drained. */
+  private static boolean mayVote(ConfigRecord stored, ProcessConfig node) {
+    return stored.config().coordinators().stream()
+        .anyMatch(known -> known.name().equals(node.name()) && stored.moves().isNeeded(known));
   }
 
   /** Returns whether this directory has the PID file or the data of process {@code name}. */

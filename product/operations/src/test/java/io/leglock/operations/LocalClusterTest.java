@@ -3,13 +3,17 @@ package io.leglock.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.control.ConfigRecord;
+import io.leglock.runtime.control.RecordFile;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +45,24 @@ class LocalClusterTest {
           .hasMessageContaining("C0 has the host 192.0.2.1, which is no address of this machine");
       Files.createDirectories(cluster.getDataDirectory("C0"));
       cluster.requireOwnHost(List.of("C0"));
+    }
+  }
+
+  @Test
+  void needsADrainedNodeWhoseHostCrashedBeforeItStoredTheMove(@TempDir Path root)
+      throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(root);
+    Provisioner.provisionLocal(directory, spec.setNodeCount(4));
+    ClusterConfig config = directory.readConfig();
+    RecordFile.writeHostCopy(directory, new ConfigRecord(0, List.of(0), config, List.of()));
+    List<ProcessConfig> nodes = new ArrayList<>(config.coordinators());
+    nodes.set(0, nodes.get(0).markDrained());
+    directory.writeConfig(PlacementPlanner.planRebalance(config, nodes, name -> false));
+
+    try (LocalCluster cluster = LocalCluster.openDetached(directory)) {
+      Files.createDirectories(cluster.getDataDirectory("C0"));
+
+      assertThat(cluster.isNeeded(nodes.get(0))).isTrue();
     }
   }
 
