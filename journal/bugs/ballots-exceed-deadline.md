@@ -20,4 +20,6 @@
   `VENUE_REFUSED`. Busy venues exchange ten heartbeats a second. `Accept` and `PeerHeartbeat` each have one more field.
 - **Still open:** locks that were admitted before a venue lowered its throttle, or before its disk or link slowed down, can
   end late if the coordinators die while those locks are open.
+- **Result:** on real processes, none of 5,665 locks was late, and the longest took TTL + 1.73 s. A full budget can still end late
+  [after a partition](full-budget-late-after-contact.md).
 - **Test:** `RecoveryDeadlineTest`, `BallotTest`, and the mutant `LEARN_WITHOUT_OWNER` of `commit.pml`.

@@ -24,6 +24,9 @@ python3 experiments/power-loss/run_power_loss.py ./leglock
 It starts 60 nodes, 30 shards and 66 venues with TLS, and kills eight venues and every replica of one shard under load. Each
 restarts on a core of its own. The audit has the default limits. It needs about 32 idle cores and 64 GB.
 
+On a busy machine it ran only with 9 nodes, 4 shards, 6 venues and 400 groups/s, and passed. Two venues listened after 3.7 s,
+and ended the locks of running shards 0.5 to 0.6 s later. The others ended at 5.6 s, once their shard was back.
+
 It does not show:
 
 - 293 peers. A venue has a third of the nodes' handshakes.
