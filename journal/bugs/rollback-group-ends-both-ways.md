@@ -24,4 +24,5 @@ once all its venues are verified. The simulation was unchanged, and each script 
 
 The nodes and V01 have the same disks and get the same messages in the first and the last row. V01 must release in the last,
 which is within the disk tolerance, and must not in the first. So no rule keeps both promises, and the product keeps the
-one within the tolerance. The fault scenarios were not run with the variant.
+one within the tolerance. Of the fault scenarios only `restart-all` was run with the variant, at 500 groups/s on four
+venues. It passed, since every venue returns in it.

@@ -15,5 +15,6 @@
   waived V00 of a cluster grown from one venue could trade, but got no feed and no backup. A waiver now suffices.
 - **Cost.** After a restart of all replicas, a first start or a recovery, one venue that is down stops all new groups until
   an operator acts. With one replica, that is every restart of its node. With all venues up, the first group waits for the
-  slowest logon of all instead of the slowest of its own venues.
+  slowest logon of all instead of the slowest of its own venues. With four venues, a restart of all nodes took 1.2 to
+  1.5 s to its first commit before, and 1.2 to 1.4 s after, in six runs each. Beside other tests it took 1.6 to 1.9 s and 2.8 to 3.3 s.
 - **Tests.** `ColdStartWaitTest`, and `RollbackEndToEndTest` for the command and the status.

@@ -14,5 +14,6 @@
 - **Unchanged.** "Off" and `reopen` wait for no venue. Their loss only refuses groups.
 - **Cost.** A round trip and a sync at the venues for each round of a call, and one tombstone in each ledger. A venue that is
   connected but silent adds 300 ms a round, and no reachable venue 3 s. The halt itself is as fast as before.
+  On a loaded machine with two shards, the median PUT took 13 and 14 ms before, and 52 and 58 ms after.
 - **Tests.** `ControlEvidenceTest`, `RollbackTest.stopsAShardThatLostOnlyAHalt` and `stopsAShardThatLostOnlyTheCloseOfATradeDate`,
   and `KillSwitchEndToEndTest.takesEffectUnconfirmedWithNoVenueReachable`.

@@ -12,6 +12,10 @@
 - **Simulation.** It excused the loss of a last abort that no disk or venue had. That excuse is removed. With every seed ending in
   damage to all logs, none of 8,000 broke a safety invariant. Seed 5534 of that patched build failed `RECOVERY`: a shard had neither a
   leader nor a stop. The invariants are stricter than P2, since they bind an outcome before it is reported.
-- **Cost.** One or two archive syncs for each reply, and more syncs on the disk. While the leader's disk stalls, replies wait
-  until it recovers or the shard is handed over.
+- **Regression.** A model that stalled only the archive's syncs saw the leader keep its shards, and replies take 1.1 s. A replica
+  is now unfit to lead while a sync has run for over 500 ms.
+- **Cost.** One or two archive syncs for each reply. At 1,000 groups/s on 8 cores, 4 venues and 2 shards, with a load average of 41
+  to 79 on the machine, three alternating pairs of runs gave p50 34, 37 and 47 ms before and 55, 42 and 52 ms after, and p99 66, 69 and
+  85 ms before and 120, 125 and 109 ms after. Every group committed. One earlier run at 5,000 groups/s overloaded the old build, and
+  was not paired. While the leader's disk stalls, replies wait until it recovers or the shard is handed over.
 - **Test.** `OutcomeOutboxTest`.

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class OutcomeOutbox {
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_WAITING_BYTES = 32 << 20;
 
   private final LaneContext lane;
@@ -28,6 +29,7 @@ public final class OutcomeOutbox {
 
   private MessageBuffer waitingReplies = new MessageBuffer();
   private Map<Integer, Long> syncingSizesByEpochDay = Map.of();
+  private long syncStartNs;
 
   OutcomeOutbox(LaneContext lane, ShardArchive archive) {
     this.lane = lane;
@@ -53,6 +55,11 @@ public final class OutcomeOutbox {
     }
   }
 
+  /** The replica's health times only its log, which can sync while the archive does not. */
+  boolean isStalled() {
+    return !syncingReplies.isEmpty() && lane.getNowNs() - syncStartNs > STALL_TIMEOUT_NS;
+  }
+
   /** Sends the replies whose outcomes are synced, starts the next sync and returns the deadline. */
   long poll() {
     while (!syncingReplies.isEmpty() || !waitingReplies.isEmpty()) {
@@ -61,6 +68,7 @@ public final class OutcomeOutbox {
         syncingReplies = waitingReplies;
         waitingReplies = emptyBuffer;
         syncingSizesByEpochDay = archive.startSync();
+        syncStartNs = lane.getNowNs();
       }
       if (!archive.isDurable(syncingSizesByEpochDay)) {
         return lane.getNowNs() + POLL_INTERVAL_NS;

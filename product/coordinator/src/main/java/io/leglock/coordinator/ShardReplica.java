@@ -436,7 +436,8 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   private void maintainLeadership(Replica openReplica, boolean isWarmingUp, boolean isIntact) {
-    openReplica.setFitToLead(!isWarmingUp && isIntact && lane.hasDiskSpace());
+    openReplica.setFitToLead(
+        !isWarmingUp && isIntact && lane.hasDiskSpace() && !outcomeOutbox.isStalled());
     proposeStopIfBehindArchive(openReplica);
     if (leader != null) {
       leader.runMaintenance();

@@ -98,6 +98,23 @@ class OutcomeOutboxTest {
     }
   }
 
+  @Test
+  void replicaIsUnfitToLeadWhileASyncStalls() {
+    abortGroup(GROUP);
+    script.advanceTime(400);
+    script.shard.runMaintenance(false);
+    assertThat(script.isFitToLead).isTrue();
+
+    script.advanceTime(200);
+    script.shard.runMaintenance(false);
+    assertThat(script.isFitToLead).isFalse();
+
+    disk.awaitTasks();
+    script.advanceTime(1);
+    script.shard.runMaintenance(false);
+    assertThat(script.isFitToLead).isTrue();
+  }
+
   private void abortGroup(Group group) {
     long expectedCount = script.shard.getOutcomeCount() + 1;
     script.answerLogons();
