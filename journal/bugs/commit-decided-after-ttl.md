@@ -12,3 +12,6 @@
 - **Cost.** One clock reading for each group and each entry. A group whose last vote precedes a pause now aborts with `LEASE_EXPIRED`.
 - **Test.** `LateCommitTest`.
 - **The audit** now compares each `decidedAt` with the first reservation (`lease.decided_after_ttl`).
+- **Changed test.** `ReleaseAtTtlTest` counts the groups that an unsafe variant breaks. With this fix's timing, one seed has a broken group
+  across a cold start, and the shard rightly stops when the venue reports its execution, which ended the count. The variant now also ignores that evidence,
+  as its venue already ignores a contradicting verdict. The test asserts nothing about rollback detection, which has its own mutant.

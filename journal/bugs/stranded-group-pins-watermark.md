@@ -21,3 +21,5 @@
   keeps a verdict for the whole history.
 - **Cost.** About a byte for each stranded group, in each logon and in each watermark entry of the ledger.
 - **Tests.** `StrandedGroupTest`, `PendingGroupTest`, two mutants of `replay.pml` and one of the simulation.
+  The model has one group and no archive positions, so listing it as pending changes no state there, and only the mutants have such a
+  step. The start of the short replay is therefore checked by tests alone.

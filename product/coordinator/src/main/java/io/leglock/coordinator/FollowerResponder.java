@@ -5,6 +5,7 @@ import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.commit.Accept;
+import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Inquiry;
@@ -29,7 +30,7 @@ record FollowerResponder(int shard, LaneContext lane, ShardState state) {
             || request instanceof IntentReport;
     GroupMessage outcome =
         request != null && isRequest ? findOutcome(venue.index(), request.sequence()) : null;
-    if (outcome == null || !isVerified(venue.index())) {
+    if (outcome == null || !canSendOutcome(venue.index(), outcome)) {
       return false;
     }
     lane.getMetrics().countEvent("outcome_sent_by_follower");
@@ -49,12 +50,16 @@ record FollowerResponder(int shard, LaneContext lane, ShardState state) {
         : null;
   }
 
-  /** A rollback may have lost a group of an unverified venue, or of one that was added since. */
-  private boolean isVerified(int venue) {
+  /**
+   * A rollback may have lost a group of an unverified venue. One that was added since has no bound,
+   * so it gets no FORGOTTEN, which a skipped sequence number would also give.
+   */
+  private boolean canSendOutcome(int venue, GroupMessage outcome) {
     List<Integer> unverifiedVenues = state.getVenueBounds().listVenues();
     return unverifiedVenues.isEmpty()
         || (!unverifiedVenues.contains(venue)
-            && (venue < lane.topology.catalog().manifest().initialVenueCount()
+            && (outcome instanceof Execution
+                || venue < lane.topology.catalog().manifest().initialVenueCount()
                 || venue < Collections.max(unverifiedVenues)));
   }
 }

@@ -4,7 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
+import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.commit.Accept;
@@ -76,6 +83,28 @@ class FollowerOutcomeTest {
         new Encoder().write(new CommandBatch(2, 1, List.of(coldStart))).toByteArray());
     script.receiveFrom(1, new Inquiry(0, 0));
     assertThat(script.takeVenueMessages(1)).isEmpty();
+  }
+
+  @Test
+  void sendsAnAddedVenueItsFillsWhileAnotherVenueIsUnverified() {
+    loseLeadership();
+    Group group =
+        new Group(
+            new GroupId(7, "a"),
+            List.of(new Leg(1, 1, Side.BUY, 1, 1), new Leg(3, 1, Side.BUY, 1, 1)));
+    List<Command> commands =
+        List.of(
+            new Command.StartTerm(List.of(ShardProgress.NONE)),
+            new Command.Begin(Encoded.of(group), Encoded.of(ScriptedShard.SUBMITTER)),
+            new Command.DecideCommit(
+                0, Encoded.of(Outcome.ofCommit(List.of(new Fill(0, 1, 1), new Fill(1, 1, 1))))),
+            new Command.RecordOutcome(0, null),
+            new Command.SkipSequences(9));
+    script.shard.apply(new Encoder().write(new CommandBatch(2, 1, commands)).toByteArray());
+
+    script.receiveFrom(3, new Inquiry(0, 0));
+    script.receiveFrom(3, new Inquiry(0, 5));
+    assertThat(script.takeVenueMessages(3)).singleElement().isInstanceOf(Execution.class);
   }
 
   private void decideCommit() {
