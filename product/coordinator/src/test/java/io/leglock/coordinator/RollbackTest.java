@@ -85,6 +85,7 @@ class RollbackTest {
     script = new ScriptedShard().electLeader();
     script.commitLog();
     ScriptedShard restored = restartFromSnapshot(script);
+    ScriptedShard restoredLater = restartFromSnapshot(script);
     lostChange.run();
     script.commitLog();
     assertThat(script.takeMessages(ScriptedShard.CLIENT)).isEmpty();
@@ -94,10 +95,19 @@ class RollbackTest {
     restored.answerLogon(0, restored.term, new ShardProgress(storedSequence + 1, 0));
     restored.commitLog();
 
-    assertStopped(
-        restored,
+    String expectedDetail =
         "venue V00 knows that the shard reached sequence %d, but its replicas were at 0"
-            .formatted(expectedSequence));
+            .formatted(expectedSequence);
+    assertStopped(restored, expectedDetail);
+
+    // A venue that missed the tombstone gets the same evidence with a watermark.
+    for (int heartbeat = 0; heartbeat < 10; heartbeat++) {
+      script.advanceTime(50);
+    }
+    long watermark = script.lastLogonByVenue.get(0).watermark();
+    restoredLater.answerLogon(0, restoredLater.term, new ShardProgress(watermark, watermark));
+    restoredLater.commitLog();
+    assertStopped(restoredLater, expectedDetail);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.leglock.coordinator;
 
 import static io.leglock.coordinator.ScriptedShard.CLIENT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
@@ -14,6 +15,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
@@ -80,9 +82,12 @@ class TradeDateTest {
     TradeDateRequest earlier = createRequest(earlierState);
     assertThat(sendRequests(earlier, earlier))
         .hasExactlyElementsOfTypes(TradeDateReply.class, TradeDateReply.class);
-    assertThat(sendRequests(createRequest(laterState), earlier))
-        .extracting(Message::getType)
-        .containsExactlyInAnyOrder(MessageType.TRADE_DATE_REPLY, MessageType.REJECTION);
+    TradeDateRequest read = createRequest(laterState);
+    TradeDateRequest later = new TradeDateRequest(2, 0, read.change(), read.readSequence());
+    assertThat(sendRequests(later, earlier))
+        .extracting(reply -> ((ClientReply) reply).requestId(), Message::getType)
+        .containsExactlyInAnyOrder(
+            tuple(2L, MessageType.TRADE_DATE_REPLY), tuple(1L, MessageType.REJECTION));
 
     script.electLeader();
     assertThat(sendRequests(earlier)).hasExactlyElementsOfTypes(Rejection.class);
@@ -202,7 +207,8 @@ class TradeDateTest {
 
   private List<Message> sendRequests(TradeDateRequest... requests) {
     for (TradeDateRequest request : requests) {
-      script.shard.changeTradeDate(script.createRequester(), request);
+      script.shard.changeTradeDate(
+          new Requester(script.lane.getNetwork(), CLIENT, request.requestId()), request);
     }
     script.commitLog();
     ControlEvidenceTest.answerReleases(script);

@@ -5,6 +5,7 @@ import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.WatermarkExceptions;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ public final class LedgerReader {
   /** For each shard, the highest watermark of each history ID. */
   private final Map<Integer, Map<Long, Long>> watermarksByShard = new HashMap<>();
 
+  private final Int2ObjectHashMap<Set<Long>> tombstonesByShard = new Int2ObjectHashMap<>();
   private final Set<Integer> droppedEpochDays = new TreeSet<>();
   private final LedgerDecoder decoder = new LedgerDecoder(new EventVisitor());
 
@@ -72,6 +74,15 @@ public final class LedgerReader {
         && !getExceptions(shard).containsSequence(sequence);
   }
 
+  /** Returns whether the venue holds {@code sequence} for aborted, and never had its lock. */
+  public boolean hasTombstone(int shard, long sequence) {
+    return getTombstones(shard).contains(sequence);
+  }
+
+  private Set<Long> getTombstones(int shard) {
+    return tombstonesByShard.computeIfAbsent(shard, unused -> new HashSet<>());
+  }
+
   private WatermarkExceptions getExceptions(int shard) {
     return exceptionsByShard.getOrDefault(shard, WatermarkExceptions.NONE);
   }
@@ -93,6 +104,7 @@ public final class LedgerReader {
       if (watermark >= watermarkByShard.getOrDefault(shard, 0L)) {
         watermarkByShard.put(shard, watermark);
         exceptionsByShard.put(shard, exceptions);
+        getTombstones(shard).removeIf(sequence -> isForgotten(shard, sequence));
       }
     }
 
@@ -132,6 +144,8 @@ public final class LedgerReader {
         case TOMBSTONE -> {
           if (locks.containsKey(sequence)) {
             emitEvent(LockEvent.DISCARDED, shard, sequence, locks.remove(sequence));
+          } else {
+            getTombstones(shard).add(sequence);
           }
         }
         default -> {}

@@ -173,7 +173,7 @@ public record ClusterRecovery(
             GroupId id = group.group().id();
             if (!droppedEpochDays.contains(id.epochDay())) {
               page.add(
-                  owners.hasOtherOwner(group.sequence(), id)
+                  isSequenceReused(shard, owners, group)
                       ? new FinalGroup(
                           unusedSequence.getAndIncrement(), group.group(), group.outcome())
                       : group);
@@ -185,6 +185,13 @@ public record ClusterRecovery(
           page.removeIf(FinalGroup::mayLackLegs);
           shard.writeOutcomes(page).forEach(this::reportRepeatedId);
         });
+  }
+
+  /** A halt uses a sequence number too, and leaves only a tombstone. */
+  private boolean isSequenceReused(ShardClient shard, SequenceOwners owners, FinalGroup group) {
+    return owners.hasOwner(group.sequence())
+        ? owners.hasOtherOwner(group.sequence(), group.group().id())
+        : group.outcome().isCommitted() && ledgers.hasTombstone(shard.index(), group.sequence());
   }
 
   /** A ledger that ends before a finished group that no input has may have held that group. */

@@ -129,6 +129,10 @@ public final class LedgerSet {
     return readerByVenue.get(venue).isForgotten(shard, sequence);
   }
 
+  boolean hasTombstone(int shard, long sequence) {
+    return readerByVenue.stream().anyMatch(reader -> reader.hasTombstone(shard, sequence));
+  }
+
   long getMaxWatermark(int shard) {
     return readerByVenue.stream().mapToLong(reader -> reader.getWatermark(shard)).max().orElse(0);
   }

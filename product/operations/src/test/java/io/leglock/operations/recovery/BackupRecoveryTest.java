@@ -80,6 +80,20 @@ class BackupRecoveryTest {
         .endsWith("Halted accounts: [A0007]. Closed trade dates: [2027-01-04].");
   }
 
+  /** Everything was rolled back, and a halt then used the group's sequence number. */
+  @Test
+  void movesACommittedGroupOffTheTombstoneOfAHalt() throws IOException {
+    commitGroup(source, 0, GROUP);
+    target.getLedger(1).appendKey(EntryType.TOMBSTONE, 0, 0);
+
+    target.recoverShards(source.saveBackup(() -> {}));
+
+    assertThat(target.listOutcomes())
+        .extracting(FinalGroup::sequence)
+        .singleElement()
+        .isNotEqualTo(0L);
+  }
+
   @Test
   void finishesADropThatTheBackupOverlapped() throws IOException {
     target.recoverShards(saveBackupDuringDrop());
