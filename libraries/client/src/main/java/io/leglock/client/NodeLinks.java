@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a connection to every replica of the shards in use, so that a new leader can announce
@@ -38,6 +39,8 @@ final class NodeLinks {
   /** A seed that needs this many Hellos causes one more seed to be tried. */
   private static final int HELLOS_BEFORE_NEXT_SEED = 3;
 
+  private static final int SEARCHED_NODES_PER_ROUND = 8;
+
   private final Map<Address, NodeLink> links = new LinkedHashMap<>();
   private final BitSet connectedShards = new BitSet();
   private final List<Address> untriedSeeds;
@@ -45,7 +48,8 @@ final class NodeLinks {
   private final String token;
   private final Network network;
   private final Backoff backoff;
-  private long topologyVersion;
+  private @Nullable Topology topology;
+  private int nextSearchedNode;
   private long nextHelloNs;
 
   NodeLinks(List<Address> seeds, String token, Network network, Random random) {
@@ -71,7 +75,7 @@ final class NodeLinks {
   }
 
   void applyTopology(Topology topology) {
-    topologyVersion = topology.version();
+    this.topology = topology;
     links.values().forEach(link -> link.hostsReplica = false);
     int shardCount = topology.shards().size();
     if (connectedShards.isEmpty() && shardCount > MAX_EAGER_SHARD_COUNT) {
@@ -140,6 +144,7 @@ final class NodeLinks {
       nextHelloNs = Actor.NO_DEADLINE;
       boolean needsSeeds = !hasReadyReplica();
       int silentSeedCount = 0;
+      boolean hasSilentReplica = false;
       for (NodeLink link : links.values()) {
         if (link.hostsReplica || link.isRequested || (link.isSeed && needsSeeds)) {
           if (nowNs >= link.nextHelloNs) {
@@ -147,6 +152,7 @@ final class NodeLinks {
             if (link.isSeed && link.unansweredHelloCount == HELLOS_BEFORE_NEXT_SEED) {
               silentSeedCount++;
             }
+            hasSilentReplica |= link.hostsReplica && isSilent(link);
           }
           nextHelloNs = Math.min(nextHelloNs, link.nextHelloNs);
         }
@@ -154,8 +160,38 @@ final class NodeLinks {
       for (int count = 0; count < silentSeedCount; count++) {
         addNextSeed();
       }
+      if (hasSilentReplica && topology != null) {
+        searchForLeaders(topology);
+      }
     }
     return nextHelloNs;
+  }
+
+  private static boolean isSilent(NodeLink link) {
+    return link.unansweredHelloCount >= HELLOS_BEFORE_NEXT_SEED;
+  }
+
+  /**
+   * A shard that moves to nodes which are down still has its former leader, which announces itself
+   * after a Hello.
+   */
+  private void searchForLeaders(Topology current) {
+    int nodeCount = current.coordinators().size();
+    for (int shard : connectedShards.stream().toArray()) {
+      if (current.shards().get(shard).nodes().stream()
+          .allMatch(node -> isSilent(getLink(current.getReplicaAddress(shard, node))))) {
+        for (int count = 0; count < Math.min(nodeCount, SEARCHED_NODES_PER_ROUND); count++) {
+          NodeLink link =
+              getLink(current.getReplicaAddress(shard, (nextSearchedNode + count) % nodeCount));
+          if (!link.isReady && !link.hostsReplica) {
+            // Unlike probeLink, this keeps the backoff of a node that is down.
+            link.isRequested = true;
+            nextHelloNs = Math.min(nextHelloNs, link.nextHelloNs);
+          }
+        }
+      }
+    }
+    nextSearchedNode = (nextSearchedNode + SEARCHED_NODES_PER_ROUND) % nodeCount;
   }
 
   private void addNextSeed() {
@@ -180,7 +216,7 @@ final class NodeLinks {
     link.nextHelloNs =
         nowNs
             + (link.isReady ? HELLO_TIMEOUT_NS : backoff.computeDelayNs(link.unansweredHelloCount));
-    network.send(link.address, new Hello(-nowNs, token, topologyVersion));
+    network.send(link.address, new Hello(-nowNs, token, topology == null ? 0 : topology.version()));
   }
 
   private void scheduleHello(NodeLink link, long timeNs) {

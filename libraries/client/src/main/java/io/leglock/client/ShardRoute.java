@@ -12,6 +12,10 @@ final class ShardRoute {
 
   private List<NodeLink> replicas = List.of();
   private @Nullable NodeLink leader;
+
+  /** The last resort, since the leader of a shard that is moving may not be in {@code replicas}. */
+  private @Nullable NodeLink announcedLeader;
+
   private int highestTerm;
 
   List<NodeLink> getReplicas() {
@@ -35,6 +39,7 @@ final class ShardRoute {
     }
     highestTerm = term;
     leader = sender;
+    announcedLeader = sender;
     return true;
   }
 
@@ -69,6 +74,6 @@ final class ShardRoute {
         return replica;
       }
     }
-    return null;
+    return announcedLeader != null && announcedLeader.isReady ? announcedLeader : null;
   }
 }

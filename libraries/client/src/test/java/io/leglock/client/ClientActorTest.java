@@ -49,6 +49,19 @@ class ClientActorTest {
   }
 
   @Test
+  void findsALeaderOutsideThePlacementWhileEveryPlacedNodeIsSilent() {
+    fixture.topology = ClientFixture.createTopology(1, List.of(2));
+    fixture.silentNodes.add(2);
+    fixture.submitGroup(GROUP);
+    fixture.advanceTime(900);
+    assertThat(fixture.contactedNodes).contains(3);
+
+    fixture.deliverMessage(3, new LeaderNotice(0, 1));
+    assertThat(fixture.waitForAttempt().node()).isEqualTo(3);
+    assertThat(fixture.waitForAttempt().node()).as("the retry after a timeout").isEqualTo(3);
+  }
+
+  @Test
   void reportsWhetherALeaderLookedUpARefusedId() {
     fixture.answerAttempt(submitAndWait(), id -> new Rejection(id, ErrorCode.HALTED, "", true));
     fixture.rejectAttempt(submitAndWait(), ErrorCode.HALTED);
