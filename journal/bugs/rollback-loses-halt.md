@@ -13,7 +13,7 @@
   reachable: nothing outside the nodes could then tell this run from one without the halt.
 - **Side effect.** A model saw, by reading, that after a rollback of nodes and venues a halt's tombstone can have the number of a
   committed group in the backup. The venue would exit at its replay. `recover` now gives that group an unused number
-  (`BackupRecoveryTest.movesACommittedGroupOffTheTombstoneOfAHalt`). If a watermark has passed the number, the ledgers still lack the trade.
+  (`BackupRecoveryTest.movesACommittedGroupOffTheTombstoneOfAHalt`).
 - **Unchanged.** "Off" and `reopen` wait for no venue. Their loss only refuses groups.
 - **Cost.** A round trip and a sync at the venues for each round of a call, and one tombstone in each ledger. A venue that is
   connected but silent adds 300 ms a round, and no reachable venue 3 s. The halt itself is as fast as before.

@@ -187,11 +187,22 @@ public record ClusterRecovery(
         });
   }
 
-  /** A halt uses a sequence number too, and leaves only a tombstone. */
+  /** A halt or a skip uses sequence numbers too, and leaves only a tombstone or a watermark. */
   private boolean isSequenceReused(ShardClient shard, SequenceOwners owners, FinalGroup group) {
     return owners.hasOwner(group.sequence())
         ? owners.hasOtherOwner(group.sequence(), group.group().id())
-        : group.outcome().isCommitted() && ledgers.hasTombstone(shard.index(), group.sequence());
+        : group.outcome().isCommitted()
+            && (ledgers.hasTombstone(shard.index(), group.sequence())
+                || isPassedByAWholeLedger(shard, group));
+  }
+
+  /** An incomplete ledger may have executed {@code group} under its number, and lost the entry. */
+  private boolean isPassedByAWholeLedger(ShardClient shard, FinalGroup group) {
+    return group.group().listVenues().stream()
+        .anyMatch(
+            venue ->
+                !ledgers.isIncomplete(venue)
+                    && ledgers.isForgotten(venue, shard.index(), group.sequence()));
   }
 
   /** A ledger that ends before a finished group that no input has may have held that group. */

@@ -95,6 +95,21 @@ class BackupRecoveryTest {
   }
 
   @Test
+  void movesACommittedGroupOffASkippedSequenceThatAWatermarkHasPassed() throws IOException {
+    commitGroup(source, 0, GROUP);
+    for (int venue : GROUP.listVenues()) {
+      target.getLedger(venue).appendWatermark(0, new HistoryMark(1, 1), WatermarkExceptions.NONE);
+    }
+
+    target.recoverShards(source.saveBackup(() -> {}));
+
+    assertThat(target.listOutcomes())
+        .extracting(FinalGroup::sequence)
+        .singleElement()
+        .isNotEqualTo(0L);
+  }
+
+  @Test
   void finishesADropThatTheBackupOverlapped() throws IOException {
     target.recoverShards(saveBackupDuringDrop());
 
