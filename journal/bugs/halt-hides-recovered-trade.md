@@ -6,7 +6,8 @@
 - **Cause:** The halt skipped their sequence numbers, and the venues' watermarks passed them. A backup's group got a new
   number only if another group had its own.
 - **Fix:** A committed group also gets a new number if a whole ledger of one of its venues has passed its number without
-  it.
-- **Cost:** None. By reading, a second recovery on empty nodes from the same backup renumbers such a group again, and
-  its venues record it twice. Back up after each recovery.
-- **Test:** `BackupRecoveryTest.movesACommittedGroupOffASkippedSequenceThatAWatermarkHasPassed`.
+  it. A later recovery from the same backup would have renumbered it once more, and its venues would have recorded it
+  twice, so it now keeps the number of its restored execution.
+- **Cost:** One more read of the backup, and of the ledgers for each shard that has such groups.
+- **Test:** `BackupRecoveryTest.movesACommittedGroupOffASkippedSequenceThatAWatermarkHasPassed` and
+  `keepsTheSequenceUnderWhichAnEarlierRecoveryRestoredAGroup`.

@@ -164,6 +164,17 @@ public record ClusterRecovery(
         Math.max(
             shard.readState().nextSequence(), Collections.max(ledgers.listEnds(shard.index())));
     AtomicLong unusedSequence = new AtomicLong(Math.max(usedEnd, backupEnd));
+    RestoredSequences restored = new RestoredSequences();
+    backup.readFile(
+        shard.index(),
+        groups ->
+            groups.stream()
+                .filter(group -> !droppedEpochDays.contains(group.group().id().epochDay()))
+                .filter(
+                    group ->
+                        group.outcome().isCommitted() && isSequenceReused(shard, owners, group))
+                .forEach(group -> restored.addCandidate(group.group().id())));
+    restored.readLedgers(ledgers, shard.index());
 
     backup.readFile(
         shard.index(),
@@ -175,7 +186,9 @@ public record ClusterRecovery(
               page.add(
                   isSequenceReused(shard, owners, group)
                       ? new FinalGroup(
-                          unusedSequence.getAndIncrement(), group.group(), group.outcome())
+                          restored.findSequence(id).orElseGet(unusedSequence::getAndIncrement),
+                          group.group(),
+                          group.outcome())
                       : group);
             }
           }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.participant.ledger.EntryType;
+import io.leglock.participant.ledger.LedgerWriter;
+import io.leglock.participant.ledger.LockTerms;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.cluster.TradeDateStatus.State;
@@ -107,6 +109,26 @@ class BackupRecoveryTest {
         .extracting(FinalGroup::sequence)
         .singleElement()
         .isNotEqualTo(0L);
+  }
+
+  @Test
+  void keepsTheSequenceUnderWhichAnEarlierRecoveryRestoredAGroup() throws IOException {
+    commitGroup(source, 0, GROUP);
+    for (int venue : GROUP.listVenues()) {
+      LockTerms terms = RecoveryFixture.createTerms(GROUP, venue);
+      LedgerWriter ledger = target.getLedger(venue);
+      ledger.appendKey(EntryType.TOMBSTONE, 0, 0);
+      ledger.appendTerms(
+          EntryType.RESTORED_EXECUTION,
+          0,
+          1,
+          new LockTerms(terms.order(), terms.fills(), List.of()));
+    }
+
+    target.recoverShards(source.saveBackup(() -> {}));
+
+    assertThat(target.listOutcomes()).extracting(FinalGroup::sequence).containsExactly(1L);
+    assertThat(target.listDifferences()).isEmpty();
   }
 
   @Test
