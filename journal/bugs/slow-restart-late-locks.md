@@ -27,6 +27,9 @@ restarts on a core of its own. The audit has the default limits. It needs about 
 On a busy machine it ran only with 9 nodes, 4 shards, 6 venues and 400 groups/s, and passed. Two venues listened after 3.7 s,
 and ended the locks of running shards 0.5 to 0.6 s later. The others ended at 5.6 s, once their shard was back.
 
+At its default size on an idle machine, `5ee5785d` ran it once. The audit found no violation in 209,324 groups, and excused 80 locks
+of up to 14.7 s. Only 25% of the groups committed. `784e637b` was not run, so this shows no gain.
+
 It does not show:
 
 - 293 peers. A venue has a third of the nodes' handshakes.

@@ -67,7 +67,8 @@ public interface Replica {
   /**
    * Starts an empty shard on its desired nodes, without an initial node that is no longer desired.
    * The caller vouches that this node is gone, and that all desired nodes have the same placement.
-   * It does nothing unless every desired node has reported a log that is empty and not lost.
+   * It does nothing unless this is the lowest desired node, and every other one has reported a log
+   * that is empty and not lost.
    */
   default void bootstrapOnDesiredNodes() {}
 

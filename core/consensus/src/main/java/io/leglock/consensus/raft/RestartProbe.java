@@ -5,6 +5,7 @@ import io.leglock.consensus.log.LogSummary;
 import io.leglock.consensus.log.Membership;
 import io.leglock.consensus.raft.PeerMessage.ProbeReply;
 import io.leglock.consensus.raft.PeerMessage.VoteRequest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -85,12 +86,13 @@ final class RestartProbe {
 
   /**
    * Returns whether all logs are empty, none is lost, only undesired nodes are silent, and no
-   * election can start the shard.
+   * election can start the shard. Only the lowest desired node bootstraps, since two nodes that
+   * reach different tombstones would commit different entries.
    */
   boolean permitsBootstrap(LogSummary own, List<Integer> desiredNodes) {
     if (isLogLost()
         || replies.values().stream().anyMatch(ProbeReply::isLogLost)
-        || !desiredNodes.contains(node)) {
+        || Collections.min(desiredNodes) != node) {
       return false;
     }
     LogSummary latest = findLatest(own);

@@ -28,7 +28,7 @@ class BootstrapTest {
   void oneReplicaStartsTheShardOnTheDesiredNodes(List<Integer> nodes) {
     startNodes(nodes, nodes);
     cluster.assertNoProgress();
-    bootstrapOn(List.of(3));
+    bootstrapOn(nodes.subList(0, 1));
     cluster.awaitConvergence();
 
     nodes.forEach(node -> cluster.getNode(node).kill());
@@ -90,6 +90,22 @@ class BootstrapTest {
     startNodes(nodes, nodes);
     cluster.awaitConvergence();
     cluster.setDesiredNodes(0, List.of(0, 4, 5));
+    cluster.awaitConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void replicasThatSeeDifferentTombstonesStartOneLog(int informedNode) {
+    List<Integer> nodes = List.of(3, 4, 5);
+    writeTombstone(0, 5, nodes);
+    writeTombstone(1, 9, nodes);
+    cluster.setFilter((sender, receiver, message) -> sender == 1 && receiver != informedNode);
+    startNodes(nodes, List.of(0, 1));
+    startNodes(nodes, nodes);
+
+    bootstrapOn(nodes);
+    cluster.healPartition();
+
     cluster.awaitConvergence();
   }
 
