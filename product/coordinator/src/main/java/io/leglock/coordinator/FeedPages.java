@@ -59,9 +59,9 @@ final class FeedPages {
     long nextPosition = page.nextPosition();
     List<FinalGroup> visibleGroups =
         page.groups().stream()
-            .filter(group -> computeFilterTimeMs(group) >= query.sinceMs())
             .map(group -> state.getCompletedGroups().resolveGroup(group.finalGroup()))
             .filter(entry -> grant.allowsAccount(entry.group().id().account()))
+            .filter(entry -> getDecidedAtMs(entry) >= query.sinceMs())
             .toList();
     return new FeedPage(
         query.requestId(),
@@ -89,14 +89,8 @@ final class FeedPages {
         : partition.readGroups(startCondition, state.getOutcomeCount(), PAGE_GROUPS);
   }
 
-  /** A decision time far below an earlier outcome's may be from a slow clock, so it is not used. */
-  private static long computeFilterTimeMs(ArchivedGroup group) {
-    Provenance provenance = group.finalGroup().outcome().provenance();
-    if (provenance == null) {
-      return 0;
-    }
-    return group.maxDecidedAtMs() - provenance.decidedAtMs() > ShardState.MAX_CLOCK_LAG_MS
-        ? group.maxDecidedAtMs()
-        : provenance.decidedAtMs();
+  private static long getDecidedAtMs(FinalGroup entry) {
+    Provenance provenance = entry.outcome().provenance();
+    return provenance == null ? 0 : provenance.decidedAtMs();
   }
 }

@@ -178,18 +178,42 @@ class TradeDateTest {
         .isEqualTo(LongStream.range(1_500, 4_000).filter(index -> index % 3 != 0).boxed().toList());
   }
 
-  /** With the longer interval, the clock steps back by more than a leader compensates. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 1_000})
-  void feedFromATimeMissesNothingAfterTheClockStepsBack(long intervalMs) {
+  @Test
+  void feedFromATimeMissesNothingAfterTheClockStepsBack() {
+    abortGroupsWithClockSteps(1);
+
+    assertThat(readSequences(0, 1_900, TradeDates.NONE))
+        .isEqualTo(LongStream.range(900, 3_000).boxed().toList());
+    assertThat(readSequences(0, 2_000, TradeDates.NONE)).isEmpty();
+  }
+
+  @Test
+  void feedFromATimeIsExactAfterAStepThatNoLeaderCompensates() {
+    abortGroupsWithClockSteps(100_000);
+
+    assertThat(readSequences(0, 1_900 * 100_000L, TradeDates.NONE))
+        .isEqualTo(
+            LongStream.range(0, 3_000).filter(index -> index % 1_000 >= 900).boxed().toList());
+    assertThat(readSequences(0, 2_000 * 100_000L, TradeDates.NONE)).isEmpty();
+  }
+
+  @Test
+  void clockThatWasFarAheadAffectsNoLaterOutcome() {
+    for (long unixTimeMs : List.of(900_000_000L, 10_000L, 20_000L, 16_000L)) {
+      script.unixTimeMs = unixTimeMs;
+      abortGroup("id-" + unixTimeMs, null);
+    }
+
+    assertThat(readSequences(0, 20_000, TradeDates.NONE)).containsExactly(0L, 2L, 3L);
+    assertThat(readSequences(0, 20_001, TradeDates.NONE)).containsExactly(0L);
+  }
+
+  /** The clock steps back by 999 intervals after each 1,000 groups. */
+  private void abortGroupsWithClockSteps(long intervalMs) {
     for (int index = 0; index < 3_000; index++) {
       script.unixTimeMs = (1_000L + index % 1_000) * intervalMs;
       abortGroup("id-" + index, index % 2 == 0 ? DATE : null);
     }
-
-    assertThat(readSequences(0, 1_900 * intervalMs, TradeDates.NONE))
-        .isEqualTo(LongStream.range(900, 3_000).boxed().toList());
-    assertThat(readSequences(0, 2_000 * intervalMs, TradeDates.NONE)).isEmpty();
   }
 
   private static Group createGroup(String id, LocalDate date) {

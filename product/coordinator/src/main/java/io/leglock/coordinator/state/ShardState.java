@@ -46,7 +46,7 @@ public final class ShardState {
   public static final int ALL_ACCOUNTS = -1;
 
   /** A larger lag is not compensated, so that a clock far ahead cannot freeze decision times. */
-  public static final long MAX_CLOCK_LAG_MS = 60_000;
+  private static final long MAX_CLOCK_LAG_MS = 60_000;
 
   /** The leader begins no group beyond this. */
   public static final int MAX_OPEN_GROUPS = 32_768;
@@ -376,9 +376,9 @@ public final class ShardState {
 
   /** Returns the time for a new log entry, which a slow clock does not put before an outcome. */
   public long computeEntryTimeMs(long unixTimeMs) {
-    return maxDecidedAtMs - unixTimeMs <= MAX_CLOCK_LAG_MS
-        ? Math.max(unixTimeMs, maxDecidedAtMs)
-        : unixTimeMs;
+    // After a clock that was far ahead, the previous entry replaces the latest decision time.
+    long latestMs = maxDecidedAtMs - unixTimeMs <= MAX_CLOCK_LAG_MS ? maxDecidedAtMs : batchTimeMs;
+    return latestMs - unixTimeMs <= MAX_CLOCK_LAG_MS ? Math.max(unixTimeMs, latestMs) : unixTimeMs;
   }
 
   void setStop(@Nullable ShardStop stop) {
