@@ -17,7 +17,7 @@
 - **Limits:** a gateway cannot see time in the network or in a client's own queue. An event loop stall below 50 ms, formerly
   150 ms, can go unnoticed.
 - **Cost:** two `ioctl` calls for each read, and 40 instead of 10 timer runs a second on each event loop; neither was measured.
-  After a stall, some new requests of a congested connection are refused with `START_TIMEOUT`. A request that
-  arrives just after a stall is dated before it, now over FIX too: fault runs had 4 refusals after 79 to 397 ms of a 1 s timeout.
+  After a stall, some new requests of a congested connection are refused with `START_TIMEOUT`. Requests just after a
+  stall were [refused early](start-timeout-comes-early.md).
 - **Tests:** `HttpConnectionTest.timeUnderBackPressureCountsTowardTheStartTimeout`, `submissionDoesNotWaitForEarlierReads` and
   `ArrivalClockTest`.

@@ -22,6 +22,10 @@ final class NodeClock {
     hasSample = true;
   }
 
+  boolean hasSample() {
+    return hasSample;
+  }
+
   void clearSamples() {
     hasSample = false;
   }

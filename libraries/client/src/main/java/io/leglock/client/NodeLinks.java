@@ -97,11 +97,13 @@ final class NodeLinks {
   void onWelcome(NodeLink link, Welcome welcome, long nowNs) {
     long sentNs = -welcome.requestId();
     if (sentNs >= link.minHelloNs) {
-      link.minHelloNs = sentNs + 1;
+      // A first sample with a long round trip would shorten start timeouts, so the link is ready
+      // only after the answer to a new Hello.
+      boolean isSampleLoose = !link.clock.hasSample() && nowNs - sentNs > 2 * MIN_HELLO_GAP_NS;
+      link.minHelloNs = isSampleLoose ? nowNs : sentNs + 1;
       link.clock.addSample(sentNs, welcome.nodeNs(), nowNs);
-      // A first sample with a long round trip would shorten start timeouts, so it is repeated.
-      boolean isSampleLoose = !link.isReady && nowNs - sentNs > 2 * MIN_HELLO_GAP_NS;
-      link.isReady = true;
+      link.isReady = !isSampleLoose;
+      link.isRequested |= isSampleLoose;
       link.unansweredHelloCount = 0;
       scheduleHello(link, nowNs + (isSampleLoose ? 0 : backoff.addJitter(HELLO_INTERVAL_NS)));
     }

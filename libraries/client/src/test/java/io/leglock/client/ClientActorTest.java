@@ -213,6 +213,21 @@ class ClientActorTest {
   }
 
   @Test
+  void aDelayedFirstWelcomeDoesNotShortenTheStartDeadline() {
+    fixture.commitAttempt(submitAndWait());
+    fixture.advanceTime(100);
+    fixture.disconnectNode(0);
+    fixture.nextWelcomeDelayMs = 2_000;
+    fixture.advanceTime(0);
+
+    long deadlineNs = fixture.nowNs + 1_000 * MILLISECOND_NS;
+    Attempt attempt = submitAndWait();
+
+    assertThat(((Submit) attempt.request()).startDeadlineNs() - fixture.nodeOffsetNs)
+        .isBetween(deadlineNs - 2 * MILLISECOND_NS, deadlineNs);
+  }
+
+  @Test
   void anInvalidGroupIsNeverSent() {
     fixture.submitGroup(
         new Group(GROUP.id(), List.of(GROUP.legs().get(0), new Leg(7, 1, Side.BUY, 1, 1))));

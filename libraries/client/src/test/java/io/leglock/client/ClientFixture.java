@@ -55,6 +55,9 @@ final class ClientFixture {
   /** Until this time, parts of a frame arrive on every link. */
   long partialInputEndNs;
 
+  /** How long the next Welcome waits in the client's socket, as in a pause of the client. */
+  long nextWelcomeDelayMs;
+
   private final ArrayDeque<Attempt> hellos = new ArrayDeque<>();
 
   ClientFixture(ClientSettings settings) {
@@ -107,7 +110,7 @@ final class ClientFixture {
     for (long deadlineNs = nowNs; deadlineNs <= endNs; deadlineNs = pollClient()) {
       nowNs = Math.max(nowNs, deadlineNs);
     }
-    nowNs = endNs;
+    nowNs = Math.max(nowNs, endNs);
   }
 
   Attempt waitForAttempt() {
@@ -155,11 +158,14 @@ final class ClientFixture {
     for (Attempt hello = hellos.poll(); hello != null; hello = hellos.poll()) {
       contactedNodes.add(hello.node());
       if (!silentNodes.contains(hello.node())) {
+        long nodeNs = nowNs + nodeOffsetNs;
+        nowNs += nextWelcomeDelayMs * MILLISECOND_NS;
+        nextWelcomeDelayMs = 0;
         answerAttempt(
             hello,
             id ->
                 isTokenValid
-                    ? new Welcome(id, nowNs + nodeOffsetNs, topology)
+                    ? new Welcome(id, nodeNs, topology)
                     : new Rejection(id, ErrorCode.UNAUTHENTICATED, "the token is unknown"));
         deadlineNs = nowNs;
       }

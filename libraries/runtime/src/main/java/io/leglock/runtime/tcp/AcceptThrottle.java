@@ -6,8 +6,13 @@ import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts each socket as its listener accepts it, and slows the listener while evictions lag. It
@@ -22,15 +27,18 @@ final class AcceptThrottle extends ChannelInboundHandlerAdapter {
   /** If nothing is accepted this long after a full batch, that batch emptied the queue. */
   private static final long MAX_BATCH_GAP_NS = TimeUnit.MILLISECONDS.toNanos(3 * PAUSE_MS);
 
-  private final InputDelay inputDelay;
+  private final Function<EventExecutor, InputDelay> inputDelays;
   private int batchLimit;
   private int acceptedCount;
   private boolean wasBatchFull;
   private long batchEndNs;
   private long queuedSinceNs;
 
-  AcceptThrottle(InputDelay inputDelay) {
-    this.inputDelay = inputDelay;
+  /** The start of a stall of the event loop, until the next batch has ended. */
+  private @Nullable Long stallStartNs;
+
+  AcceptThrottle(Function<EventExecutor, InputDelay> inputDelays) {
+    this.inputDelays = inputDelays;
   }
 
   @Override
@@ -39,10 +47,18 @@ final class AcceptThrottle extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void channelActive(ChannelHandlerContext context) {
+    inputDelays.apply(context.executor()).addSocket(arrivalNs -> dateQueue(context, arrivalNs));
+    context.fireChannelActive();
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     ClientSocketBudget.PROCESS.countChannel((Channel) accepted);
     if (acceptedCount++ == 0) {
-      long arrivalNs = inputDelay.estimateArrivalNs();
+      long arrivalNs =
+          Objects.requireNonNullElseGet(
+              stallStartNs, inputDelays.apply(context.executor())::estimateArrivalNs);
       if (!wasBatchFull || arrivalNs - batchEndNs > MAX_BATCH_GAP_NS) {
         queuedSinceNs = arrivalNs;
       }
@@ -55,9 +71,26 @@ final class AcceptThrottle extends ChannelInboundHandlerAdapter {
   public void channelReadComplete(ChannelHandlerContext context) {
     wasBatchFull = acceptedCount >= batchLimit;
     acceptedCount = 0;
+    stallStartNs = null;
     batchEndNs = System.nanoTime();
     limitNextBatch(context);
     context.fireChannelReadComplete();
+  }
+
+  /** Forces a batch, since with an empty queue the time would apply to a later connection. */
+  private void dateQueue(ChannelHandlerContext context, long arrivalNs) {
+    AbstractNioChannel listener = (AbstractNioChannel) context.channel();
+    if (stallStartNs == null && !context.executor().isShuttingDown()) {
+      stallStartNs = arrivalNs;
+      context
+          .executor()
+          .execute(
+              () -> {
+                if (stallStartNs != null && listener.isActive()) {
+                  listener.unsafe().read();
+                }
+              });
+    }
   }
 
   /** The listener never stops for good, since the excess may be other nodes' connections. */

@@ -47,6 +47,16 @@ final class ArrivalClock {
     return !samples.isEmpty();
   }
 
+  /** Returns how many of the next {@code byteCount} bytes share the sample of the first. */
+  int countBytesOfOneAge(int byteCount) {
+    for (Sample sample : samples) {
+      if (sample.position() > readPosition) {
+        return (int) Math.min(byteCount, sample.position() - readPosition);
+      }
+    }
+    return byteCount;
+  }
+
   /**
    * Returns the earliest arrival time of the {@code byteCount} bytes that were just read.
    *

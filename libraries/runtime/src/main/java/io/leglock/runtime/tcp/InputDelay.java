@@ -1,97 +1,89 @@
 package io.leglock.runtime.tcp;
 
 import io.netty.util.concurrent.EventExecutor;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Estimates how long the input that is now being read has waited in its socket, from the lateness
- * of a timer on each event loop. Without it, a paused, starting or overloaded gateway would give an
- * old request its whole start timeout.
+ * Estimates how long the input of one event loop has waited in its sockets, from the lateness of a
+ * timer. Without it, a paused, starting or overloaded gateway would give an old request its whole
+ * start timeout. After a stall, each socket dates the input that it has, so that later input is
+ * new. Only the event loop may call it. See journal/bugs/start-timeout-comes-early.md.
  */
 final class InputDelay {
-  /** A stall can begin this long before a timer is due. */
+  /** A stall can begin this long before the timer is due. */
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
-
-  /** Short, so that a stall stops counting once the loop has read its backlog. */
-  private static final long INTERVAL_AFTER_STALL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final long MIN_STALL_NS = TimeUnit.MILLISECONDS.toNanos(25);
 
-  /** Covers a new connection's iterations after the stalled one: accept, register and read. */
+  /** A busy loop can need several iterations to read every socket, so their lateness adds up. */
   private static final int SAMPLE_COUNT = 4;
 
-  /** One value, so that no reader counts a stall both as overdue and as recent. */
-  private record TimerState(long dueNs, long recentLatenessNs) {}
+  /** Several times the cost of dating a socket, which bounds the share of an overloaded loop. */
+  private static final long DATING_GAP_PER_SOCKET_NS = TimeUnit.MICROSECONDS.toNanos(10);
 
-  private final List<LoopTimer> timers = new ArrayList<>();
-
-  InputDelay(Iterable<EventExecutor> eventLoops) {
-    eventLoops.forEach(eventLoop -> timers.add(new LoopTimer(eventLoop)));
-    timers.forEach(timer -> timer.scheduleAfter(INTERVAL_AFTER_STALL_NS, 0));
+  /** A connection or a listener. */
+  interface InputSocket {
+    /** Records that the input which waits now may have arrived as early as {@code arrivalNs}. */
+    void dateWaitingInput(long arrivalNs);
   }
 
-  /**
-   * Returns the {@link System#nanoTime} at which the input arrived. Every loop counts, since one
-   * accepts for all.
-   */
+  private final Set<InputSocket> sockets = new HashSet<>();
+  private final long[] latenessSamplesNs = new long[SAMPLE_COUNT];
+  private final EventExecutor eventLoop;
+  private int sampleIndex;
+  private long recentLatenessNs;
+  private long dueNs = System.nanoTime();
+  private long nextDatingNs = dueNs;
+
+  InputDelay(EventExecutor eventLoop) {
+    this.eventLoop = eventLoop;
+    eventLoop.execute(this::runTimer);
+  }
+
+  void addSocket(InputSocket socket) {
+    sockets.add(socket);
+  }
+
+  void removeSocket(InputSocket socket) {
+    sockets.remove(socket);
+  }
+
+  /** Returns the {@link System#nanoTime} at which input that its socket has not dated arrived. */
   long estimateArrivalNs() {
+    return estimateArrivalNs(System.nanoTime());
+  }
+
+  /** The caller must first have dated any input that it has read. */
+  void dateSocketsIfStalled() {
     long nowNs = System.nanoTime();
-    long delayNs = 0;
-    for (LoopTimer timer : timers) {
-      TimerState state = timer.state;
-      delayNs = Math.max(delayNs, Math.max(0, nowNs - state.dueNs()) + state.recentLatenessNs());
+    if (estimateArrivalNs(nowNs) != nowNs && nowNs - nextDatingNs >= 0) {
+      sockets.forEach(socket -> socket.dateWaitingInput(estimateArrivalNs()));
+      Arrays.fill(latenessSamplesNs, 0);
+      recentLatenessNs = 0;
+      dueNs = nowNs + INTERVAL_NS;
+      nextDatingNs = System.nanoTime() + sockets.size() * DATING_GAP_PER_SOCKET_NS;
     }
+  }
+
+  private long estimateArrivalNs(long nowNs) {
+    long delayNs = Math.max(0, nowNs - dueNs) + recentLatenessNs;
     return delayNs < MIN_STALL_NS ? nowNs : nowNs - delayNs - INTERVAL_NS;
   }
 
-  private final class LoopTimer implements Runnable {
-    volatile TimerState state = new TimerState(System.nanoTime(), 0);
-    private final EventExecutor eventLoop;
-    private final long[] latenessSamplesNs = new long[SAMPLE_COUNT];
-    private int sampleIndex;
-
-    LoopTimer(EventExecutor eventLoop) {
-      this.eventLoop = eventLoop;
+  private void runTimer() {
+    if (eventLoop.isShuttingDown()) {
+      return;
     }
-
-    @Override
-    public void run() {
-      sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
-      long latenessNs = Math.max(0, System.nanoTime() - state.dueNs());
-      long sumNs = state.recentLatenessNs() - latenessSamplesNs[sampleIndex] + latenessNs;
-      latenessSamplesNs[sampleIndex] = latenessNs;
-      if (sumNs < MIN_STALL_NS) {
-        scheduleAfter(INTERVAL_NS, sumNs);
-      } else {
-        scheduleAfterAllLoops(sumNs);
-      }
-    }
-
-    /** Keeps a stall until the other loops have read the connections that this one accepted. */
-    private void scheduleAfterAllLoops(long recentLatenessNs) {
-      state = new TimerState(System.nanoTime() + INTERVAL_AFTER_STALL_NS, recentLatenessNs);
-      AtomicInteger remainingCount = new AtomicInteger(timers.size());
-      Runnable countDown =
-          () -> {
-            if (remainingCount.decrementAndGet() == 0) {
-              eventLoop.execute(this);
-            }
-          };
-      timers.forEach(timer -> timer.scheduleTask(countDown, INTERVAL_AFTER_STALL_NS));
-    }
-
-    void scheduleAfter(long delayNs, long recentLatenessNs) {
-      state = new TimerState(System.nanoTime() + delayNs, recentLatenessNs);
-      scheduleTask(this, delayNs);
-    }
-
-    private void scheduleTask(Runnable task, long delayNs) {
-      if (!eventLoop.isShuttingDown()) {
-        var unused = eventLoop.schedule(task, delayNs, TimeUnit.NANOSECONDS);
-      }
-    }
+    var unused = eventLoop.schedule(this::runTimer, INTERVAL_NS, TimeUnit.NANOSECONDS);
+    long nowNs = System.nanoTime();
+    long latenessNs = Math.max(0, nowNs - dueNs);
+    sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
+    recentLatenessNs += latenessNs - latenessSamplesNs[sampleIndex];
+    latenessSamplesNs[sampleIndex] = latenessNs;
+    dueNs = nowNs + INTERVAL_NS;
+    dateSocketsIfStalled();
   }
 }

@@ -21,6 +21,11 @@ public final class ReadGate extends ChannelDuplexHandler {
   private final Channel channel;
   private final ClientQuotas.ConnectionUsage usage;
   private final InputDelay inputDelay;
+  private final InputDelay.InputSocket inputSocket = this::sampleSocket;
+
+  /** The bytes of the current read that the clock has yet to date. */
+  private int undatedBytes;
+
   private long arrivalNs = System.nanoTime();
   private boolean isSampleScheduled;
 
@@ -48,21 +53,36 @@ public final class ReadGate extends ChannelDuplexHandler {
     long nowNs = System.nanoTime();
     long queuedSinceNs = channel.attr(AcceptThrottle.QUEUED_SINCE_NS).get();
     clock.addSample(countUnreadBytes(), /* isReading= */ true, queuedSinceNs, nowNs);
+    inputDelay.addSocket(inputSocket);
     context.fireChannelActive();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    inputDelay.removeSocket(inputSocket);
+    context.fireChannelInactive();
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
-    arrivalNs =
-        clock.recordRead(
-            input.readableBytes(),
-            countUnreadBytes(),
-            inputDelay.estimateArrivalNs(),
-            System.nanoTime());
-    if (usage.tryAdmitInput(input.readableBytes())) {
-      context.fireChannelRead(input);
-    } else {
+    try {
+      boolean isAdmitted = usage.tryAdmitInput(input.readableBytes());
+      while (input.isReadable()) {
+        ByteBuf part = input.readSlice(clock.countBytesOfOneAge(input.readableBytes()));
+        undatedBytes = input.readableBytes();
+        arrivalNs =
+            clock.recordRead(
+                part.readableBytes(),
+                countUnreadBytes(),
+                inputDelay.estimateArrivalNs(),
+                System.nanoTime());
+        inputDelay.dateSocketsIfStalled();
+        if (isAdmitted) {
+          context.fireChannelRead(part.retain());
+        }
+      }
+    } finally {
       input.release();
     }
   }
@@ -85,12 +105,15 @@ public final class ReadGate extends ChannelDuplexHandler {
   }
 
   private void sampleSocket() {
+    sampleSocket(inputDelay.estimateArrivalNs());
+  }
+
+  private void sampleSocket(long inputNs) {
     if (!channel.isActive()) {
       return;
     }
     long nowNs = System.nanoTime();
-    clock.addSample(
-        countUnreadBytes(), channel.config().isAutoRead(), inputDelay.estimateArrivalNs(), nowNs);
+    clock.addSample(countUnreadBytes(), channel.config().isAutoRead(), inputNs, nowNs);
     if (clock.hasBacklog() && !isSampleScheduled) {
       isSampleScheduled = true;
       Runnable task =
@@ -105,9 +128,9 @@ public final class ReadGate extends ChannelDuplexHandler {
   private int countUnreadBytes() {
     try {
       SocketChannel socket = (SocketChannel) ((AbstractNioChannel) channel).unsafe().ch();
-      return socket.socket().getInputStream().available();
+      return undatedBytes + socket.socket().getInputStream().available();
     } catch (IOException e) {
-      return 0; // The socket or its input is closed.
+      return undatedBytes; // The socket or its input is closed.
     }
   }
 }

@@ -18,7 +18,10 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,7 +36,7 @@ public final class TcpServer implements AutoCloseable {
 
   private final String protocol;
   private final EventLoopGroup eventLoops;
-  private final InputDelay inputDelay;
+  private final Map<EventExecutor, InputDelay> inputDelays = new HashMap<>();
   private int port;
 
   /** {@code protocol} is the lowercase prefix of thread names and metrics. */
@@ -42,7 +45,7 @@ public final class TcpServer implements AutoCloseable {
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             eventLoopCount, new DefaultThreadFactory(protocol, true), NioIoHandler.newFactory());
-    inputDelay = new InputDelay(eventLoops);
+    eventLoops.forEach(loop -> inputDelays.put(loop, new InputDelay(loop)));
   }
 
   /** Listens on {@code endpoint}, or closes this server and throws. */
@@ -57,7 +60,7 @@ public final class TcpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(eventLoops)
             .channel(NioServerSocketChannel.class)
-            .handler(new AcceptThrottle(inputDelay))
+            .handler(new AcceptThrottle(this::getInputDelay))
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -71,7 +74,9 @@ public final class TcpServer implements AutoCloseable {
                     }
                     ClientQuotas.ConnectionUsage usage =
                         ClientQuotas.PROCESS.addConnection(channel, metrics);
-                    channel.pipeline().addLast(new ReadGate(channel, usage, inputDelay));
+                    channel
+                        .pipeline()
+                        .addLast(new ReadGate(channel, usage, getInputDelay(channel.eventLoop())));
                     if (tls != null) {
                       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                     }
@@ -105,5 +110,9 @@ public final class TcpServer implements AutoCloseable {
   @Override
   public void close() {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private InputDelay getInputDelay(EventExecutor eventLoop) {
+    return Objects.requireNonNull(inputDelays.get(eventLoop));
   }
 }

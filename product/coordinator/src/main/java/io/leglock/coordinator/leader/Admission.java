@@ -34,7 +34,10 @@ final class Admission {
   private static final int MAX_REQUESTERS_PER_GROUP = 64;
   private static final Refusal HALTED = new Refusal(ErrorCode.HALTED, "the kill switch is on");
   private static final Refusal START_TIMEOUT =
-      new Refusal(ErrorCode.START_TIMEOUT, "timeoutMs passed before the group could start");
+      new Refusal(
+          ErrorCode.START_TIMEOUT,
+          "timeoutMs passed before the group could start, counting all of any stall in which"
+              + " the request reached a gateway");
   private static final Refusal DISK_FULL =
       new Refusal(ErrorCode.DISK_FULL, "the shard leader is low on disk space");
 
