@@ -4,5 +4,5 @@
 - **Symptom:** `submit FILE` committed the first line and rejected the second, although it promises to submit nothing if a line is invalid.
 - **Cause:** only the CSV reader looked for a repeated ID, and before `--trade-date` applied.
 - **Fix:** `GroupSpool` keeps a checksum of the terms of each ID. An equal copy stays valid.
-- **Cost:** up to 270 MB of heap at the limit of 10 million groups.
+- **Cost:** a table of all IDs, which at first [exhausted the heap](submit-exhausts-heap.md).
 - **Test:** `GroupSpoolTest`.

@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Joins adjacent CSV rows with the same account and ID into groups. */
@@ -48,7 +47,7 @@ final class CsvGroupReader {
       long legCount,
       @Nullable BigDecimal maxNetCost) {}
 
-  private final LongHashSet finishedIdHashes = new LongHashSet();
+  private final IdTable finishedIds = new IdTable();
   private final List<LegRow> groupRows = new ArrayList<>();
   private final DecimalMarks decimalMarks = new DecimalMarks();
   private final CsvHeader header;
@@ -191,7 +190,7 @@ final class CsvGroupReader {
       GroupId foldedId =
           new GroupId(first.id().account(), first.id().text().toLowerCase(Locale.ROOT))
               .withTradeDate(first.id().tradeDate());
-      if (!finishedIdHashes.add(foldedId.computeSeededHash())) {
+      if (finishedIds.putChecksum(foldedId, 0) != IdTable.ABSENT) {
         throw new InvalidGroupException(
             "group \""
                 + first.id().text()

@@ -26,14 +26,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.zip.CRC32C;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Validated groups in a private temporary file. All are added before the first is read. */
 final class GroupSpool implements AutoCloseable {
   private static final int MAX_GROUP_COUNT = 10_000_000;
   private static final int PROGRESS_GROUP_COUNT = 250_000;
-  private static final long NO_CHECKSUM = -1;
 
   private final Markets markets;
   private final @Nullable LocalDate tradeDate;
@@ -43,7 +41,7 @@ final class GroupSpool implements AutoCloseable {
   private final Encoder encoder = new Encoder();
   private final Map<Integer, GroupId> firstIdByAccount = new HashMap<>();
   private final Set<Integer> epochDays = new HashSet<>();
-  private final Long2LongHashMap checksumsByIdHash = new Long2LongHashMap(NO_CHECKSUM);
+  private final IdTable checksums = new IdTable();
   private @Nullable DataInputStream in;
   private int groupCount;
 
@@ -128,9 +126,8 @@ final class GroupSpool implements AutoCloseable {
     encoder.clear().write(group);
     CRC32C checksum = new CRC32C();
     checksum.update(encoder.getBuffer(), 0, encoder.getLength());
-    long earlierChecksum =
-        checksumsByIdHash.put(group.id().computeSeededHash(), checksum.getValue());
-    if (earlierChecksum != NO_CHECKSUM && earlierChecksum != checksum.getValue()) {
+    long earlierChecksum = checksums.putChecksum(group.id(), checksum.getValue());
+    if (earlierChecksum != IdTable.ABSENT && earlierChecksum != checksum.getValue()) {
       throw new InvalidGroupException(
           "id \""
               + group.id().text()
