@@ -5,9 +5,8 @@
   limit timed out, even after both nodes were drained.
 - **Cause:** A revocation waits for a majority of each former placement, which could otherwise renew its own lease. Only a
   report of that majority ended the wait.
-- **Fix:** A [departed](drained-certificate-stays-member.md) node counts toward that majority after 10 s without a report. The
-  command's error says to start or drain the nodes.
-- **Cost:** Drained nodes that were a majority of a placement, and keep running while cut off from all others, can accept a
-  revoked token for the outcomes on their own disks. They cannot trade. Nothing tells them from dead nodes, so the drain is the
-  operator's word that they are gone.
-- **Test:** `ConfigMembershipTest.deadFormerPlacementBlocksRevocationsOnlyUntilItsNodesAreDrained`.
+- **Failed attempt:** A [departed](drained-certificate-stays-member.md) node counted toward that majority after 10 s without a
+  report. Partitioned nodes then [accepted a revoked token](departed-nodes-accept-revoked-token.md).
+- **Fix:** Starting such a node once, on an empty disk too, ends the wait. The command's error says so.
+- **Cost:** The operator has to act.
+- **Test:** `ConfigMembershipTest.deadFormerPlacementBlocksRevocationsUntilOneOfItsNodesStartsOnAnEmptyDisk`.

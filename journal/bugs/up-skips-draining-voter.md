@@ -8,5 +8,5 @@
   [moves](dead-learner-blocks-lease.md) have it in a former placement. `cluster status` shows its real state while a shard
   lists it as a voter.
 - **Cost:** A node that was stopped before it learned of the end of its drain starts once more, if its data still exists.
-- **Test:** `ClusterCommandEndToEndTest.upStartsADrainedNodeOnlyWhileItVotes` and
+- **Test:** `ClusterCommandEndToEndTest.upStartsADrainedNodeOnlyWhileItVotes`, `DrainEndToEndTest` and
   `LocalClusterTest.needsADrainedNodeWhoseHostCrashedBeforeItStoredTheMove`.

@@ -71,6 +71,7 @@ public final class ClusterOperator {
           return nodes;
         },
         null);
+    configClient.awaitDeparture(name);
   }
 
   /**

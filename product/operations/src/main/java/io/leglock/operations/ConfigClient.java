@@ -39,6 +39,8 @@ public final class ConfigClient {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int CONFLICT_STATUS = 422;
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 503, 504);
+  private static final String START_ADVICE =
+      "start them with `leglock cluster up --only NAME`, even if they are drained, and on an empty data directory if theirs is lost";
 
   private final ClusterDirectory directory;
   private final Duration timeout;
@@ -147,6 +149,19 @@ public final class ConfigClient {
           }
           RecordFile.writeHostCopy(directory, current);
           return null;
+        });
+  }
+
+  /** Waits until no revocation needs the drained node {@code name}, which may then be erased. */
+  void awaitDeparture(String name) {
+    waitWithProgress(
+        () -> {
+          String[][] placements =
+              queryNodes(ConfigRoutes.NODE_PLACEMENTS_PATH, name, String[][].class);
+          return placements.length == 0
+              ? null
+              : "revocations wait until a majority of %s has stored that the move is finished: %s"
+                  .formatted(String.join(", ", placements[0]), START_ADVICE);
         });
   }
 
@@ -311,13 +326,17 @@ public final class ConfigClient {
     String[][] placements = queryNodes(ConfigRoutes.FORMER_PLACEMENTS_PATH, String[][].class);
     return placements.length == 0
         ? null
-        : "revision %d is committed, but the former nodes of a moved shard may use earlier tokens, limits and markets until it reaches a majority of %s: start them, or drain those that are gone"
-            .formatted(config.revision(), String.join(", ", placements[0]));
+        : "revision %d is committed, but the former nodes of a moved shard may use earlier tokens, limits and markets until it reaches a majority of %s: %s"
+            .formatted(config.revision(), String.join(", ", placements[0]), START_ADVICE);
   }
 
   private <T> T queryNodes(String path, Class<T> type) {
+    return queryNodes(path, "", type);
+  }
+
+  private <T> T queryNodes(String path, String body, Class<T> type) {
     try {
-      return JSON.readValue(sendToAnyNode(directory.readConfigOrFallback(), path, ""), type);
+      return JSON.readValue(sendToAnyNode(directory.readConfigOrFallback(), path, body), type);
     } catch (IOException e) {
       throw new ClusterException(String.valueOf(e.getMessage()), e);
     }

@@ -113,7 +113,8 @@ final class ConfigActor implements Actor {
 
   private void onDepartedMessage(Address sender, ConfigMessage.Kind kind, Decoder in) {
     if (kind == ConfigMessage.Kind.POLL && log != null) {
-      follower.answerDepartedPoll(sender, ConfigPoll.decode(in));
+      follower.answerDepartedPoll(
+          sender, ConfigPoll.decode(in), log.isAwaitingNode(sender.index()));
     } else {
       metrics.countEvent("config_message_rejected");
     }

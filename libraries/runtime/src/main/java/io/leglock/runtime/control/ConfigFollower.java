@@ -175,10 +175,19 @@ final class ConfigFollower {
     }
   }
 
-  /** Tells a departed node that it has left, and takes only its own version from it. */
-  void answerDepartedPoll(Address sender, ConfigPoll poll) {
-    recordVersion(sender.index(), poll.evidence().version(), poll.placedGroups());
-    sendReply(sender, poll, /* isDeparted= */ true, "");
+  /**
+   * Tells a departed node that it has left, and takes only its own version from it.
+   *
+   * @param isAwaited whether the node gets the config instead, since revocations wait until it has
+   *     stored that its former placement grants no lease
+   */
+  void answerDepartedPoll(Address sender, ConfigPoll poll, boolean isAwaited) {
+    ConfigVersion version = poll.evidence().version();
+    if (poll.hasVersionOf(sender.index())) {
+      recordVersion(sender.index(), version, poll.placedGroups());
+    }
+    String text = isAwaited && poll.requestsText() ? getText(sender.role(), version) : "";
+    sendReply(sender, poll, /* isDeparted= */ !isAwaited, text);
   }
 
   private void recordVersion(int node, ConfigVersion version, BitSet placedGroups) {
@@ -216,7 +225,7 @@ final class ConfigFollower {
     switch (sender.role()) {
       case COORDINATOR -> {
         store.addEvidence(poll.evidence());
-        if (poll.evidence().source().equals(NameFormat.COORDINATOR.format(sender.index()))) {
+        if (poll.hasVersionOf(sender.index())) {
           recordVersion(sender.index(), version, poll.placedGroups());
           moveProgress.addPeerReport(version, poll.placedGroups());
           if (!store.getRecord().containsVersion(version)

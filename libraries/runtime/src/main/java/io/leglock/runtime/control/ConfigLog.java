@@ -16,15 +16,14 @@ import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.storage.log.DurableLog;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +36,7 @@ final class ConfigLog {
   /** The group runs on the nodes of this shard, and moves with it. */
   static final int HOST_SHARD = 0;
 
-  /** How long a departed node has to report before it is taken to be stopped. */
-  private static final long DEPARTURE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+  private static final long DEPARTED_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private record UpdateKey(
       ConfigVersion version, boolean commitsFile, List<List<Integer>> nodeSets) {}
@@ -50,9 +48,8 @@ final class ConfigLog {
   private final ConfigFollower follower;
   private final ReplicaHost host;
   private final InstantSource clock;
-  private final Map<Integer, Long> departureNsByNode = new HashMap<>();
   private @Nullable ConfigStateMachine machine;
-  private long lastPollNs;
+  private long nextDepartedPollNs;
 
   /** Formatting a large config can cost the leadership, so the next term reuses the result. */
   private @Nullable Update lastUpdate;
@@ -88,10 +85,13 @@ final class ConfigLog {
   }
 
   long poll(long nowNs) {
-    lastPollNs = nowNs;
-    List<Integer> departedNodes = store.getMoves().departedNodes();
-    departureNsByNode.keySet().retainAll(departedNodes);
-    departedNodes.forEach(departed -> departureNsByNode.putIfAbsent(departed, nowNs));
+    if (nowNs >= nextDepartedPollNs) {
+      // The config of a departed node may lack this one.
+      nextDepartedPollNs = nowNs + DEPARTED_POLL_INTERVAL_NS;
+      store.getMoves().departedNodes().stream()
+          .filter(this::isAwaitingNode)
+          .forEach(departed -> follower.reportVersion(departed, nowNs));
+    }
     if (follower.isCaughtUp() || store.getVersion().isCommitted()) {
       applyPlacement();
     }
@@ -153,17 +153,16 @@ final class ConfigLog {
     }
   }
 
-  /** A departed node that stays silent counts too, or it would block revocations for ever. */
-  private boolean hasMajority(List<Integer> nodes, IntPredicate isCounted) {
-    long nodeCount =
-        nodes.stream()
-            .filter(
-                member ->
-                    isCounted.test(member)
-                        || lastPollNs - departureNsByNode.getOrDefault(member, lastPollNs)
-                            > DEPARTURE_TIMEOUT_NS)
-            .count();
-    return 2 * nodeCount > nodes.size();
+  /** A silent node never counts, even if it has departed: it may be partitioned and running. */
+  private static boolean hasMajority(List<Integer> nodes, IntPredicate isCounted) {
+    return 2 * nodes.stream().filter(isCounted::test).count() > nodes.size();
+  }
+
+  /** Returns whether this node leads, and has logged a former placement with {@code member}. */
+  boolean isAwaitingNode(int member) {
+    return machine != null
+        && machine.isIdleLeader()
+        && machine.listFormerNodeSets().stream().anyMatch(nodes -> nodes.contains(member));
   }
 
   private ConfigRecord createFileRevision(ConfigRecord current) {
@@ -208,13 +207,23 @@ final class ConfigLog {
 
   /** Returns the node names of each former placement that can grant a lease on an older config. */
   CompletableFuture<List<List<String>>> listFormerPlacements() {
+    return listLoggedPlacements(nodes -> !hasMajority(nodes, follower::hasCurrentConfig));
+  }
+
+  /** Returns the former placements with {@code member} for which a later revision would wait. */
+  CompletableFuture<List<List<String>>> listFormerPlacementsOf(int member) {
+    return listLoggedPlacements(nodes -> nodes.contains(member));
+  }
+
+  private CompletableFuture<List<List<String>>> listLoggedPlacements(
+      Predicate<List<Integer>> isIncluded) {
     ConfigStateMachine leader = requireLeader();
     return leader
         .confirmLeadership()
         .thenApply(
             unused ->
                 leader.listFormerNodeSets().stream()
-                    .filter(nodes -> !hasMajority(nodes, follower::hasCurrentConfig))
+                    .filter(isIncluded)
                     .map(nodes -> nodes.stream().map(NameFormat.COORDINATOR::format).toList())
                     .toList());
   }

@@ -3,6 +3,7 @@ package io.leglock.runtime.control;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.NameFormat;
 import java.util.BitSet;
 
 /**
@@ -68,6 +69,11 @@ record ConfigPoll(
           in.readBoolean(),
           in.readString());
     }
+  }
+
+  /** Returns whether {@code evidence} is the version of {@code node}, and not one that it lacks. */
+  boolean hasVersionOf(int node) {
+    return evidence.source().equals(NameFormat.COORDINATOR.format(node));
   }
 
   @Override

@@ -41,6 +41,9 @@ public final class ConfigRoutes {
   /** Returns the former placements that can grant a lease. Only the log's leader answers. */
   public static final String FORMER_PLACEMENTS_PATH = "/v1/config/former-placements";
 
+  /** Returns the logged former placements of the node whose name is the body. */
+  public static final String NODE_PLACEMENTS_PATH = "/v1/config/node-placements";
+
   /** Returns the node's {@link ConfigReport}. It needs only a quorum. */
   public static final String REPORT_PATH = "/v1/config/report";
 
@@ -69,6 +72,8 @@ public final class ConfigRoutes {
         (token, body) -> pullMarketTable(new String(body, StandardCharsets.UTF_8)),
         FORMER_PLACEMENTS_PATH,
         (token, body) -> callLog(log::listFormerPlacements),
+        NODE_PLACEMENTS_PATH,
+        (token, body) -> listNodePlacements(new String(body, StandardCharsets.UTF_8)),
         REPORT_PATH,
         (token, body) -> reportConfig(),
         REINSTATE_PATH,
@@ -104,6 +109,11 @@ public final class ConfigRoutes {
   private byte[] pullMarketTable(String hash) {
     MarketTable table = store.getMarketStore().findStoredTable(hash);
     return encodeJson(table == null ? "" : Base64.getEncoder().encodeToString(table.getBytes()));
+  }
+
+  private byte[] listNodePlacements(String name) {
+    int node = store.getConfig().getProcess(name).requireRole("coordinator").getIndex();
+    return callLog(() -> log.listFormerPlacementsOf(node));
   }
 
   private byte[] reportConfig() {

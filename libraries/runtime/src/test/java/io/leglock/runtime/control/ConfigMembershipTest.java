@@ -82,18 +82,61 @@ class ConfigMembershipTest {
   }
 
   @Test
-  void deadFormerPlacementBlocksRevocationsOnlyUntilItsNodesAreDrained() {
-    cluster.sides[3] = 1;
-    cluster.sides[4] = 2;
-    cluster.commitChange(config -> moveShard(config, 2, List.of("C3", "C4", "C2")));
-    placeShards(List.of("C0", "C1", "C2"));
-    cluster.advanceTime(20_000);
+  void revocationWaitsForDepartedNodesThatRenewTheirOwnLease() {
+    drainPartitionedPlacement(List.of("C2", "C3", "C4"));
+    assertThat(cluster.nodes[4].hasLease()).isTrue();
     assertThat(cluster.listFormerPlacements()).containsExactly(List.of("C2", "C3", "C4"));
 
-    placeShards(List.of("C0", "C1", "C2"), 3, 4);
-    cluster.advanceTime(10_000);
-
+    cluster.sides[3] = 0;
+    cluster.advanceTime(4_000);
     assertThat(cluster.listFormerPlacements()).isEmpty();
+    assertThat(cluster.nodes[3].getRevision()).isEqualTo(cluster.nodes[0].getRevision());
+
+    cluster.sides[3] = 1;
+    cluster.startNode(3, cluster.nodes[3].copyDisk());
+    cluster.advanceTime(4_000);
+    assertThat(List.of(cluster.nodes[3], cluster.nodes[4])).noneMatch(Node::hasLease);
+  }
+
+  @Test
+  void revocationWaitsForADepartedSoleVoter() {
+    placeShards(List.of("C0"));
+    drainPartitionedPlacement(List.of("C3"));
+    cluster.startNode(3, cluster.nodes[3].copyDisk());
+    cluster.advanceTime(4_000);
+
+    assertThat(cluster.nodes[3].hasLease()).isTrue();
+    assertThat(cluster.listFormerPlacements()).containsExactly(List.of("C3"));
+  }
+
+  @Test
+  void deadFormerPlacementBlocksRevocationsUntilOneOfItsNodesStartsOnAnEmptyDisk() {
+    drainPartitionedPlacement(List.of("C2", "C3", "C4"));
+
+    cluster.sides[3] = 0;
+    cluster.startNode(3, Disk.ofFile(cluster.nodes[0].store.getConfig()));
+    cluster.advanceTime(4_000);
+    assertThat(cluster.listFormerPlacements()).isEmpty();
+
+    long revision = cluster.nodes[0].getRevision();
+    cluster.commitChange(this::incrementRevision);
+    assertThat(cluster.nodes[3].getRevision()).isEqualTo(revision);
+    assertThat(cluster.listFormerPlacements()).isEmpty();
+  }
+
+  @Test
+  void deposedLeaderDoesNotFinishAMoveBackToItsOwnVoters() {
+    cluster.staleVotersByNode.put(2, List.of(2, 0, 1));
+    cluster.commitChange(config -> moveShard(config, 1, List.of("C0", "C1", "C3")));
+    cluster.stalledVotersByShard.put(1, List.of(0, 1, 3));
+
+    placeShards(List.of("C0", "C1", "C2"), 3);
+    assertThat(cluster.nodes).noneMatch(node -> node.store.getMoves().isFinished());
+
+    cluster.staleVotersByNode.clear();
+    cluster.stalledVotersByShard.clear();
+    cluster.advanceTime(2_000);
+    assertThat(cluster.nodes).allMatch(node -> node.store.getMoves().isFinished());
   }
 
   @Test
@@ -152,6 +195,21 @@ class ConfigMembershipTest {
     cluster.advanceTime(2_000);
 
     assertThat(cluster.nodes).allMatch(node -> node.store.isRefused(3));
+  }
+
+  /** C3 and C4 are partitioned while shard 2 moves to {@code names}, and are then drained. */
+  private void drainPartitionedPlacement(List<String> names) {
+    List<String> formerNames = cluster.nodes[0].store.getConfig().shards().get(2).nodes();
+    cluster.stalledVotersByShard.put(
+        2, cluster.nodes[0].store.getTopology().shards().get(2).nodes());
+    cluster.commitChange(config -> moveShard(config, 2, names));
+    cluster.isVenueReachable = false;
+    cluster.sides[3] = 1;
+    cluster.sides[4] = 1;
+    placeShards(formerNames, 3, 4);
+    cluster.commitChange(this::incrementRevision);
+    cluster.advanceTime(20_000);
+    assertThat(cluster.nodes[0].store.getMoves().departedNodes()).containsExactly(3, 4);
   }
 
   private void placeShards(List<String> names, int... drainedNodes) {

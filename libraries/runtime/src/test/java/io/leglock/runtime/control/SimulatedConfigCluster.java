@@ -98,6 +98,7 @@ final class SimulatedConfigCluster {
         List<Integer> voters =
             stalledVotersByShard.getOrDefault(
                 shard, store.getTopology().shards().get(shard).nodes());
+        voters = staleVotersByNode.getOrDefault(node, voters);
         int leader = areShardsLeaderless ? -1 : voters.get(0);
         if (voters.contains(node)) {
           statuses.add(
@@ -136,6 +137,10 @@ final class SimulatedConfigCluster {
 
   final Map<Integer, List<Integer>> stalledVotersByShard = new HashMap<>();
   final Map<Integer, List<Integer>> pendingMembersByShard = new HashMap<>();
+
+  /** What a node whose lane is paused reports for every shard. */
+  final Map<Integer, List<Integer>> staleVotersByNode = new HashMap<>();
+
   boolean areShardsLeaderless;
 
   Node venue;
