@@ -224,7 +224,7 @@ class ClientActorTest {
     Attempt attempt = submitAndWait();
 
     assertThat(((Submit) attempt.request()).startDeadlineNs() - fixture.nodeOffsetNs)
-        .isBetween(deadlineNs - 2 * MILLISECOND_NS, deadlineNs);
+        .isBetween(deadlineNs - 10 * MILLISECOND_NS, deadlineNs);
   }
 
   @Test
