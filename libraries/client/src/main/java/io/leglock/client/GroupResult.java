@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     no order. The client's own retries are one submission, and a status read is none.
  * @param lookedUp whether the shard's leader, with a quorum, found that the group of a refused or
  *     rejected submission had not begun. If not, an earlier submission of the ID may have traded.
- * @param clientOrderIds the ClOrdIDs with which FIX began the group, or none
+ * @param orderDetails those with which FIX began the group, or {@link OrderDetails#NONE}
  */
 public record GroupResult(
     GroupId id,
@@ -32,7 +32,7 @@ public record GroupResult(
     String detail,
     boolean replayed,
     boolean lookedUp,
-    List<String> clientOrderIds) {
+    OrderDetails orderDetails) {
 
   public GroupResult(
       GroupId id,
@@ -43,7 +43,7 @@ public record GroupResult(
       String detail,
       boolean replayed,
       boolean lookedUp) {
-    this(id, status, group, outcome, errorCode, detail, replayed, lookedUp, List.of());
+    this(id, status, group, outcome, errorCode, detail, replayed, lookedUp, OrderDetails.NONE);
   }
 
   static GroupResult ofKnownGroup(Group group, @Nullable Outcome outcome, boolean replayed) {
@@ -65,8 +65,7 @@ public record GroupResult(
     if (outcome != null) {
       status = outcome.isCommitted() ? GroupStatus.COMMITTED : GroupStatus.ABORTED;
     }
-    return new GroupResult(
-        group.id(), status, group, outcome, null, "", replayed, false, details.clientOrderIds());
+    return new GroupResult(group.id(), status, group, outcome, null, "", replayed, false, details);
   }
 
   public static GroupResult ofError(
@@ -78,6 +77,11 @@ public record GroupResult(
       GroupId id, @Nullable Group group, ErrorCode code, String detail, boolean lookedUp) {
     return new GroupResult(
         id, GroupStatus.ofError(code), group, null, code, detail, false, lookedUp);
+  }
+
+  /** Returns the ClOrdIDs with which FIX began the group, or none. */
+  public List<String> clientOrderIds() {
+    return orderDetails.clientOrderIds();
   }
 
   /** Returns whether this is a refusal that says nothing about earlier submissions of the ID. */

@@ -18,7 +18,6 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Prints results to stdout as JSON Lines, and derives the exit code from them. */
 final class ResultPrinter {
@@ -48,7 +47,14 @@ final class ResultPrinter {
   void printResult(GroupResult result) throws IOException {
     countsByStatus.merge(result.status(), 1L, Long::sum);
     if (result.errorCode() == null) {
-      printGroup(Objects.requireNonNull(result.group()), result.outcome(), result.replayed());
+      Group group = Objects.requireNonNull(result.group());
+      startGroupLine(group);
+      if (result.replayed()) {
+        replayedCount++;
+        out.writeBooleanField("replayed", true);
+      }
+      GroupJson.writeStatusFields(out, group, result.outcome(), result.orderDetails(), markets);
+      endLine();
       return;
     }
     out.writeStartObject();
@@ -60,16 +66,16 @@ final class ResultPrinter {
       out.writeBooleanField("lookedUp", result.lookedUp());
       refusedWithoutLookupCount += result.lookedUp() ? 0 : 1;
     }
-    out.writeEndObject();
-    out.writeRaw('\n');
+    endLine();
   }
 
-  void printGroup(Group group, @Nullable Outcome outcome) throws IOException {
-    printGroup(group, outcome, /* replayed= */ false);
+  void printGroup(Group group, Outcome outcome) throws IOException {
+    startGroupLine(group);
+    GroupJson.writeStatusFields(out, group, outcome, markets);
+    endLine();
   }
 
-  private void printGroup(Group group, @Nullable Outcome outcome, boolean replayed)
-      throws IOException {
+  private void startGroupLine(Group group) throws IOException {
     if (!markets.hasDefinitions(group)) {
       // The node that sent the group can be ahead of the one that sent the topology.
       Polling.waitUntilClear(
@@ -82,11 +88,9 @@ final class ResultPrinter {
           });
     }
     out.writeStartObject();
-    if (replayed) {
-      replayedCount++;
-      out.writeBooleanField("replayed", true);
-    }
-    GroupJson.writeStatusFields(out, group, outcome, markets);
+  }
+
+  private void endLine() throws IOException {
     out.writeEndObject();
     out.writeRaw('\n');
   }

@@ -380,7 +380,12 @@ final class TradingRoutes {
     Group group = Objects.requireNonNull(result.group());
     requireDefinitions(group);
     return ApiResponse.ofDeferredJson(
-        out -> GroupJson.writeStatus(out, group, result.outcome(), policy.getMarkets()),
+        out -> {
+          out.writeStartObject();
+          GroupJson.writeStatusFields(
+              out, group, result.outcome(), result.orderDetails(), policy.getMarkets());
+          out.writeEndObject();
+        },
         result.replayed() ? Map.of("idempotent-replayed", "true") : Map.of());
   }
 

@@ -166,9 +166,8 @@ public final class GroupJson {
     out.writeEndObject();
   }
 
-  /** Writes a group with its outcome, or as PENDING if {@code outcome} is null. */
-  public static void writeStatus(
-      JsonGenerator out, Group group, @Nullable Outcome outcome, Markets markets)
+  /** Writes a group with its outcome. */
+  public static void writeStatus(JsonGenerator out, Group group, Outcome outcome, Markets markets)
       throws IOException {
     out.writeStartObject();
     writeStatusFields(out, group, outcome, markets);
@@ -177,7 +176,20 @@ public final class GroupJson {
 
   /** Like {@link #writeStatus}, within an object that the caller has started. */
   public static void writeStatusFields(
-      JsonGenerator out, Group group, @Nullable Outcome outcome, Markets markets)
+      JsonGenerator out, Group group, Outcome outcome, Markets markets) throws IOException {
+    Provenance provenance = outcome.provenance();
+    OrderDetails details =
+        provenance == null ? OrderDetails.NONE : provenance.submitter().details();
+    writeStatusFields(out, group, outcome, details, markets);
+  }
+
+  /** Writes the group as PENDING if {@code outcome} is null. */
+  public static void writeStatusFields(
+      JsonGenerator out,
+      Group group,
+      @Nullable Outcome outcome,
+      OrderDetails details,
+      Markets markets)
       throws IOException {
     AbortReason reason = outcome == null ? null : outcome.abortReason();
     writeId(out, group.id(), markets);
@@ -201,13 +213,7 @@ public final class GroupJson {
         && IntStream.range(0, group.legs().size()).noneMatch(outcome::hasLostFills)) {
       out.writeStringField("netCost", group.computeNetCost(outcome.fills()).toPlainString());
     }
-    Provenance provenance = outcome == null ? null : outcome.provenance();
-    writeLegs(
-        out,
-        group,
-        outcome == null ? List.of() : outcome.fills(),
-        provenance == null ? OrderDetails.NONE : provenance.submitter().details(),
-        markets);
+    writeLegs(out, group, outcome == null ? List.of() : outcome.fills(), details, markets);
   }
 
   /**

@@ -5,10 +5,17 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leglock.client.FakeCoordinator;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.OrderDetails;
+import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.HaltRequest;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +59,18 @@ class TradingRoutesTest extends GatewayFixture {
     assertThat(sendGet("/v1/groups/hold?account=A0007", TRADER).body()).contains("\"PENDING\"");
     closeClient();
     assertProblem(submission.join(), 504, "UNKNOWN");
+  }
+
+  @Test
+  void pendingStatusOmitsTheLimitThatAFixLegDidNotHave() {
+    GroupId id = new GroupId(7, "unpriced");
+    Leg leg = new Leg(0, 1, Side.SELL, 1, 1);
+    coordinator.groups.put(id, new Group(id, List.of(leg, leg), BigDecimal.ZERO));
+    coordinator.detailsById.put(id, new OrderDetails(List.of(), 0b10));
+
+    assertThat(sendGet("/v1/groups/unpriced?account=A0007", TRADER).body())
+        .contains("PENDING")
+        .containsOnlyOnce("limitPrice");
   }
 
   @ParameterizedTest
