@@ -1,10 +1,21 @@
-# After `recover`, a rolled-back venue omits its leg of a group whose number a halt used
+# After `recover`, a rolled-back venue omitted its leg of a group whose number a halt used
 
 - **Found by:** a model that tested the fix of halt-hides-recovered-trade.md.
-- **Symptom:** The nodes and V00 were rolled back and halted while the intact V01 was down. Two groups read COMMITTED
-  with a leg only at V01. `reconcile` reports them.
-- **Cause:** V00's watermark has passed the halt's numbers, so it ignores the replayed executions. Renumbering would
-  make V01 record the trade twice.
-- **Fix:** Open, and not yet attempted. A start of V00 on an empty disk replays everything.
-- **Cost:** None.
-- **Test:** the expected failure `halt_hides_recovered_leg`.
+- **Symptom:** The nodes and V00 were rolled back and halted while the intact V01 was down. After `recover`, two groups read COMMITTED
+  with a leg only at V01, and no finding named them.
+- **Cause:** V00's watermark had passed the halt's numbers, so it ignored the replayed executions. Nothing checked that a venue
+  without a stored execution could still take it. A tombstone, another group's lock, and the skip after a waiver block it in the same way.
+- **Rejected:**
+  - Renumbering the group makes V01 record the trade twice.
+  - A second number for V00 alone needs an alias in the archive, in `reconcile` and in every later recovery.
+  - Appending the execution to V00's ledger does not reach a venue on another host, of which `recover` has only a copy.
+  - Refusing before the shards store anything: the remedy empties the ledger, which may have the only record of other trades.
+- **Fix:** After it has stored all outcomes, `recover` checks each committed group against each of its venues that has no event of it. If
+  that ledger has closed or reused the number, `recover` refuses, also with `--accept-incomplete`, and the shards stay stopped. It goes on once
+  the ledger is moved aside, and the replay onto the empty disk is complete.
+- **Same kind:** Two ledgers can have different committed groups under one number, of which even an empty disk would record only one. The later
+  stored one now gets an unused number. Its ledgers are refused in the same way, as are those that have a renumbered group of the backup under its old number.
+- **Cost:** An operator step, and a replay of the venue's whole history. The new ledger has no aborted locks, and counts as emptied. A watermark of a
+  damaged ledger proves nothing, since the lost segment may have held the execution. A venue that is later started on the refused disk lacks the legs again,
+  which `reconcile` reports.
+- **Test:** `ReusedSequenceTest`, `RecoveryEndToEndTest.restoresTheLegsOfAVenueWhoseWatermarkPassedThemAfterAHalt`.

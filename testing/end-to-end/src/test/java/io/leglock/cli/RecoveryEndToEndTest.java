@@ -73,6 +73,31 @@ class RecoveryEndToEndTest {
   }
 
   @Test
+  void restoresTheLegsOfAVenueWhoseWatermarkPassedThemAfterAHalt() throws IOException {
+    commitGroups("early");
+    cluster.runCommand("cluster down");
+    copyData(getData(), root.resolve("old"), NODES + ",V00");
+    cluster.runCommand("cluster up");
+    List<JsonNode> savedLegs = commitGroups("saved");
+    String backupOption = "--backup " + root.resolve("backup");
+    cluster.runCommand("backup " + root.resolve("backup"));
+    cluster.runCommand("cluster down");
+    copyData(root.resolve("old"), getData(), NODES + ",V00");
+    cluster.runCommand("cluster up --only " + NODES + ",V00");
+    // A halt is confirmed once V00 has stored a tombstone for its sequence number.
+    cluster.runCommand("kill-switch on");
+    cluster.runCommand("cluster down --only V00");
+
+    assertRefusal(backupOption, "Move the data directory of V00 aside");
+    assertRefusal(backupOption + " --accept-incomplete V00", "Move the data directory of V00");
+    Files.move(getData().resolve("V00"), root.resolve("V00"));
+    cluster.runCommand("recover --accept-incomplete V00 " + backupOption);
+
+    resumeTrading();
+    assertThat(commitGroups("saved")).isEqualTo(savedLegs);
+  }
+
+  @Test
   void reportsEveryOutcomeThatARecoveryDiscardsAfterAnUnnoticedRollback() throws IOException {
     cluster.runCommand("cluster down");
     copyData(getData(), root.resolve("old"), NODES + "," + VENUES);

@@ -74,6 +74,12 @@ public final class LedgerReader {
         && !getExceptions(shard).containsSequence(sequence);
   }
 
+  /** Returns whether the venue ignores an execution of {@code sequence}, for its watermark. */
+  public boolean isPassed(int shard, long sequence) {
+    return sequence < watermarkByShard.getOrDefault(shard, 0L)
+        && !getExceptions(shard).isPending(sequence);
+  }
+
   /** Returns whether the venue holds {@code sequence} for aborted, and never had its lock. */
   public boolean hasTombstone(int shard, long sequence) {
     return getTombstones(shard).contains(sequence);

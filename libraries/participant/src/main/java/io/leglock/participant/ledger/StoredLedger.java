@@ -32,8 +32,9 @@ public record StoredLedger(Path directory, String clusterId, int venue) {
    * What a read of all intact segments found.
    *
    * @param problem why the ledger may lack events, or null if its files are whole
+   * @param hasDamage whether a segment is damaged or missing
    */
-  public record Scan(LedgerReader reader, @Nullable String problem) {}
+  public record Scan(LedgerReader reader, @Nullable String problem, boolean hasDamage) {}
 
   private interface Read<T> {
     T readValue() throws IOException;
@@ -56,10 +57,11 @@ public record StoredLedger(Path directory, String clusterId, int venue) {
       String damage = scanSegment(segment, reader);
       problem = problem == null ? damage : problem;
     }
-    if (problem == null && openLog().wasEmptied()) {
+    boolean hasDamage = problem != null;
+    if (!hasDamage && openLog().wasEmptied()) {
       problem = directory + " replaced a ledger that was quarantined or deleted";
     }
-    return new Scan(reader, problem);
+    return new Scan(reader, problem, hasDamage);
   }
 
   /** Reads the records of {@code segment} that precede any damage, and describes that damage. */

@@ -14,6 +14,7 @@ import io.leglock.protocol.message.client.ShardControls;
 import io.leglock.protocol.paxos.Witnesses;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,6 +69,11 @@ public record ClusterRecovery(
       }
       ledgers.requireWholeLedgers();
 
+      List<AtomicLong> unusedSequences =
+          shards.stream()
+              .map(shard -> computeUnusedSequence(shard, summaries.get(shard.index())))
+              .map(AtomicLong::new)
+              .toList();
       controls = new ControlRecovery(shards, summaries, ledgers.getDroppedEpochDays());
       for (ShardClient shard : shards) {
         Set<Integer> droppedEpochDays = controls.listDroppedEpochDays(shard);
@@ -75,7 +81,7 @@ public record ClusterRecovery(
         loadBackup(
             shard,
             owners.get(shard.index()),
-            summaries.get(shard.index()).endSequence(),
+            unusedSequences.get(shard.index()),
             droppedEpochDays,
             reconciler);
       }
@@ -87,13 +93,16 @@ public record ClusterRecovery(
       ledgers.requireWholeLedgers();
 
       for (ShardClient shard : shards) {
-        reconciler.readEvidence(shard, page -> loadLedgers(shard, page, lackingVenues));
+        AtomicLong unusedSequence = unusedSequences.get(shard.index());
+        reconciler.readEvidence(
+            shard, page -> loadLedgers(shard, page, unusedSequence, lackingVenues));
       }
     }
 
     // A venue on another host may have run since the first check.
     ledgerCheck.run();
     ledgers.requireWholeLedgers();
+    ledgers.requireNoConflict();
     for (int venue : lackingVenues) {
       progress.accept(
           "Warning: the ledger of %s lacks trades. IDs that no other input has can trade again."
@@ -143,6 +152,12 @@ public record ClusterRecovery(
     }
   }
 
+  private long computeUnusedSequence(ShardClient shard, Backup.Summary summary) {
+    return Math.max(
+        Math.max(shard.readState().nextSequence(), summary.endSequence()),
+        Collections.max(ledgers.listEnds(shard.index())));
+  }
+
   /**
    * If the venues were rolled back too, later groups have reused sequence numbers of the backup. A
    * venue would take one group's outcome for the other's, so the backup's gets an unused number. A
@@ -152,7 +167,7 @@ public record ClusterRecovery(
   private void loadBackup(
       ShardClient shard,
       SequenceOwners owners,
-      long backupEnd,
+      AtomicLong unusedSequence,
       Set<Integer> droppedEpochDays,
       Reconciler reconciler) {
     if (backup == null) {
@@ -160,10 +175,6 @@ public record ClusterRecovery(
     }
     shard.readOutcomes(
         groups -> groups.forEach(group -> owners.addOwner(group.sequence(), group.group().id())));
-    long usedEnd =
-        Math.max(
-            shard.readState().nextSequence(), Collections.max(ledgers.listEnds(shard.index())));
-    AtomicLong unusedSequence = new AtomicLong(Math.max(usedEnd, backupEnd));
     RestoredSequences restored = new RestoredSequences();
     backup.readFile(
         shard.index(),
@@ -237,18 +248,28 @@ public record ClusterRecovery(
     }
   }
 
-  private static void addLoggedGroups(ShardClient shard, List<GroupEvidence> evidenceList) {
+  /** Returns the IDs of those attempts that the shard has archived under another number. */
+  private static Set<GroupId> addLoggedGroups(ShardClient shard, List<GroupEvidence> evidenceList) {
     Map<GroupId, List<GroupEvidence>> attemptsById =
         evidenceList.stream()
             .filter(evidence -> evidence.stored == null)
             .collect(Collectors.groupingBy(GroupEvidence::getId));
-    for (FinalGroup open : shard.readOpenGroups(List.copyOf(attemptsById.keySet()))) {
+    List<FinalGroup> openGroups = new ArrayList<>();
+    Set<GroupId> archivedIds = new HashSet<>();
+    shard.readGroups(
+        List.copyOf(attemptsById.keySet()),
+        reply -> {
+          openGroups.addAll(reply.openGroups());
+          reply.groups().forEach(group -> archivedIds.add(group.group().id()));
+        });
+    for (FinalGroup open : openGroups) {
       for (GroupEvidence evidence : attemptsById.getOrDefault(open.group().id(), List.of())) {
         if (evidence.getSequence() == open.sequence()) {
           evidence.logged = open;
         }
       }
     }
+    return archivedIds;
   }
 
   /** Each venue of a committed group has synced its lock. */
@@ -296,8 +317,13 @@ public record ClusterRecovery(
   }
 
   private void loadLedgers(
-      ShardClient shard, List<GroupEvidence> evidenceList, Set<Integer> lackingVenues) {
-    addLoggedGroups(shard, evidenceList);
+      ShardClient shard,
+      List<GroupEvidence> evidenceList,
+      AtomicLong unusedSequence,
+      Set<Integer> lackingVenues) {
+    Set<GroupId> archivedIds = addLoggedGroups(shard, evidenceList);
+    Map<Long, List<GroupEvidence>> attemptsBySequence =
+        evidenceList.stream().collect(Collectors.groupingBy(GroupEvidence::getSequence));
     List<FinalGroup> rebuiltGroups = new ArrayList<>();
     List<FinalGroup> unsettledGroups = new ArrayList<>();
     for (GroupEvidence evidence : evidenceList) {
@@ -310,6 +336,24 @@ public record ClusterRecovery(
         evidence.stored = backupGroup;
       }
       FinalGroup rebuilt = evidence.eventsByVenue.isEmpty() ? null : evidence.rebuildGroup(markets);
+      if (rebuilt != null
+          && rebuilt.outcome().isCommitted()
+          && evidence.stored == null
+          && attemptsBySequence.getOrDefault(rebuilt.sequence(), List.of()).stream()
+              .filter(other -> !other.getId().equals(evidence.getId()))
+              .anyMatch(other -> other.stored != null || archivedIds.contains(evidence.getId()))) {
+        // A replay gives a venue only one group of each sequence number. Under its new number, or
+        // the one that `loadBackup` gave it, these ledgers would record the group again.
+        FinalGroup renumbered =
+            new FinalGroup(unusedSequence.getAndIncrement(), rebuilt.group(), rebuilt.outcome());
+        rebuiltGroups.add(renumbered);
+        reportUnknownFields(shard, evidence, renumbered, true);
+        evidence
+            .eventsByVenue
+            .keySet()
+            .forEach(venue -> ledgers.reportConflict(venue, evidence.getId()));
+        continue;
+      }
       boolean isChanged = false;
       if (rebuilt != null && (evidence.stored == null || rebuilt.completes(evidence.stored))) {
         evidence.stored = rebuilt;
@@ -332,11 +376,31 @@ public record ClusterRecovery(
         reporter.accept(evidence.getId(), "differs: " + evidence.findDifference(markets));
       }
     }
-    shard.writeOutcomes(rebuiltGroups).forEach(this::reportRepeatedId);
+    List<FinalGroup> repeatedGroups = shard.writeOutcomes(rebuiltGroups);
+    repeatedGroups.forEach(this::reportRepeatedId);
+    Set<FinalGroup> unstoredGroups = new HashSet<>(repeatedGroups);
+    for (List<GroupEvidence> attempts : attemptsBySequence.values()) {
+      for (GroupEvidence attempt : attempts) {
+        FinalGroup group = attempt.stored;
+        if (group != null && group.outcome().isCommitted() && !unstoredGroups.contains(group)) {
+          group.group().listVenues().stream()
+              .filter(venue -> !attempt.eventsByVenue.containsKey(venue))
+              .filter(venue -> isSequenceTaken(shard, venue, group.sequence(), attempts))
+              .forEach(venue -> ledgers.reportConflict(venue, attempt.getId()));
+        }
+      }
+    }
     for (FinalGroup group : unsettledGroups) {
       shard.applyChange(
           new RecoveryChange(ShardControls.NONE, List.of(), List.of(group), List.of()));
     }
+  }
+
+  /** Returns whether {@code venue} would ignore or misapply a replay of {@code sequence}. */
+  private boolean isSequenceTaken(
+      ShardClient shard, int venue, long sequence, List<GroupEvidence> attempts) {
+    return ledgers.hasClosedSequence(venue, shard.index(), sequence)
+        || attempts.stream().anyMatch(attempt -> attempt.eventsByVenue.containsKey(venue));
   }
 
   private void reportRepeatedId(FinalGroup group) {

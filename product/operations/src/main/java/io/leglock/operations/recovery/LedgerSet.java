@@ -5,6 +5,7 @@ import io.leglock.operations.ClusterException;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.StoredLedger;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.runtime.config.ProcessConfig;
@@ -29,6 +30,8 @@ public final class LedgerSet {
   private final List<LedgerReader> readerByVenue = new ArrayList<>();
   private final Set<Integer> droppedEpochDays = new TreeSet<>();
   private final Map<Integer, String> problemByVenue = new TreeMap<>();
+  private final Set<Integer> damagedVenues = new TreeSet<>();
+  private final Map<Integer, GroupId> conflictingIdByVenue = new TreeMap<>();
   private boolean acceptsEmptiedLedgers;
 
   public LedgerSet(List<Path> directoryByVenue, String clusterId, Set<Integer> incompleteVenues) {
@@ -65,6 +68,9 @@ public final class LedgerSet {
       try {
         StoredLedger.Scan scan = ledger.scanEvents(eventConsumer);
         readerByVenue.add(scan.reader());
+        if (scan.hasDamage()) {
+          damagedVenues.add(venue);
+        }
         droppedEpochDays.addAll(ledger.readDroppedEpochDays());
         droppedEpochDays.addAll(scan.reader().getDroppedEpochDays());
         if (scan.problem() != null && acceptsEmptiedLedgers) {
@@ -94,15 +100,49 @@ public final class LedgerSet {
   /** Throws for all reported ledgers at once, so that the operator sees the whole loss. */
   void requireWholeLedgers() {
     if (!problemByVenue.isEmpty()) {
-      Set<Integer> venues = new TreeSet<>(incompleteVenues);
-      venues.addAll(problemByVenue.keySet());
       throw new ClusterException(
           ("%s. Give a whole, current copy with --ledgers. If none exists,"
                   + " `recover --accept-incomplete %s` goes on, and IDs that only it had can trade again")
               .formatted(
                   String.join("; ", problemByVenue.values()),
-                  String.join(",", venues.stream().map(NameFormat.VENUE::format).toList())));
+                  formatIncompleteVenues(problemByVenue.keySet())));
     }
+  }
+
+  /** Records that a replay to the ledger of {@code venue} would omit or repeat group {@code id}. */
+  void reportConflict(int venue, GroupId id) {
+    conflictingIdByVenue.putIfAbsent(venue, id);
+  }
+
+  /** Call it once the shards have stored every group of the ledgers, so that none is lost. */
+  void requireNoConflict() {
+    if (!conflictingIdByVenue.isEmpty()) {
+      List<String> causes = new ArrayList<>();
+      conflictingIdByVenue.forEach(
+          (venue, id) ->
+              causes.add(
+                  "the ledger %s cannot record the committed group \"%s\" exactly once"
+                      .formatted(directoryByVenue.get(venue), id.text())));
+      throw new ClusterException(
+          ("%s, because a sequence number was reused after a rollback. The shards have now stored"
+                  + " the ledgers' trades. Move the data directory of %s aside and keep it, do the"
+                  + " same with its copy in --ledgers, and repeat the command with"
+                  + " `--accept-incomplete %s`. On an empty disk, a venue gets all its trades back")
+              .formatted(
+                  String.join("; ", causes),
+                  formatVenues(conflictingIdByVenue.keySet()),
+                  formatIncompleteVenues(conflictingIdByVenue.keySet())));
+    }
+  }
+
+  private String formatIncompleteVenues(Set<Integer> addedVenues) {
+    Set<Integer> venues = new TreeSet<>(incompleteVenues);
+    venues.addAll(addedVenues);
+    return formatVenues(venues);
+  }
+
+  private static String formatVenues(Set<Integer> venues) {
+    return String.join(",", venues.stream().map(NameFormat.VENUE::format).toList());
   }
 
   boolean isIncomplete(int venue) {
@@ -127,6 +167,16 @@ public final class LedgerSet {
 
   boolean isForgotten(int venue, int shard, long sequence) {
     return readerByVenue.get(venue).isForgotten(shard, sequence);
+  }
+
+  /**
+   * Returns whether {@code venue} has closed {@code sequence}, given that its ledger shows no event
+   * of it. A damaged segment may have held the execution, which the venue then repairs.
+   */
+  boolean hasClosedSequence(int venue, int shard, long sequence) {
+    LedgerReader reader = readerByVenue.get(venue);
+    return reader.hasTombstone(shard, sequence)
+        || (!damagedVenues.contains(venue) && reader.isPassed(shard, sequence));
   }
 
   boolean hasTombstone(int shard, long sequence) {

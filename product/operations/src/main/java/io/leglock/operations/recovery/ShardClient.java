@@ -60,14 +60,8 @@ public record ShardClient(Sender client, int index) {
     }
   }
 
-  /** Returns the {@link RecoveryReply#openGroups} of {@code ids}. */
-  List<FinalGroup> readOpenGroups(List<GroupId> ids) {
-    List<FinalGroup> openGroups = new ArrayList<>();
-    readGroups(ids, reply -> openGroups.addAll(reply.openGroups()));
-    return openGroups;
-  }
-
-  private void readGroups(List<GroupId> ids, Consumer<RecoveryReply> replyConsumer) {
+  /** Passes on the replies that have the archived and the open groups of {@code ids}. */
+  void readGroups(List<GroupId> ids, Consumer<RecoveryReply> replyConsumer) {
     for (int start = 0; start < ids.size(); ) {
       List<GroupId> batch = ids.subList(start, Math.min(ids.size(), start + MAX_BATCH_IDS));
       RecoveryReply reply = sendRequest(false, null, Long.MAX_VALUE, batch);

@@ -51,6 +51,7 @@ import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -81,8 +82,8 @@ final class RecoveryFixture {
   private final Path root;
   private final MemoryLog log = new MemoryLog();
   private final CoordinatorLane lane;
-  private final List<MemoryLog> ledgerLogs = new ArrayList<>();
-  private final List<LedgerWriter> ledgerWriters = new ArrayList<>();
+  private final Map<Integer, MemoryLog> ledgerLogs = new HashMap<>();
+  private final Map<Integer, LedgerWriter> ledgerWriters = new HashMap<>();
   private final ArrayDeque<ClientReply> replies = new ArrayDeque<>();
   private final ArrayDeque<Runnable> logonReplies = new ArrayDeque<>();
   private long nowNs = STEP_NS;
@@ -114,12 +115,7 @@ final class RecoveryFixture {
     runElection();
     sendRequest(new Hello(-1, "secret", 1));
     for (int venue = 0; venue < VENUE_COUNT; venue++) {
-      ledgerLogs.add(new MemoryLog());
-      LedgerWriter writer =
-          new LedgerWriter(venue, ledgerLogs.get(venue), () -> 5_000, () -> 5_000);
-      writer.appendCheckpoint(() -> {});
-      writer.recordTime(0);
-      ledgerWriters.add(writer);
+      emptyLedger(venue);
     }
   }
 
@@ -173,6 +169,14 @@ final class RecoveryFixture {
 
   LedgerWriter getLedger(int venue) {
     return ledgerWriters.get(venue);
+  }
+
+  void emptyLedger(int venue) {
+    ledgerLogs.put(venue, new MemoryLog());
+    LedgerWriter writer = new LedgerWriter(venue, ledgerLogs.get(venue), () -> 5_000, () -> 5_000);
+    writer.appendCheckpoint(() -> {});
+    writer.recordTime(0);
+    ledgerWriters.put(venue, writer);
   }
 
   Backup saveBackup(Runnable actionBetweenShards) throws IOException {

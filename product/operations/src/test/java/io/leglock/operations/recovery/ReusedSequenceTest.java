@@ -1,0 +1,145 @@
+package io.leglock.operations.recovery;
+
+import static io.leglock.operations.recovery.RecoveryFixture.createGroup;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leglock.participant.ledger.EntryType;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.WatermarkExceptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** V01 has executed {@code GROUP} as sequence 0. The nodes and V00 were then rolled back. */
+class ReusedSequenceTest {
+  private static final Group GROUP = createGroup("lost", 0, 1);
+  private static final Group LATER_GROUP = createGroup("later", 0, 2);
+  private static final HistoryMark PASSED_MARK = new HistoryMark(1, 1);
+
+  @TempDir private Path root;
+  private RecoveryFixture cluster;
+
+  @BeforeEach
+  void createCluster() {
+    cluster = new RecoveryFixture(root.resolve("target"));
+    cluster.appendLock(1, 0, GROUP, EntryType.EXECUTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tombstone", "watermark", "unsettled", "open lock", "released lock"})
+  void refusesUntilALedgerThatCannotRecordItsLegIsMovedAside(String evidence) throws IOException {
+    Backup backup = saveBackup();
+    switch (evidence) {
+      case "tombstone" -> cluster.getLedger(0).appendKey(EntryType.TOMBSTONE, 0, 0);
+      case "watermark" -> appendWatermark(WatermarkExceptions.NONE);
+      case "unsettled" -> appendWatermark(WatermarkExceptions.ofUnsettled(List.of(0L)));
+      case "open lock" -> cluster.appendLock(0, 0, LATER_GROUP);
+      default -> cluster.appendLock(0, 0, LATER_GROUP, EntryType.RELEASED);
+    }
+
+    assertRefusal("V00", backup);
+    assertRefusal("V00", backup, 0);
+
+    cluster.emptyLedger(0);
+    cluster.recoverShards(backup, 0);
+    assertThat(listCommittedGroups()).extracting(FinalGroup::group).containsExactly(GROUP);
+  }
+
+  @Test
+  void refusesForAGroupThatOnlyTheNodesHave() {
+    cluster.emptyLedger(1);
+    commitGroup(cluster);
+    appendWatermark(WatermarkExceptions.NONE);
+
+    assertRefusal("V00", null);
+  }
+
+  @Test
+  void acceptsALedgerThatListsTheGroupAsPending() throws IOException {
+    appendWatermark(new WatermarkExceptions(List.of(), List.of(0L)));
+
+    cluster.recoverShards(saveBackup());
+
+    assertThat(listCommittedGroups()).extracting(FinalGroup::sequence).containsExactly(0L);
+  }
+
+  @Test
+  void storesTheTradesOfARefusedLedgerBeforeItIsMovedAside() throws IOException {
+    Backup backup = saveBackup();
+    Group oneVenueGroup = createGroup("single", 0, 0);
+    cluster.appendLock(0, 1, oneVenueGroup, EntryType.EXECUTED);
+    appendWatermark(WatermarkExceptions.NONE);
+    assertRefusal("V00", backup);
+
+    cluster.emptyLedger(0);
+    cluster.recoverShards(backup, 0);
+
+    assertThat(listCommittedGroups())
+        .extracting(group -> group.group().id())
+        .containsExactly(GROUP.id(), oneVenueGroup.id());
+  }
+
+  /** An empty disk would record only one of two groups with the same sequence number. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renumbersOneOfTwoCommittedGroupsWithTheSameSequence(boolean hasBackup) throws IOException {
+    Backup backup = hasBackup ? saveBackup() : null;
+    LATER_GROUP
+        .listVenues()
+        .forEach(venue -> cluster.appendLock(venue, 0, LATER_GROUP, EntryType.EXECUTED));
+
+    assertRefusal("V01", backup, 0);
+    assertRefusal("V01", backup, 0);
+
+    cluster.emptyLedger(1);
+    cluster.recoverShards(backup, 0, 1);
+    assertThat(listCommittedGroups())
+        .extracting(FinalGroup::sequence)
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void refusesALedgerThatWouldRecordARenumberedGroupOfTheBackupAgain() throws IOException {
+    cluster.appendLock(2, 0, createGroup("aborted", 2, 2), EntryType.RELEASED);
+
+    assertRefusal("V01", saveBackup(), 0);
+  }
+
+  private void assertRefusal(String venue, Backup backup, Integer... incompleteVenues) {
+    assertThatThrownBy(() -> cluster.recoverShards(backup, incompleteVenues))
+        .hasMessageContainingAll(
+            "group \"lost\"", "Move the data directory of " + venue + " aside");
+    assertThat(cluster.shards.get(0).readState().stop()).isNotNull();
+  }
+
+  private void appendWatermark(WatermarkExceptions exceptions) {
+    cluster.getLedger(0).appendWatermark(0, PASSED_MARK, exceptions);
+  }
+
+  private List<FinalGroup> listCommittedGroups() {
+    return cluster.listOutcomes().stream().filter(group -> group.outcome().isCommitted()).toList();
+  }
+
+  private Backup saveBackup() throws IOException {
+    RecoveryFixture source = new RecoveryFixture(root.resolve("source"));
+    commitGroup(source);
+    return source.saveBackup(() -> {});
+  }
+
+  private static void commitGroup(RecoveryFixture fixture) {
+    fixture.decideCommit(0, GROUP);
+    fixture.deliverMessage(Address.ofVenue(0), new Resolved(0, 0, Verdict.COMMIT, 0));
+  }
+}
