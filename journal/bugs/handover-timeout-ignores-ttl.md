@@ -9,5 +9,5 @@
   suspend a shard for a minute only to reach its preferred node.
 - **Cost:** Admission is suspended for as long as the slowest vote takes.
 - **Test:** `HandoverTest.handoverToThePreferredNodeWaitsWhileVotesArrive`,
-  `stoppingLeaderAdmitsNoGroupWhileASlowVoteIsOpen` and `abandonedHandoverStartsNoTransfer`. The longer wait of a
-  stopping node has no test.
+  `stoppingLeaderAdmitsNoGroupWhileASlowVoteIsOpen` and `abandonedHandoverStartsNoTransfer`. `StoppingLeaderEndToEndTest`
+  covers the longer wait of a stopping node.
