@@ -16,4 +16,8 @@
   the ledger had not, so `ledger drop` exported 14 of 2,000. The repair now refuses that case, because no disk may have those executions.
   Without a copy of the file, that blocked every later drop. `ledger drop --accept-incomplete` now exports what is readable and
   marks the date, after which the repair runs.
-- **Tests.** `SegmentRepairTest`, `VenueHostTest`.
+- **Why that case has no fix.** `trade-date drop` deletes the date on every replica, and no peer learns another venue's legs. Until
+  `ledger drop`, the segment is thus the cluster's only copy of those executions. The operator's export has their fills, but no
+  process knows where it is. A repair without consent would make a short export look complete.
+- **Tests.** `SegmentRepairTest`, `VenueHostTest`. The first has the expected failure
+  `exportsEveryExecutionOfADateThatOnlyTheShardsHaveDropped`.

@@ -1,5 +1,9 @@
 package io.leglock.participant;
 
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.io.UncheckedIOException;
+import io.leglock.storage.memory.MemoryDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,6 +79,57 @@ class SegmentRepairTest extends GroupScript {
         .hasSize(lastSegment - firstSegment + 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0", "2, 2", "1, 3"})
+  void restoresEveryExecutionOfAnUnreadableSegment(int firstSegment, int lastSegment)
+      throws IOException {
+    MemoryDisk disk = storeLedgerInMemory();
+    for (int segment = firstSegment; segment <= lastSegment; segment++) {
+      disk.markUnreadable(getSegmentPath(segment), 0);
+    }
+    assertThatThrownBy(() -> ledger.readEvents(event -> {}))
+        .hasMessageContaining(getSegmentPath(firstSegment).toString());
+
+    for (long segment : ledger.listSegments()) {
+      assertThat(tryRepairSegment(segment))
+          .isEqualTo(segment >= firstSegment && segment <= lastSegment);
+    }
+    assertLedgerIsComplete();
+  }
+
+  /** A repair reads each segment several times, and each read must give the same records. */
+  @Test
+  void losesAndRepeatsNoExecutionAfterOneFailedRead() throws IOException {
+    MemoryDisk disk;
+    int readCount = 0;
+    do {
+      disk = storeLedgerInMemory();
+      disk.markUnreadable(getSegmentPath(1), 0);
+      disk.failOneReadAfter(readCount);
+      readCount += 3;
+      try {
+        tryRepairSegment(1);
+      } catch (IOException | UncheckedIOException e) {
+        assertThat(disk.hasFailed()).isTrue();
+      }
+      if (disk.hasFailed()) {
+        for (long segment : ledger.listSegments()) {
+          tryRepairSegment(segment);
+        }
+        assertLedgerIsComplete();
+      }
+    } while (disk.hasFailed());
+  }
+
+  @Test
+  void leavesAnUnreadableSegmentThatTheVenueWrites() throws IOException {
+    MemoryDisk disk = storeLedgerInMemory();
+    long lastSegment = Collections.max(ledger.listSegments());
+    disk.markUnreadable(getSegmentPath(lastSegment), 0);
+    assertThat(tryRepairSegment(lastSegment)).isFalse();
+    assertThat(Quarantine.listDirectories(disk.getRoot())).isEmpty();
+  }
+
   @Test
   void repairsASegmentBesideARebuiltOne() throws IOException {
     for (int segment : List.of(2, 1, 3, 2)) {
@@ -108,6 +163,29 @@ class SegmentRepairTest extends GroupScript {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "after `trade-date drop`, the damaged segment has the only copy in the cluster",
+      withExceptions = AssertionError.class)
+  void exportsEveryExecutionOfADateThatOnlyTheShardsHaveDropped(@TempDir Path dataDirectory)
+      throws IOException {
+    LocalDate tradeDate = LocalDate.ofEpochDay(20_826);
+    venue.tradeDate = tradeDate;
+    storeLedger(dataDirectory);
+    venue.droppedEpochDays = List.of(20_826);
+    damageSegment(0, 900);
+    try {
+      tryRepairSegment(0);
+    } catch (IOException e) {
+      // The repair waits for the operator, who can only accept an incomplete export.
+    }
+
+    List<LedgerEvent> exported = new ArrayList<>();
+    LedgerRetention.hideTradeDate(ledger, tradeDate, () -> ledger.scanEvents(exported::add));
+    assertThat(exported.stream().filter(event -> event.event() == LockEvent.EXECUTED).count())
+        .isEqualTo(listExecutions(0, GROUP_COUNT).size());
+  }
+
+  @Test
   void leavesTheSegmentThatTheVenueWrites() throws IOException {
     long lastSegment = Collections.max(ledger.listSegments());
     damageSegment(lastSegment, 0);
@@ -132,9 +210,20 @@ class SegmentRepairTest extends GroupScript {
                     .isEqualTo(isCommitted(sequence) ? LockEvent.EXECUTED : LockEvent.RELEASED));
   }
 
+  private MemoryDisk storeLedgerInMemory() throws IOException {
+    MemoryDisk disk = new MemoryDisk();
+    ledger = new StoredLedger(Files.createDirectory(disk.getRoot().resolve("ledger")), "test", 0);
+    venue.storeLedger(ledger);
+    return disk;
+  }
+
+  private Path getSegmentPath(long segment) {
+    return ledger.directory().resolve("%012d.log".formatted(segment));
+  }
+
   /** Flips a bit at {@code offset}, or deletes the file if that is negative. */
   private void damageSegment(long segment, int offset) throws IOException {
-    Path file = ledger.directory().resolve("%012d.log".formatted(segment));
+    Path file = getSegmentPath(segment);
     byte[] bytes = Files.readAllBytes(file);
     Files.delete(file);
     if (offset >= 0) {

@@ -55,7 +55,7 @@ public final class LogReader {
       boolean isLastSegment = source.listSegments().stream().allMatch(other -> other <= segment);
       new SegmentReader(source, segment, recordConsumer).readSegment(isLastSegment);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException("cannot read " + source.getFileName(segment), e);
     }
   }
 }

@@ -115,14 +115,30 @@ public final class RetainedLog {
    */
   public void replaceDamagedSegment(long segment, SegmentRewriter replacement) throws IOException {
     emptiedMarker.writeValue(0);
+    quarantineLink(segment, "is damaged or missing");
+    replacement.replaceSegment();
+  }
+
+  /**
+   * Quarantines an ended segment, and leaves a copy with zeros for its unreadable pages. No
+   * checksum accepts those, so every later read finds the same damage.
+   */
+  public void replaceUnreadableSegment(long segment) throws IOException {
+    byte[] bytes = segments.readAvailablePages(segment);
+    if (bytes != null) {
+      quarantineLink(segment, "has a read error");
+      DurableFiles.replacePrivateFile(segments.getPath(segment), bytes);
+    }
+  }
+
+  private void quarantineLink(long segment, String problem) throws IOException {
     Path file = segments.getPath(segment);
     Path link = segments.directory().resolveSibling(file.getFileName());
     Files.deleteIfExists(link);
     if (DurableFiles.exists(file)) {
       Files.createLink(link, file);
     }
-    Quarantine.moveFile(link, file + " is damaged or missing");
-    replacement.replaceSegment();
+    Quarantine.moveFile(link, file + " " + problem);
   }
 
   /** Deletes {@code segment}, which must be the first. */

@@ -1,5 +1,6 @@
 package io.leglock.storage.log;
 
+import org.jspecify.annotations.Nullable;
 import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.FileLabel;
 import java.io.BufferedInputStream;
@@ -24,6 +25,7 @@ record SegmentDirectory(Path directory, FileLabel label, boolean acceptsUnlabell
   private static final int DIGIT_COUNT = 12;
   private static final Pattern FILE_NAME = Pattern.compile("[0-9]{" + DIGIT_COUNT + "}\\.log");
   private static final int SECTOR_BYTES = 512;
+  private static final int PAGE_BYTES = 4096;
   private static final int READ_BUFFER_BYTES = 64 << 10;
 
   SegmentDirectory(Path directory, FileLabel label) {
@@ -88,6 +90,30 @@ record SegmentDirectory(Path directory, FileLabel label, boolean acceptsUnlabell
     FileChannel channel = FileChannel.open(getPath(segment)).position(offset);
     int bufferBytes = (int) Math.min(READ_BUFFER_BYTES, channel.size() + 1);
     return new BufferedInputStream(Channels.newInputStream(channel), bufferBytes);
+  }
+
+  /**
+   * Returns the bytes of {@code segment}, with zeros for each page whose read fails, or null if none
+   * does. If several pages fail and none is readable, it throws, because the device may recover.
+   */
+  byte @Nullable [] readAvailablePages(long segment) throws IOException {
+    try (FileChannel channel = FileChannel.open(getPath(segment))) {
+      byte[] bytes = new byte[Math.toIntExact(channel.size())];
+      int failedPageCount = 0;
+      for (int offset = 0; offset < bytes.length; offset += PAGE_BYTES) {
+        int pageBytes = Math.min(PAGE_BYTES, bytes.length - offset);
+        try {
+          Channels.newInputStream(channel.position(offset)).readNBytes(bytes, offset, pageBytes);
+        } catch (IOException e) {
+          failedPageCount++;
+          if (!channel.isOpen()
+              || (failedPageCount > 1 && (long) failedPageCount * PAGE_BYTES >= bytes.length)) {
+            throw e;
+          }
+        }
+      }
+      return failedPageCount == 0 ? null : bytes;
+    }
   }
 
   String getFileName(long segment) {

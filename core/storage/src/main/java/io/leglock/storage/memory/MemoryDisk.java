@@ -132,6 +132,12 @@ public final class MemoryDisk extends FileSystemProvider {
     addEntry(path, new DirectoryInode());
   }
 
+  /** A power loss turns the two names into separate files. */
+  @Override
+  public void createLink(Path link, Path existing) throws IOException {
+    addEntry(link, getInode(existing));
+  }
+
   @Override
   public void delete(Path path) throws IOException {
     requireRemovable(path);

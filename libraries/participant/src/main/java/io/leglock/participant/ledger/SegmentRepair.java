@@ -1,5 +1,6 @@
 package io.leglock.participant.ledger;
 
+import java.io.UncheckedIOException;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.commit.Execution;
@@ -56,7 +57,7 @@ public final class SegmentRepair {
   }
 
   public boolean isDamaged() {
-    return !readRecords(segment, record -> {});
+    return isUnreadable(segment) || !readRecords(segment, record -> {});
   }
 
   /**
@@ -69,9 +70,18 @@ public final class SegmentRepair {
       return false;
     }
     try (LockedDirectory lock = LockedDirectory.open(log.getDropDirectory(), new DiskFaults())) {
+      List<Long> segments = ledger.listSegments();
+      if (!segments.containsAll(List.of(segment, segment + 1))) {
+        return false;
+      }
+      // A read error may not recur, whereas the reads below must agree on the stored records.
+      for (long ended : segments.subList(0, segments.size() - 1)) {
+        if (isUnreadable(ended)) {
+          log.replaceUnreadableSegment(ended);
+        }
+      }
       SegmentRewriter rewriter = log.createRewriter(segment);
-      if (!ledger.listSegments().containsAll(List.of(segment, segment + 1))
-          || !tryFindLostRange(rewriter)) {
+      if (readRecords(segment, record -> {}) || !tryFindLostRange(rewriter)) {
         return false;
       }
       for (int shard = 0; shard < startSequences.length; shard++) {
@@ -207,6 +217,15 @@ public final class SegmentRepair {
 
   private static boolean isOpen(LedgerEvent event) {
     return event.event() == LockEvent.RESERVED || event.event() == LockEvent.IN_DOUBT;
+  }
+
+  private boolean isUnreadable(long segmentNumber) {
+    try {
+      readRecords(segmentNumber, record -> {});
+      return false;
+    } catch (UncheckedIOException e) {
+      return true;
+    }
   }
 
   /** Passes the records that precede any damage, and returns whether there is none. */
