@@ -7,8 +7,7 @@
   the fills or with FORGOTTEN (`FollowerResponder`). It does so even if it knows a leader, which it may be unable to reach. It has no
   session, so the venue takes these two answers outside one, like a replay page. Rule S12 still applies.
 - **Why it is safe.** `replay.pml` already lets both messages arrive at any time after the outcome, from no particular term.
-- **What remains.** While a venue is unverified after a cold start, a follower cannot tell whether an added venue with a higher number
-  is verified. It sends that venue fills but no FORGOTTEN, so without a quorum or a peer an aborted lock there waits.
+- **Same kind.** [An added venue got no FORGOTTEN](follower-withholds-abort.md).
 - **Cost.** A retransmitted request can get one answer from each follower, which the venue's throttle does not count.
 - **Tests.** `FollowerOutcomeTest`, `SessionLayerTest`.
 - **The checker** excused such a lock for as long as the shard had no quorum. It no longer does if the venue reaches a replica that

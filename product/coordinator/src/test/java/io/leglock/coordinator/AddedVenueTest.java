@@ -1,5 +1,13 @@
 package io.leglock.coordinator;
 
+import io.leglock.protocol.message.commit.Forgotten;
+import io.leglock.protocol.message.commit.Inquiry;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.coordinator.state.CommandBatch;
+import io.leglock.coordinator.state.Command;
+import java.util.Collections;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.cluster.Topology;
@@ -65,6 +73,30 @@ class AddedVenueTest {
     script.answerLogon(ADDED_VENUE, script.term, new ShardProgress(1, 0));
     script.commitLog();
     assertThat(script.shard.getStop()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tellsTheVerifiedVenueOfAnAbortWithoutALeader(boolean restoresSnapshot) {
+    script.shard.waiveVenues(script.createRequester(), new WaiverRequest(1, 0, List.of(0, 1, 2)));
+    script.answerLogon(ADDED_VENUE, script.term, ShardProgress.NONE);
+    script.commitLog();
+    requestOutcome();
+    script.shard.runMaintenance(false);
+    script.shard.onLeadershipLost();
+    script.discardMessages();
+    if (restoresSnapshot) {
+      script.shard.installSnapshot(script.shard.takeSnapshot().data());
+    }
+    script.receiveFrom(ADDED_VENUE, new Inquiry(0, 0));
+    assertThat(script.takeVenueMessages(ADDED_VENUE)).containsExactly(new Forgotten(0, 0));
+
+    // The next cold start has an outdated config, and so gives the venue no bound either.
+    Command coldStart = new Command.StartTerm(Collections.nCopies(3, new ShardProgress(1, 1)));
+    script.shard.apply(
+        new Encoder().write(new CommandBatch(2, 1, List.of(coldStart))).toByteArray());
+    script.receiveFrom(ADDED_VENUE, new Inquiry(0, 0));
+    assertThat(script.takeVenueMessages(ADDED_VENUE)).isEmpty();
   }
 
   private void requestOutcome() {

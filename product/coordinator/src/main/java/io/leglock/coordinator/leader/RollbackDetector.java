@@ -262,10 +262,8 @@ final class RollbackDetector {
       }
       loggedOnVenues.add(venue);
       awaitedVenues.remove(venue);
-      if (boundByVenue.remove(venue) != null) {
-        hasRemovedBound = true;
-        log.append(new Command.VerifyVenue(venue));
-      }
+      hasRemovedBound |= boundByVenue.remove(venue) != null;
+      log.append(new Command.VerifyVenue(venue));
       verificationListener.run();
     }
     return reply.term() == term;

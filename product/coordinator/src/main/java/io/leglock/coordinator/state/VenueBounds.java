@@ -25,6 +25,9 @@ public final class VenueBounds implements Encodable {
   /** The venues with a bound for which new groups do not wait, until the next cold start. */
   private final NavigableSet<Integer> waivedVenues = new TreeSet<>();
 
+  /** The venues that a leader has verified since the last cold start, with or without a bound. */
+  private final NavigableSet<Integer> verifiedVenues = new TreeSet<>();
+
   private int lastTerm;
   private long coldStartSequence;
 
@@ -34,6 +37,7 @@ public final class VenueBounds implements Encodable {
     boundByVenue.putAll(mergeBounds(newBounds));
     if (!newBounds.isEmpty()) {
       waivedVenues.clear();
+      verifiedVenues.clear();
     }
   }
 
@@ -45,6 +49,7 @@ public final class VenueBounds implements Encodable {
   void resetBounds(List<Long> ledgerEnds) {
     abortedSequencesByVenue.clear();
     waivedVenues.clear();
+    verifiedVenues.clear();
     for (int venue = 0; venue < ledgerEnds.size(); venue++) {
       boundByVenue.put(venue, new ShardProgress(ledgerEnds.get(venue), ledgerEnds.get(venue)));
     }
@@ -54,6 +59,7 @@ public final class VenueBounds implements Encodable {
     boundByVenue.remove(venue);
     abortedSequencesByVenue.remove(venue);
     waivedVenues.remove(venue);
+    verifiedVenues.add(venue);
   }
 
   void waiveVenue(int venue) {
@@ -80,6 +86,10 @@ public final class VenueBounds implements Encodable {
 
   public boolean hasBound(int venue) {
     return boundByVenue.containsKey(venue);
+  }
+
+  public boolean hasLoggedVerification(int venue) {
+    return verifiedVenues.contains(venue);
   }
 
   /** Returns the venues that have a bound and no waiver. */
@@ -117,6 +127,7 @@ public final class VenueBounds implements Encodable {
     out.writeIntList(List.copyOf(waivedVenues));
     out.writeIntList(List.copyOf(abortedSequencesByVenue.keySet()));
     abortedSequencesByVenue.values().forEach(out::writeLongList);
+    out.writeIntList(List.copyOf(verifiedVenues));
   }
 
   static VenueBounds decode(Decoder in, int snapshotVersion) {
@@ -129,6 +140,7 @@ public final class VenueBounds implements Encodable {
       for (int venue : in.readIntList()) {
         bounds.abortedSequencesByVenue.put(venue, new ArrayList<>(in.readList(Decoder::readLong)));
       }
+      bounds.verifiedVenues.addAll(in.readIntList());
     }
     return bounds;
   }
