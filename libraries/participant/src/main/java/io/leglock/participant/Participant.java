@@ -73,7 +73,6 @@ public final class Participant implements Actor {
   private final ParticipantSettings settings;
   private final Metrics metrics;
   private final LedgerWriter ledger;
-  private final Runnable checkpointWriter;
   private final PeerPacer peerPacer;
   private final Outbox outbox;
   private final SyncDelaySampler syncDelay;
@@ -109,7 +108,6 @@ public final class Participant implements Actor {
     this.settings = settings;
     this.metrics = metrics;
     ledger = new LedgerWriter(venue, log, hostMicros, venueMicros);
-    checkpointWriter = () -> Checkpoint.writeState(shards, ledger);
     peerPacer = new PeerPacer(network, this::isPendingRequest, metrics);
     outbox = new Outbox(ledger, network, peerPacer, metrics);
     syncDelay = new SyncDelaySampler(ledger);
@@ -237,7 +235,8 @@ public final class Participant implements Actor {
     deadlineNs = Math.min(deadlineNs, timers.poll(shards, nowNs));
     deadlineNs = Math.min(deadlineNs, replays.poll(nowNs));
     if (ledger.isSegmentFull(settings.segmentBytes()) && !Checkpoint.isOversized(shards)) {
-      ledger.startSegment(checkpointWriter);
+      ledger.startSegment(
+          () -> Checkpoint.writeState(shards, ledger, /* includesVerdicts= */ true));
     }
     ledger.flush();
     syncDelay.poll(nowNs);
@@ -297,7 +296,8 @@ public final class Participant implements Actor {
   }
 
   private void restoreShards(
-      List<Checkpoint.StoredGroups> states, Topology topology, long incarnation, long nowNs) {
+      Checkpoint.StoredState storedState, Topology topology, long incarnation, long nowNs) {
+    List<Checkpoint.StoredGroups> states = storedState.shards();
     List<Lock> restoredLocks = new ArrayList<>();
     for (Checkpoint.StoredGroups state : states) {
       int index = shards.size();
@@ -315,8 +315,10 @@ public final class Participant implements Actor {
               (sequence, stored) ->
                   restoredLocks.add(lockTable.restoreLock(shard, sequence, stored, nowNs)));
     }
+    // The verdicts of an interrupted replay onto an empty disk can exceed the size of a record.
+    boolean includesVerdicts = !storedState.isFromLastSegment() || !Checkpoint.isOversized(shards);
     // Every message waits for this record, so none reveals state that was read but never synced.
-    ledger.appendCheckpoint(checkpointWriter);
+    ledger.appendCheckpoint(() -> Checkpoint.writeState(shards, ledger, includesVerdicts));
     restoredLocks.forEach(lock -> timers.startRecovery(lock, nowNs));
   }
 

@@ -79,6 +79,23 @@ class LedgerTest extends GroupScript {
     assertThat(venue.log.listSegments()).hasSize(2);
   }
 
+  /** A checkpoint is one record, which cannot hold the verdicts of 350 million groups. */
+  @Test
+  void resumesALongReplayWithoutRewritingItsVerdicts() {
+    long boundarySequence = 50_000_000;
+    venue.restart(new MemoryLog());
+    Execution[] executions = new Execution[5000];
+    Arrays.setAll(executions, index -> venue.createExecution(index * 10_000L));
+    venue.deliver(LEADER, venue.createPage(1, 2, boundarySequence, executions));
+    long segmentBytes = venue.log.getSegmentBytes();
+
+    venue.restart(venue.log.crash());
+    venue.restart(venue.log.crash());
+    assertThat(venue.log.getSegmentBytes() - segmentBytes).isLessThan(1_000);
+    venue.completeReplay(boundarySequence, executions);
+    assertThat(venue.readLedger()).hasSameSizeAs(executions);
+  }
+
   @Test
   void refusesTheLedgerOfAnotherVenue() {
     assertThatThrownBy(() -> new ScriptedVenue(1).restart(venue.log.crash()))

@@ -1,9 +1,5 @@
 package io.leglock.participant;
 
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.io.UncheckedIOException;
-import io.leglock.storage.memory.MemoryDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +14,9 @@ import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.storage.disk.Quarantine;
 import io.leglock.storage.log.MemoryLog;
+import io.leglock.storage.memory.MemoryDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -33,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repaired ledger has each execution once, and no lock without an end. */
 class SegmentRepairTest extends GroupScript {

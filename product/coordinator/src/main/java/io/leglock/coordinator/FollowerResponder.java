@@ -52,7 +52,8 @@ record FollowerResponder(int shard, LaneContext lane, ShardState state) {
 
   /**
    * A rollback may have lost a group of an unverified venue. One that was added since has no bound,
-   * so until a leader has verified it, it gets no FORGOTTEN, which a skipped sequence number would also give.
+   * so until a leader has verified it, it gets no FORGOTTEN, which a skipped sequence number would
+   * also give.
    */
   private boolean canSendOutcome(int venue, GroupMessage outcome) {
     List<Integer> unverifiedVenues = state.getVenueBounds().listVenues();

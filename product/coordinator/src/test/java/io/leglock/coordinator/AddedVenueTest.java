@@ -1,16 +1,11 @@
 package io.leglock.coordinator;
 
-import io.leglock.protocol.message.commit.Forgotten;
-import io.leglock.protocol.message.commit.Inquiry;
-import io.leglock.protocol.codec.Encoder;
-import io.leglock.coordinator.state.CommandBatch;
-import io.leglock.coordinator.state.Command;
-import java.util.Collections;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.coordinator.state.Command;
+import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
@@ -18,11 +13,16 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.WaiverRequest;
+import io.leglock.protocol.message.commit.Forgotten;
+import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.ShardProgress;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The config gets venue 3 after a cold start, as when a recovery reinstates a later config. */
 class AddedVenueTest {

@@ -1,6 +1,5 @@
 package io.leglock.storage.log;
 
-import org.jspecify.annotations.Nullable;
 import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.FileLabel;
 import java.io.BufferedInputStream;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names and reads the segment files in {@code directory}.
@@ -93,8 +93,9 @@ record SegmentDirectory(Path directory, FileLabel label, boolean acceptsUnlabell
   }
 
   /**
-   * Returns the bytes of {@code segment}, with zeros for each page whose read fails, or null if none
-   * does. If several pages fail and none is readable, it throws, because the device may recover.
+   * Returns the bytes of {@code segment}, with zeros for each page whose read fails, or null if
+   * none does. If several pages fail and none is readable, it throws, because the device may
+   * recover.
    */
   byte @Nullable [] readAvailablePages(long segment) throws IOException {
     try (FileChannel channel = FileChannel.open(getPath(segment))) {

@@ -7,7 +7,9 @@ import java.util.List;
 
 /** Receives the entries of a ledger in order. {@link EntryType} describes each. */
 public interface LedgerVisitor {
-  /** Discards all earlier state, which the following entries restate. */
+  /**
+   * The following entries restate all live state, but may omit the verdicts that this segment has.
+   */
   void onCheckpoint(int venue);
 
   /** Follows {@link #onCheckpoint}. */

@@ -1,6 +1,5 @@
 package io.leglock.participant.ledger;
 
-import java.io.UncheckedIOException;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.commit.Execution;
@@ -13,6 +12,7 @@ import io.leglock.storage.log.MemoryLog;
 import io.leglock.storage.log.RetainedLog;
 import io.leglock.storage.log.SegmentRewriter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

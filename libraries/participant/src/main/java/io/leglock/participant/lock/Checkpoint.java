@@ -42,6 +42,9 @@ public final class Checkpoint implements LedgerVisitor {
       FinishedGroups finishedGroups,
       RecentExecutions recentExecutions) {}
 
+  /** {@code isFromLastSegment} is false if the last segment has no checkpoint yet. */
+  public record StoredState(List<StoredGroups> shards, boolean isFromLastSegment) {}
+
   private final int venue;
   private final StoredGroups[] shards;
   private final IntHashSet shardsWithWatermark = new IntHashSet();
@@ -50,7 +53,11 @@ public final class Checkpoint implements LedgerVisitor {
   private Checkpoint(int venue, int shardCount) {
     this.venue = venue;
     this.shards = new StoredGroups[shardCount];
-    Arrays.setAll(shards, unused -> createEmptyGroups(new RecentExecutions()));
+    Arrays.setAll(
+        shards,
+        unused ->
+            new StoredGroups(
+                new Long2ObjectHashMap<>(), new FinishedGroups(), new RecentExecutions()));
   }
 
   /**
@@ -65,12 +72,18 @@ public final class Checkpoint implements LedgerVisitor {
     return verdictBytes > MAX_VERDICT_BYTES;
   }
 
-  public static void writeState(List<Shard> shards, LedgerWriter ledger) {
+  /**
+   * Writes a checkpoint's entries. {@code includesVerdicts} may be false only if the current
+   * segment has a checkpoint, and with it every verdict.
+   */
+  public static void writeState(List<Shard> shards, LedgerWriter ledger, boolean includesVerdicts) {
     for (Shard shard : shards) {
       ledger.appendWatermark(
           shard.index, shard.finishedGroups.getMark(), shard.finishedGroups.getExceptions());
-      shard.finishedGroups.forEachWord(
-          (firstSequence, word) -> ledger.appendVerdictWord(shard.index, firstSequence, word));
+      if (includesVerdicts) {
+        shard.finishedGroups.forEachWord(
+            (firstSequence, word) -> ledger.appendVerdictWord(shard.index, firstSequence, word));
+      }
       for (long sequence : shard.finishedGroups.listAbortIntents()) {
         ledger.appendKey(EntryType.ABORT_INTENT, shard.index, sequence);
       }
@@ -87,15 +100,17 @@ public final class Checkpoint implements LedgerVisitor {
     }
   }
 
-  /** Returns the state of each shard at the end of {@code log}. */
-  public static List<StoredGroups> readState(DurableLog log, int venue, int shardCount) {
+  /** Returns the state at the end of {@code log}. */
+  public static StoredState readState(DurableLog log, int venue, int shardCount) {
     Checkpoint checkpoint = new Checkpoint(venue, shardCount);
     List<Long> segments = log.listSegments();
     // A crash can leave a new segment empty, before its checkpoint is durable.
-    for (int index = segments.size() - 1; index >= 0 && checkpoint.checkpointCount == 0; index--) {
-      log.readSegment(segments.get(index), new LedgerDecoder(checkpoint)::readRecord);
+    int index = segments.size();
+    while (index > 0 && checkpoint.checkpointCount == 0) {
+      log.readSegment(segments.get(--index), new LedgerDecoder(checkpoint)::readRecord);
     }
-    return List.of(checkpoint.shards);
+    return new StoredState(
+        List.of(checkpoint.shards), checkpoint.checkpointCount > 0 && index == segments.size() - 1);
   }
 
   @Override
@@ -106,7 +121,10 @@ public final class Checkpoint implements LedgerVisitor {
               .formatted(NameFormat.VENUE.format(ledgerVenue), NameFormat.VENUE.format(venue)));
     }
     checkpointCount++;
-    Arrays.setAll(shards, shard -> createEmptyGroups(shards[shard].recentExecutions()));
+    // The finished groups stay, because a later checkpoint of a segment can omit their verdicts.
+    for (StoredGroups shard : shards) {
+      shard.openLocks().clear();
+    }
   }
 
   @Override
@@ -155,10 +173,6 @@ public final class Checkpoint implements LedgerVisitor {
           .recentExecutions()
           .excludeSequencesBelow(getShard(shard).finishedGroups().getNextSequence());
     }
-  }
-
-  private static StoredGroups createEmptyGroups(RecentExecutions recentExecutions) {
-    return new StoredGroups(new Long2ObjectHashMap<>(), new FinishedGroups(), recentExecutions);
   }
 
   private void executeGroup(int shard, long sequence, LockTerms terms) {
