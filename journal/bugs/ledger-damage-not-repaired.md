@@ -11,7 +11,7 @@
 - **Cost.** Two reads of the ledger and a replay from the damage on, in the background. Aborted locks within the damaged part
   are not restored, so `recover` treats the ledger as incomplete. Restored events have the time of the repair.
 - **Failed attempt.** The new segment first had a watermark at the end of the range, and then a copy of the next checkpoint.
-  Both raised the start of a later repair, which missed executions. It now records only the end of the range.
+  Both raised the start of a later repair, which missed executions. It now records neither.
 - **Regression.** A model that tested the repair showed that it lost the executions of a date which the shards had dropped and
   the ledger had not, so `ledger drop` exported 14 of 2,000. The repair now refuses that case, because no disk may have those executions.
   Without a copy of the file, that blocked every later drop. `ledger drop --accept-incomplete` now exports what is readable and

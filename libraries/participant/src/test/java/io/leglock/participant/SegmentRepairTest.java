@@ -8,6 +8,7 @@ import io.leglock.participant.ledger.LedgerRetention;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.participant.ledger.SegmentRepair;
 import io.leglock.participant.ledger.StoredLedger;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Release;
@@ -25,12 +26,15 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repaired ledger has each execution once, and no lock without an end. */
@@ -40,6 +44,9 @@ class SegmentRepairTest extends GroupScript {
   /** So many locks are open at any time, and so at every end of a segment or of its intact part. */
   private static final int OPEN_LOCK_COUNT = 5;
 
+  private static final LocalDate FIRST_DATE = LocalDate.ofEpochDay(20_826);
+
+  private LongFunction<LocalDate> tradeDateBySequence = sequence -> null;
   private StoredLedger ledger;
 
   @BeforeEach
@@ -49,6 +56,7 @@ class SegmentRepairTest extends GroupScript {
     venue.completeReplay(0);
     for (long sequence = -OPEN_LOCK_COUNT; sequence < GROUP_COUNT; sequence++) {
       if (sequence + OPEN_LOCK_COUNT < GROUP_COUNT) {
+        venue.tradeDate = tradeDateBySequence.apply(sequence + OPEN_LOCK_COUNT);
         venue.requestVote(sequence + OPEN_LOCK_COUNT, 0, 1);
       }
       venue.advanceMs(5);
@@ -129,6 +137,49 @@ class SegmentRepairTest extends GroupScript {
     assertThat(Quarantine.listDirectories(disk.getRoot())).isEmpty();
   }
 
+  /** A drop moves the state of a segment out of its first record. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 40, 130})
+  void restoresEveryExecutionBetweenDropsAndOtherRepairs(int datedInterval, @TempDir Path directory)
+      throws IOException {
+    tradeDateBySequence =
+        sequence ->
+            sequence % datedInterval == 1
+                ? FIRST_DATE.plusDays(sequence / datedInterval % 3)
+                : null;
+    storeLedger(directory);
+    for (int seed = 0; seed < 40; seed++) {
+      Random random = new Random(seed);
+      storeLedgerInMemory();
+      venue.droppedEpochDays = new ArrayList<>();
+      for (int step = 0; step < 5; step++) {
+        if (random.nextBoolean()) {
+          LocalDate tradeDate = FIRST_DATE.plusDays(random.nextInt(3));
+          venue.droppedEpochDays.add(TradeDates.toEpochDay(tradeDate));
+          LedgerRetention.dropTradeDate(ledger, tradeDate, () -> {});
+        }
+        List<Long> segments = ledger.listSegments();
+        for (long segment : segments.subList(0, segments.size() - 1)) {
+          if (random.nextInt(3) == 0) {
+            damageSegment(segment, random.nextInt((int) Files.size(getSegmentPath(segment))));
+          }
+        }
+        for (long segment : segments) {
+          tryRepairSegment(segment);
+        }
+        assertLedgerIsComplete();
+      }
+    }
+  }
+
+  /** The locks that are open at the earlier damage would count as released. */
+  @Test
+  void leavesASegmentWhileAnEarlierOneIsDamaged() throws IOException {
+    damageSegment(0, 900);
+    damageSegment(2, 900);
+    assertThat(tryRepairSegment(2)).isFalse();
+  }
+
   @Test
   void repairsASegmentBesideARebuiltOne() throws IOException {
     for (int segment : List.of(2, 1, 3, 2)) {
@@ -167,9 +218,9 @@ class SegmentRepairTest extends GroupScript {
       withExceptions = AssertionError.class)
   void exportsEveryExecutionOfADateThatOnlyTheShardsHaveDropped(@TempDir Path dataDirectory)
       throws IOException {
-    LocalDate tradeDate = LocalDate.ofEpochDay(20_826);
-    venue.tradeDate = tradeDate;
+    tradeDateBySequence = sequence -> FIRST_DATE;
     storeLedger(dataDirectory);
+    int executionCount = listExecutions(0, GROUP_COUNT).size();
     venue.droppedEpochDays = List.of(20_826);
     damageSegment(0, 900);
     try {
@@ -179,9 +230,9 @@ class SegmentRepairTest extends GroupScript {
     }
 
     List<LedgerEvent> exported = new ArrayList<>();
-    LedgerRetention.hideTradeDate(ledger, tradeDate, () -> ledger.scanEvents(exported::add));
+    LedgerRetention.hideTradeDate(ledger, FIRST_DATE, () -> ledger.scanEvents(exported::add));
     assertThat(exported.stream().filter(event -> event.event() == LockEvent.EXECUTED).count())
-        .isEqualTo(listExecutions(0, GROUP_COUNT).size());
+        .isEqualTo(executionCount);
   }
 
   @Test
@@ -254,8 +305,14 @@ class SegmentRepairTest extends GroupScript {
   private List<Execution> listExecutions(long start, long end) {
     return LongStream.range(start, end)
         .filter(SegmentRepairTest::isCommitted)
-        .mapToObj(venue::createExecution)
+        .mapToObj(this::createExecution)
+        .filter(execution -> !venue.droppedEpochDays.contains(execution.order().id().epochDay()))
         .toList();
+  }
+
+  private Execution createExecution(long sequence) {
+    venue.tradeDate = tradeDateBySequence.apply(sequence);
+    return venue.createExecution(sequence);
   }
 
   private static boolean isCommitted(long sequence) {

@@ -18,8 +18,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +61,8 @@ public final class SegmentRepair {
   }
 
   /**
-   * Returns false if the segment is intact, deleted, or not yet followed by a checkpoint. Earlier
-   * segments must be repaired first.
+   * Returns false if the segment is intact, deleted, not yet followed by a checkpoint, or behind
+   * another damaged segment.
    */
   @SuppressWarnings("try") // The lock keeps a drop out.
   public boolean tryRepairSegment(PageSource source, long hostMicros) throws IOException {
@@ -98,7 +98,11 @@ public final class SegmentRepair {
     LedgerReader reader = ledger.createReader(this::trackLock);
     List<Long> segments = ledger.listSegments();
     int index = segments.indexOf(segment);
-    segments.subList(0, index).forEach(earlier -> readRecords(earlier, reader::readRecord));
+    for (long earlier : segments.subList(0, index)) {
+      if (!readRecords(earlier, reader::readRecord)) {
+        return false;
+      }
+    }
     readRecords(
         segment,
         record -> {
@@ -108,19 +112,27 @@ public final class SegmentRepair {
         });
     Arrays.setAll(startSequences, reader::getWatermark);
 
-    // The checkpoint that starts the next segment gives the end of the lost range.
-    AtomicBoolean hasCheckpoint = new AtomicBoolean();
-    for (int later = index + 1; later < segments.size() && !hasCheckpoint.get(); later++) {
+    // A segment restates the highest sequence numbers no later than its first watermarks. Those are
+    // in its first record, or in its last after a drop. A damaged or rebuilt segment can lack them.
+    LedgerReader laterReader = ledger.createReader(event -> {});
+    for (int later = index + 1; later < segments.size() && !hasWatermarks(laterReader); later++) {
       readRecords(
           segments.get(later),
           record -> {
-            if (!hasCheckpoint.getAndSet(true)) {
-              reader.readRecord(record);
+            if (!hasWatermarks(laterReader)) {
+              laterReader.readRecord(record);
             }
           });
     }
-    Arrays.setAll(endSequences, reader::getNextSequence);
-    return hasCheckpoint.get();
+    Arrays.setAll(
+        endSequences,
+        shard -> Math.max(reader.getNextSequence(shard), laterReader.getNextSequence(shard)));
+    return hasWatermarks(laterReader);
+  }
+
+  private boolean hasWatermarks(LedgerReader reader) {
+    return IntStream.range(0, endSequences.length)
+        .noneMatch(shard -> reader.listMarks(shard).isEmpty());
   }
 
   private void trackLock(LedgerEvent event) {
@@ -162,18 +174,23 @@ public final class SegmentRepair {
     }
   }
 
-  /** The watermarks have passed the lost range, so each of its groups has had its last event. */
+  /**
+   * The watermarks have passed the lost range, so each of its groups has had its last event. If a
+   * later segment has lost that of a lock that it names, its own repair ends the lock.
+   */
   private void removeStoredEvents() throws IOException {
-    LedgerReader reader =
-        ledger.createReader(
-            event -> {
-              if (!isOpen(event)) {
-                GroupKey key = new GroupKey(event.shard(), event.sequence());
-                unfinishedLocks.remove(key);
-                lostExecutions.remove(key);
-              }
-            });
-    ledger.listSegments().forEach(stored -> readRecords(stored, reader::readRecord));
+    for (long stored : ledger.listSegments()) {
+      LedgerReader reader =
+          ledger.createReader(
+              event -> {
+                if (stored > segment || !isOpen(event)) {
+                  GroupKey key = new GroupKey(event.shard(), event.sequence());
+                  unfinishedLocks.remove(key);
+                  lostExecutions.remove(key);
+                }
+              });
+      readRecords(stored, reader::readRecord);
+    }
   }
 
   private void appendLostEvents(SegmentRewriter rewriter, long hostMicros) throws IOException {
@@ -181,14 +198,7 @@ public final class SegmentRepair {
     records.setDurableRecordListener(record -> rewriter.addRecord(record.readRemainingBytes()));
     LedgerWriter writer =
         new LedgerWriter(ledger.venue(), records, () -> hostMicros, () -> hostMicros);
-    // An empty verdict word tells a later repair where the range ends, and raises no watermark.
-    writer.appendCheckpoint(
-        List.copyOf(ledger.readDroppedEpochDays()),
-        () -> {
-          for (int shard = 0; shard < endSequences.length; shard++) {
-            writer.appendVerdictWord(shard, endSequences[shard], 0);
-          }
-        });
+    writer.appendCheckpoint(List.copyOf(ledger.readDroppedEpochDays()), () -> {});
     unfinishedLocks.forEach((key, lock) -> finishLock(writer, lock, lostExecutions.remove(key)));
     for (Execution execution : lostExecutions.values()) {
       writer.recordTime(0);
