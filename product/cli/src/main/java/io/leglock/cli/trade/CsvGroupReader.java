@@ -108,6 +108,11 @@ final class CsvGroupReader {
     if (!CsvRows.startsComment(firstCell)) {
       return false;
     }
+    if (header.isContradictedBy(cells)) {
+      throw new InvalidGroupException(
+          "line %d is a header with other columns than line %d: expected one column order in a file"
+              .formatted(lineNumber, header.lineNumber()));
+    }
     boolean hasLeg = !header.getCell(cells, CsvColumn.SIDE).isEmpty();
     if (CsvRows.isFormulaError(firstCell) && (hasLeg || CsvHeader.resemblesLeg(cells))) {
       return false;

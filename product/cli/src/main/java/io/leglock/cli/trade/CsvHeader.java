@@ -65,6 +65,12 @@ record CsvHeader(char separator, int lineNumber, List<String> names, List<CsvCol
         && normalizeNames(row).equals(normalizeNames(names));
   }
 
+  /** Returns whether {@link #findHeader} would read {@code row} as a header with other columns. */
+  boolean isContradictedBy(List<String> row) {
+    return createHeader(separator, 0, row, List.of()).countRequiredColumns() >= MIN_RECOGNIZED_COLUMNS
+        && !normalizeNames(row).equals(normalizeNames(names));
+  }
+
   /** An unquoted separator, as in the price 100,25, shifts cells and would change the order. */
   void validateWidth(List<String> row) {
     int namedWidth = names.size();

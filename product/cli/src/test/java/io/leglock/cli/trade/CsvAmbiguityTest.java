@@ -166,6 +166,17 @@ class CsvAmbiguityTest {
         .hasSize(2);
   }
 
+  @Test
+  void commentedHeaderMustRepeatTheFirst() throws IOException {
+    String start = "# " + HEADER + ROWS + "# ";
+    String laterRows = ROWS.replace("g,", "h,");
+
+    assertThat(readLegs(start + HEADER + laterRows)).hasSize(4);
+    assertError(
+        start + HEADER.replace("quantity,limitPrice", "limitPrice,quantity") + laterRows,
+        "line 4 is a header with other columns than line 1");
+  }
+
   private static String createFile(String names, String cells) {
     return "id,account,venue,symbol,side,%s\ng,a,X,SPY,BUY,%s\ng,a,X,SPY,SELL,%s\n"
         .formatted(names, cells, cells);
