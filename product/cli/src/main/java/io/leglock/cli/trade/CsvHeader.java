@@ -67,7 +67,8 @@ record CsvHeader(char separator, int lineNumber, List<String> names, List<CsvCol
 
   /** Returns whether {@link #findHeader} would read {@code row} as a header with other columns. */
   boolean isContradictedBy(List<String> row) {
-    return createHeader(separator, 0, row, List.of()).countRequiredColumns() >= MIN_RECOGNIZED_COLUMNS
+    return createHeader(separator, 0, row, List.of()).countRequiredColumns()
+            >= MIN_RECOGNIZED_COLUMNS
         && !normalizeNames(row).equals(normalizeNames(names));
   }
 

@@ -193,7 +193,12 @@ final class FixSession extends ApplicationAdapter {
         if (dropCopy == null || body.hasFlag(ResetSeqNumFlag.FIELD)) {
           dropCopy = createDropCopy.get();
         }
-        dropCopy.applyLogon(body.findValue(DropCopy.CURSOR_FIELD).orElse(null));
+        String cursor = body.findValue(DropCopy.CURSOR_FIELD).orElse(null);
+        if (cursor != null) {
+          // A stored report can have a later cursor, beyond fills that the consumer has discarded.
+          store.clearMessages();
+        }
+        dropCopy.applyLogon(cursor);
       }
     }
   }

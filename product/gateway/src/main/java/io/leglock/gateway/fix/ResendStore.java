@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quickfix.MessageStore;
 
@@ -26,6 +27,9 @@ final class ResendStore implements MessageStore {
   /** Reused buffers of (sequence, length, text), which the garbage collector need not copy. */
   private final ArrayDeque<ByteBuffer> chunks = new ArrayDeque<>();
 
+  /** For each chunk, the first sequence number that needs no message of an earlier chunk. */
+  private final ArrayDeque<Integer> replyStartSequences = new ArrayDeque<>();
+
   private final Instant creationTime = Instant.now();
   private int capacityBytes;
   private int nextSenderSequence = 1;
@@ -35,17 +39,22 @@ final class ResendStore implements MessageStore {
 
   @Override
   public boolean set(int sequence, String text) {
-    if (storeMessage(sequence, text.getBytes(StandardCharsets.ISO_8859_1))) {
+    if (storeMessage(sequence, text.getBytes(StandardCharsets.ISO_8859_1), sequence)) {
       ResendBudget.PROCESS.onStoreGrown(this);
     }
     return true;
   }
 
-  /** Stores {@code message} under the next outgoing sequence number, and increments that. */
-  void appendMessage(byte[] message) {
+  /**
+   * Stores {@code message} under the next outgoing sequence number, and increments that.
+   *
+   * @param replyStartSequence that number if {@code message} starts a reply, or else the next
+   *     reply's
+   */
+  void appendMessage(byte[] message, int replyStartSequence) {
     boolean hasGrown;
     synchronized (this) {
-      hasGrown = storeMessage(nextSenderSequence++, message);
+      hasGrown = storeMessage(nextSenderSequence++, message, replyStartSequence);
     }
     if (hasGrown) {
       ResendBudget.PROCESS.onStoreGrown(this);
@@ -53,13 +62,14 @@ final class ResendStore implements MessageStore {
   }
 
   /** Returns whether this store has allocated memory. */
-  private synchronized boolean storeMessage(int sequence, byte[] message) {
+  private synchronized boolean storeMessage(int sequence, byte[] message, int replyStartSequence) {
     int recordBytes = RECORD_HEADER_BYTES + message.length;
     int previousCapacityBytes = capacityBytes;
     if (chunks.isEmpty() || chunks.getLast().remaining() < recordBytes) {
       addChunk(
           Math.max(
               Math.max(recordBytes, MIN_CHUNK_BYTES), Math.min(capacityBytes, MAX_CHUNK_BYTES)));
+      replyStartSequences.add(replyStartSequence);
     }
     chunks.getLast().putInt(sequence).putInt(message.length).put(message);
     return capacityBytes > previousCapacityBytes;
@@ -79,6 +89,7 @@ final class ResendStore implements MessageStore {
 
   synchronized @Nullable ByteBuffer removeOldestChunk() {
     ByteBuffer chunk = chunks.poll();
+    replyStartSequences.poll();
     capacityBytes -= chunk == null ? 0 : chunk.capacity();
     return chunk;
   }
@@ -91,8 +102,13 @@ final class ResendStore implements MessageStore {
   @Override
   public void get(int firstSequence, int lastSequence, Collection<String> result) {}
 
-  /** Returns the stored messages of a range, and stops once they have {@code maxBytes}. */
-  synchronized List<Entry> readMessages(int firstSequence, int lastSequence, int maxBytes) {
+  /**
+   * Returns the stored messages of a range, and stops once they have {@code maxBytes}. It omits the
+   * rest of a reply that has lost its start, since a final ListStatus would hide the lost fills.
+   */
+  synchronized List<Entry> readMessages(int minSequence, int lastSequence, int maxBytes) {
+    int firstSequence =
+        Math.max(minSequence, Objects.requireNonNullElse(replyStartSequences.peek(), 0));
     List<Entry> entries = new ArrayList<>();
     List<ByteBuffer> buffers = List.copyOf(chunks);
     int byteCount = 0;
@@ -155,6 +171,7 @@ final class ResendStore implements MessageStore {
 
   synchronized void clearMessages() {
     chunks.clear();
+    replyStartSequences.clear();
     capacityBytes = 0;
   }
 

@@ -48,11 +48,13 @@ final class SessionOutput implements Responder {
   void sendReplies(List<OutgoingMessage> replies, ReplyRoute route, boolean isLoggedOn) {
     String now = OutgoingMessage.formatCurrentTime();
     List<byte[]> messages = new ArrayList<>(replies.size());
+    int firstSequence = store.getNextSenderMsgSeqNum();
     for (OutgoingMessage reply : replies) {
       reply.setRoute(route);
       byte[] message =
           reply.encodeBytes(FixGateway.COMP_ID, compId, store.getNextSenderMsgSeqNum(), now);
-      store.appendMessage(message);
+      store.appendMessage(
+          message, messages.isEmpty() ? firstSequence : firstSequence + replies.size());
       messages.add(message);
     }
     if (isLoggedOn && resend == null) {

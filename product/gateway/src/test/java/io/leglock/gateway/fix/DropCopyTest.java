@@ -49,6 +49,36 @@ class DropCopyTest extends FixGatewayFixture {
   }
 
   @Test
+  void logonWithACursorResendsNoReportFromAfterIt() throws Exception {
+    commitGroups(0, 1);
+    String cursor;
+    try (FixPeer peer = reopenSession("A", DROP_COPY_LOGON.formatted(1))) {
+      cursor = readCursor(peer);
+      commitGroups(1, 2);
+      readCursor(peer);
+    }
+
+    try (FixPeer peer = reopenSession("A", DROP_COPY_LOGON.formatted(2) + "|20002=" + cursor)) {
+      // The consumer has processed the Logon, the first group and two reports of the second.
+      peer.sendMessage("35=2|34=3|7=10|16=0");
+      String message;
+      do {
+        message = peer.readMessage();
+      } while (!getField(message, 34).equals("10"));
+
+      assertThat(message).contains("|35=4|");
+      assertThat(getField(peer.expectMessage("35=8|66=" + formatId(1)), 17)).endsWith(":1:1");
+    }
+  }
+
+  private static String readCursor(FixPeer peer) throws Exception {
+    for (int index = 1; index < LEGS.size(); index++) {
+      peer.expectMessage("35=8");
+    }
+    return getField(peer.expectMessage("35=8"), 58).substring("CURSOR: ".length());
+  }
+
+  @Test
   void waitsForTheFeedReadsOfOtherSessions() throws Exception {
     commitGroups(0, 1);
     FeedReadQueue feedReads = new FeedReadQueue(1, Duration.ofMillis(20));
