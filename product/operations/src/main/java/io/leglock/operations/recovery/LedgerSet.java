@@ -145,6 +145,10 @@ public final class LedgerSet {
     return String.join(",", venues.stream().map(NameFormat.VENUE::format).toList());
   }
 
+  boolean hasLedger(int venue) {
+    return venue < directoryByVenue.size();
+  }
+
   boolean isIncomplete(int venue) {
     return incompleteVenues.contains(venue);
   }

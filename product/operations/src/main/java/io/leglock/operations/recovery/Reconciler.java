@@ -125,6 +125,10 @@ public final class Reconciler implements AutoCloseable {
           shard,
           page -> {
             for (GroupEvidence evidence : page) {
+              if (!evidence.listMissingVenues().stream().allMatch(ledgers::hasLedger)) {
+                // The config got that venue, and the group began, after this command started.
+                continue;
+              }
               String difference = evidence.findDifference(markets);
               if (difference != null) {
                 reporter.accept(evidence.getId(), difference);

@@ -1,5 +1,7 @@
 package io.leglock.operations.recovery;
 
+import org.agrona.collections.LongHashSet;
+import java.util.function.Consumer;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.protocol.group.GroupId;
 import java.util.OptionalLong;
@@ -19,25 +21,45 @@ final class RestoredSequences {
     sequencesByIdHash.put(id.computeSeededHash(), NOT_FOUND);
   }
 
+  /**
+   * Only a restored execution lists no venues. It is of another attempt of the ID if any other event
+   * has its sequence number.
+   */
   void readLedgers(LedgerSet ledgers, int shard) {
-    if (!sequencesByIdHash.isEmpty()) {
-      ledgers.readEvents(
-          event -> {
-            if (event.shard() == shard) {
-              addEvent(event);
-            }
-          });
+    if (sequencesByIdHash.isEmpty()) {
+      return;
     }
+    LongHashSet otherAttemptKeys = new LongHashSet();
+    readCandidateEvents(
+        ledgers,
+        shard,
+        event -> {
+          if (!event.venues().isEmpty()) {
+            otherAttemptKeys.add(computeAttemptKey(event));
+          }
+        });
+    readCandidateEvents(
+        ledgers,
+        shard,
+        event -> {
+          if (!otherAttemptKeys.contains(computeAttemptKey(event))) {
+            sequencesByIdHash.put(event.order().id().computeSeededHash(), event.sequence());
+          }
+        });
   }
 
-  /** Only a restored execution lists no venues. Any other event is of another attempt. */
-  private void addEvent(LedgerEvent event) {
-    long idHash = event.order().id().computeSeededHash();
-    if (!event.venues().isEmpty()) {
-      sequencesByIdHash.remove(idHash);
-    } else if (sequencesByIdHash.containsKey(idHash)) {
-      sequencesByIdHash.put(idHash, event.sequence());
-    }
+  private void readCandidateEvents(LedgerSet ledgers, int shard, Consumer<LedgerEvent> eventConsumer) {
+    ledgers.readEvents(
+        event -> {
+          if (event.shard() == shard
+              && sequencesByIdHash.containsKey(event.order().id().computeSeededHash())) {
+            eventConsumer.accept(event);
+          }
+        });
+  }
+
+  private static long computeAttemptKey(LedgerEvent event) {
+    return event.order().id().computeSeededHash() + event.sequence();
   }
 
   OptionalLong findSequence(GroupId id) {

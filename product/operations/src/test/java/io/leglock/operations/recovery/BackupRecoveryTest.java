@@ -1,5 +1,9 @@
 package io.leglock.operations.recovery;
 
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Fill;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.leglock.operations.recovery.RecoveryFixture.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -111,9 +115,13 @@ class BackupRecoveryTest {
         .isNotEqualTo(0L);
   }
 
-  @Test
-  void keepsTheSequenceUnderWhichAnEarlierRecoveryRestoredAGroup() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheSequenceUnderWhichAnEarlierRecoveryRestoredAGroup(boolean hasAbortedAttempt) throws IOException {
     commitGroup(source, 0, GROUP);
+    if (hasAbortedAttempt) {
+      target.appendLock(0, 2, GROUP, EntryType.RELEASED);
+    }
     for (int venue : GROUP.listVenues()) {
       LockTerms terms = RecoveryFixture.createTerms(GROUP, venue);
       LedgerWriter ledger = target.getLedger(venue);
@@ -128,7 +136,36 @@ class BackupRecoveryTest {
     target.recoverShards(source.saveBackup(() -> {}));
 
     assertThat(target.listOutcomes()).extracting(FinalGroup::sequence).containsExactly(1L);
-    assertThat(target.listDifferences()).isEmpty();
+    assertThat(target.listDifferences()).hasSize(hasAbortedAttempt ? 1 : 0);
+  }
+
+  @Test
+  void takesNoSequenceFromTheRestoredExecutionOfAnotherAttempt() throws IOException {
+    commitGroup(source, 0, GROUP);
+    LockTerms terms = RecoveryFixture.createTerms(GROUP, 0);
+    target.getLedger(0).appendKey(EntryType.TOMBSTONE, 0, 0);
+    target
+        .getLedger(0)
+        .appendTerms(
+            EntryType.RESTORED_EXECUTION, 0, 1, new LockTerms(terms.order(), terms.fills(), List.of()));
+    target.appendLock(1, 1, GROUP, EntryType.EXECUTED);
+
+    target.recoverShards(source.saveBackup(() -> {}));
+
+    assertThat(target.findings).anyMatch(finding -> finding.contains("ran twice"));
+  }
+
+  @Test
+  void reconcilesNoGroupOfAVenueThatWasAddedAfterItsStart() {
+    Group group = createGroup("added", 0, RecoveryFixture.VENUE_COUNT);
+    List<Fill> fills = List.of(new Fill(0, 1, 10_000), new Fill(1, 1, 10_000));
+    source.applyChange(
+        0,
+        RecoveryChange.ofControls(ShardControls.NONE)
+            .withGroups(List.of(new FinalGroup(0, group, Outcome.ofCommit(fills)))));
+    source.appendLock(0, 0, group, EntryType.EXECUTED);
+
+    assertThat(source.listDifferences()).isEmpty();
   }
 
   @Test
