@@ -13,6 +13,8 @@
   second read, with `since`, now tells the two apart (`FirstReleaseOutcomesTest`).
 - **Cost and limits:** On a cluster with such outcomes, each dated group of these interfaces needs a status read at a
   second shard. If a shard has not answered since the client started, the group starts unchecked after 3 s (CSV) or 250
-  ms (FIX): otherwise one unavailable shard would stop dated groups on every cluster. A group that was still open at the
-  upgrade is not recognized.
+  ms (FIX): otherwise one unavailable shard would stop dated groups on every cluster.
+  recover-defeats-resend-check.md narrows this to a cluster in which no shard that answers has an outcome of 0.1.0.
+- **No fix for that rest:** The client's inputs equal those on a cluster that never ran 0.1.0, since no config or topology records the first release.
+  Waiting there would stop dated groups of healthy shards on every cluster. `FirstReleaseOutcomesTest` has the expected failure.
 - **Test:** `UpgradeEndToEndTest.opensDirectoryOfFirstRelease` and `FirstReleaseListTest`.

@@ -161,6 +161,12 @@ public final class ClientActor implements Actor {
     return new StatusRequest(id, node, nowNs + resultTimeoutNs, statusReads, callback);
   }
 
+  Request createOutcomeRequest(GroupId id, long resultDeadlineNs, ResultCallback callback) {
+    StatusRequest request = new StatusRequest(id, ANY_NODE, resultDeadlineNs, statusReads, callback);
+    request.isUnknownFinal = true;
+    return request;
+  }
+
   /** Starts a request whose caller enforces the in-flight limit. */
   void startRequest(Request request, long nowNs) {
     dispatcher.startRequest(request, nowNs);

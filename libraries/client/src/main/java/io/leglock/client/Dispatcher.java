@@ -245,7 +245,7 @@ final class Dispatcher {
     }
     // UNAUTHENTICATED can mean only that the connection is new: the answer to Hello decides.
     // After an unanswered attempt a refusal settles nothing, and the outcome is worth waiting for.
-    if (code == ErrorCode.UNKNOWN
+    if ((code == ErrorCode.UNKNOWN && !request.isUnknownFinal)
         || code == ErrorCode.NO_QUORUM
         || code == ErrorCode.UNAUTHENTICATED
         || (code.isRefusal() && request.mayHaveStarted())) {

@@ -72,7 +72,7 @@ public final class LeglockClient implements AutoCloseable {
 
   private final FirstReleaseOutcomes firstReleaseOutcomes =
       new FirstReleaseOutcomes(
-          (shard, sinceMs) -> readFeedPage(shard, 0, sinceMs, TradeDates.NONE), this::getStatus);
+          (shard, sinceMs) -> readFeedPage(shard, 0, sinceMs, TradeDates.NONE), this::getStatus, this::findOutcome);
 
   /** 0 until it is first needed. It never changes in a cluster. */
   private volatile int shardCount;
@@ -164,6 +164,13 @@ public final class LeglockClient implements AutoCloseable {
     Objects.requireNonNull(id.text(), "id");
     return startGroupRequest(
         0, callback -> thread.actor.createStatusRequest(id, node, callback, ActorHost.getNowNs()));
+  }
+
+  private CompletableFuture<GroupResult> findOutcome(GroupId id, Duration timeout) {
+    return startGroupRequest(
+        0,
+        callback ->
+            thread.actor.createOutcomeRequest(id, ActorHost.getNowNs() + timeout.toNanos(), callback));
   }
 
   /** Completes once a seed has accepted the token and described the cluster. */

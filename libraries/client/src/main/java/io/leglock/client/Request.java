@@ -29,6 +29,10 @@ abstract class Request {
   /** The detail of the last rejection that was retried, which explains a later timeout. */
   @Nullable String lastRejectionDetail;
 
+  /** Set for a read that needs only a stored outcome, which a replica returns before UNKNOWN. */
+  boolean isUnknownFinal;
+
+
   /** Whether the rejection that ends this request came from a leader that looked its ID up. */
   boolean isLookedUp;
 

@@ -1,5 +1,6 @@
 package io.leglock.coordinator;
 
+import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.OpenGroup;
@@ -44,7 +45,7 @@ record RecoveryService(ShardContext context) {
     if (change == null ? !request.stopsShard() : context.state().getStop() == null) {
       context.replica().readLinearizably(reply);
     } else if (change == null) {
-      long feedOffset = context.lane().getRandom().nextLong(1L << 48, 1L << 62);
+      long feedOffset = context.lane().getRandom().nextLong(FeedPage.MIN_RECOVERED_POSITION, 1L << 62);
       proposeCommands(
           requester,
           List.of(

@@ -50,6 +50,18 @@ class UpgradeEndToEndTest {
     assertOpensWhole();
     assertControlsHold();
     assertDatedCsvDoesNotTradeAgain();
+
+    String backup = root.resolve("backup").toString();
+    cluster.runCommand("backup", backup);
+    cluster.runCommand("cluster down");
+    for (String node : List.of("C0", "C1", "C2")) {
+      IoUtil.delete(root.resolve("data").resolve(node).toFile(), false);
+    }
+    cluster.runCommand("cluster up --only C0,C1,C2");
+    cluster.runCommand("recover --backup", backup);
+    cluster.runCommand("cluster up");
+    cluster.runCommand("kill-switch off");
+    assertDatedCsvDoesNotTradeAgain();
   }
 
   @ParameterizedTest

@@ -9,6 +9,8 @@ import java.util.List;
 /** The outcomes before {@code nextPosition} that the connection's token may read. */
 public record FeedPage(long requestId, long nextPosition, boolean atEnd, List<FinalGroup> groups)
     implements ClientReply {
+  /** The positions of a shard are at least this once it has been recovered. */
+  public static final long MIN_RECOVERED_POSITION = 1L << 48;
 
   @Override
   public MessageType getType() {
