@@ -11,5 +11,5 @@
 - **Cost:** A shard that moves back transfers its whole archive.
 - **Without a tombstone:** A former replica that has also lost its log looks like a current one, whose archive must stay. Its probes
   carry the checksum of a late outcome of its archive, so the others ignore it if they have another one there (`PeerArchivesTest`).
-  That misses an archive in which this outcome kept its position, or whose date is dropped.
+  That misses an archive in which this outcome kept its position, or whose date is dropped. See former-replica-loses-tombstone.md.
 - **Test:** `FormerReplicaTest`, `RecoveryServiceTest`.

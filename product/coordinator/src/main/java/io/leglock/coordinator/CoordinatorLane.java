@@ -175,6 +175,11 @@ public final class CoordinatorLane implements Actor {
   }
 
   private void runMaintenance() {
+    for (ShardReplica shard : shards.values()) {
+      if (shard.isRemoved()) {
+        shard.markArchiveRemoved();
+      }
+    }
     if (shards.values().removeIf(ShardReplica::isRemoved)) {
       applyPlacement(/* isStarting= */ false);
     }
@@ -201,6 +206,10 @@ public final class CoordinatorLane implements Actor {
         if (!isStarting || replicaHost.isRemovedFrom(index)) {
           // Since the shard left this node, a recovery may have put its outcomes in another order.
           archive.deleteContent();
+        } else if (archive.isRemoved()) {
+          // The tombstone is lost with the log, so this node must not count as a new one.
+          archive.deleteContent();
+          archive.markJoined();
         }
         openShard(index, archive);
       }
@@ -215,6 +224,7 @@ public final class CoordinatorLane implements Actor {
   }
 
   private void openShard(int index, ShardArchive archive) {
+    archive.clearRemoved();
     shards.put(
         index, new ShardReplica(index, context, replicaHost, archive, clients::broadcastNotice));
   }

@@ -344,6 +344,10 @@ final class ShardReplica implements ReplicatedStateMachine {
     return replica != null && replica.isRemoved();
   }
 
+  void markArchiveRemoved() {
+    archive.markRemoved();
+  }
+
   void proposeCommands() {
     if (leader != null) {
       leader.proposeCommands();

@@ -1,5 +1,9 @@
 package io.leglock.coordinator;
 
+import io.leglock.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.consensus.log.LogSummary;
@@ -71,6 +75,70 @@ class FormerReplicaTest {
       startLane(store, NODES_WITH_SELF);
     }
     assertOnlyFirstArchiveIsEmpty();
+  }
+
+  @Test
+  void deletesTheArchiveOfAFormerReplicaThatLostItsLog() throws IOException {
+    try (ArchiveStore store = openStore()) {
+      removeReplica(store);
+    }
+    try (ArchiveStore store = openStore()) {
+      startLane(store, NODES_WITH_SELF);
+    }
+    try (ArchiveStore store = openStore()) {
+      ShardArchive archive = store.openArchive(0);
+      assertThat(archive.getSize()).isZero();
+      assertThat(archive.hasJoined()).isTrue();
+      archive.appendIfAbsent(GROUP.id(), 0, new FinalGroup(0, GROUP, Outcome.ofCommit(List.of())));
+    }
+
+    // It is a current replica again.
+    try (ArchiveStore store = openStore()) {
+      startLane(store, NODES_WITH_SELF);
+    }
+    try (ArchiveStore store = openStore()) {
+      assertThat(store.openArchive(0).getSize()).isEqualTo(1);
+    }
+  }
+
+  /** Runs four lanes until node 3, whose archive is in {@code store}, has learned of its removal. */
+  private static void removeReplica(ArchiveStore store) {
+    record Delivery(Address sender, Address receiver, Message message) {}
+    Deque<Delivery> deliveries = new ArrayDeque<>();
+    List<CoordinatorLane> lanes = new ArrayList<>();
+    List<MemoryLog> logs = new ArrayList<>();
+    for (int node = 0; node < 4; node++) {
+      Address self = Address.ofCoordinator(node, 0);
+      logs.add(new MemoryLog());
+      lanes.add(
+          new CoordinatorLane(
+              self,
+              createTopology(node == 3 ? NODES_WITH_SELF : OTHER_NODES),
+              POLICY,
+              new ShardSettings(50),
+              (receiver, message) -> deliveries.add(new Delivery(self, receiver, message)),
+              logs.get(node),
+              (node == 3 ? store : ArchiveStore.createInMemory())::openArchive,
+              new Random(node),
+              new Metrics(),
+              () -> 1,
+              0));
+    }
+    lanes.get(3).updateConfiguration(createTopology(OTHER_NODES), POLICY);
+    for (long nowNs = 0; nowNs < 10_000_000_000L; nowNs += 1_000_000) {
+      for (int node = 0; node < lanes.size(); node++) {
+        lanes.get(node).onInputEnd(nowNs);
+        lanes.get(node).poll(nowNs);
+        logs.get(node).completeSync();
+      }
+      while (!deliveries.isEmpty()) {
+        Delivery delivery = deliveries.remove();
+        if (delivery.receiver().role() == Address.Role.COORDINATOR) {
+          lanes.get(delivery.receiver().index()).onMessage(delivery.sender(), delivery.message(), nowNs);
+        }
+      }
+    }
+    assertThat(lanes.get(3).getShardStatuses()).isEmpty();
   }
 
   @Test

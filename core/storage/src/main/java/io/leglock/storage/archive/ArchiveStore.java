@@ -44,6 +44,7 @@ public final class ArchiveStore implements AutoCloseable {
   static final String GROUP_FILE_SUFFIX = ".groups";
   static final String DROP_MARKER_SUFFIX = ".dropped";
   static final String JOINED_MARKER_SUFFIX = ".joined";
+  private static final String REMOVED_MARKER_SUFFIX = ".removed";
 
   final ArchiveWorker writer;
   final ArchiveWorker indexer;
@@ -255,7 +256,10 @@ public final class ArchiveStore implements AutoCloseable {
     mergeScheduler.deleteFile(getPath(name + GROUP_FILE_SUFFIX));
   }
 
-  /** Durably deletes every partition and marker of {@code shard}. Its owner must not use them. */
+  /**
+   * Durably deletes every partition and marker of {@code shard}, but for the removal marker, which
+   * must outlive an interrupted deletion. Its owner must not use them.
+   */
   void deleteShard(int shard) {
     List.of(writer, indexer, merger).forEach(ArchiveWorker::awaitTasks);
     String prefix = formatPartitionName(shard, TradeDates.NONE) + ".";
@@ -266,7 +270,8 @@ public final class ArchiveStore implements AutoCloseable {
         }
       }
       for (Path entry : DurableFiles.listEntries(directory.getPath())) {
-        if (String.valueOf(entry.getFileName()).startsWith(prefix)) {
+        if (String.valueOf(entry.getFileName()).startsWith(prefix)
+            && !entry.equals(getRemovedMarker(shard).path())) {
           deleteEntry(entry);
         }
       }
@@ -274,6 +279,29 @@ public final class ArchiveStore implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  boolean hasRemovedMarker(int shard) {
+    try {
+      MarkerFile marker = getRemovedMarker(shard);
+      return marker.exists() && marker.readValue() != MarkerFile.INVALID;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void deleteRemovedMarker(int shard) {
+    writer.awaitTasks();
+    try {
+      Files.deleteIfExists(getRemovedMarker(shard).path());
+      directory.syncEntries();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  MarkerFile getRemovedMarker(int shard) {
+    return getMarker(formatPartitionName(shard, TradeDates.NONE), REMOVED_MARKER_SUFFIX);
   }
 
   private void deleteEntry(Path path) throws IOException {

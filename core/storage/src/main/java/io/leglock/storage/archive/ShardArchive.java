@@ -43,6 +43,7 @@ public final class ShardArchive {
 
   private int currentEpochDay = TradeDates.NONE;
   private boolean hasSkippedAbsentId;
+  private boolean isRemoved;
 
   /** Opens the partitions of {@code shard}. The simulation observes them with {@code decorator}. */
   public ShardArchive(ArchiveStore store, int shard, UnaryOperator<OutcomeArchive> decorator) {
@@ -51,6 +52,7 @@ public final class ShardArchive {
     this.decorator = decorator;
     undatedPartition = getOrCreatePartition(TradeDates.NONE);
     currentPartition = undatedPartition;
+    isRemoved = store.hasRemovedMarker(shard);
     store.readDroppedEpochDays(shard).forEach(this::dropPartition);
     for (int epochDay : store.listEpochDays(shard, ArchiveStore.GROUP_FILE_SUFFIX)) {
       if (!isDropped(epochDay)) {
@@ -206,6 +208,24 @@ public final class ShardArchive {
   public boolean hasJoined() {
     return !droppedEpochDays.isEmpty()
         || partitions.values().stream().anyMatch(OutcomeArchive::hasJoined);
+  }
+
+  /** Starts recording that the shard has left this node, which then outlasts a loss of the log. */
+  public void markRemoved() {
+    isRemoved = true;
+    store.writer.submitTask(() -> store.getRemovedMarker(shard).writeValue(0));
+  }
+
+  public boolean isRemoved() {
+    return isRemoved;
+  }
+
+  /** Durably reverses {@link #markRemoved}. */
+  public void clearRemoved() {
+    if (isRemoved) {
+      store.deleteRemovedMarker(shard);
+      isRemoved = false;
+    }
   }
 
   public void markJoined() {

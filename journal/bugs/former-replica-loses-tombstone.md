@@ -1,0 +1,11 @@
+# A former replica that had lost its log kept an archive from before a recovery
+
+- **Found by:** a model that read the fix of stale-archive-after-recovery.md.
+- **Symptom:** If the shard moved back while the node was down, it started on the stale archive. Only the checksum of one outcome could expose that.
+- **Cause:** Only the tombstone in the lane's log recorded the removal.
+- **Fix:** A removed replica also writes the marker `shard-N.removed` into its archive directory. A start that finds it without a log deletes the
+  archive, and still counts as a replica that has lost its log. The marker is deleted last.
+- **Rejected:** Marking, at each start, every archive whose shard the config places elsewhere. A sole replica that is about to move, with a log that is only
+  unmounted, would lose its archive.
+- **Cost:** One small file. A removal that an earlier release performed, or that a crash followed within about 50 ms, has no marker, so only the checksum covers it.
+- **Test:** `FormerReplicaTest.deletesTheArchiveOfAFormerReplicaThatLostItsLog`.
