@@ -10,7 +10,7 @@
 - **What had to stay true.** The venue reports its lowest pending group as its watermark, so rollback bounds and `recover`
   read what they read before. It can now forget a later group that a rolled-back shard has open, so it reports a listed
   group that it has forgotten. A pending group is archived after the watermark's groups began, so the short replay finds it,
-  except after a recovery, when the replay starts at the closed pending group.
+  except for a group from before a recovery, at which the replay then starts.
 - **Failed attempt.** That report first answered any logon. In the simulation a delayed logon listed a group that had since closed, and
   the reply stopped an intact shard after a cold start. Only a logon and a reply of the current term now count.
 - **Rejected.** Answering an inquiry with the archived verdict: the venue would still take no group during the replay, and its

@@ -1,5 +1,6 @@
 package io.leglock.coordinator;
 
+import io.leglock.coordinator.state.SequenceGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.coordinator.state.Command;
@@ -97,6 +98,23 @@ class StrandedGroupTest {
   }
 
   @Test
+  void scansNoGroupsBetweenForAPendingGroupThatBeganAfterARecovery() {
+    long firstSequence = SequenceGaps.MIN_LENGTH;
+    applyAndElectLeader(
+        List.of(new Command.BeginRecovery(77), new Command.SetStop(null), new Command.SkipSequences(firstSequence)));
+    decideCommit(firstSequence);
+    for (int index = 1; index < GROUP_COUNT; index++) {
+      decideCommit(firstSequence + index);
+      settleGroup(firstSequence + index);
+    }
+    settleGroup(firstSequence);
+
+    assertThat(listReplayedSequences(firstSequence + GROUP_COUNT, firstSequence))
+        .containsExactly(firstSequence);
+    assertThat(script.lane.getMetrics().getCounter("replay_scanned_groups")).hasValueLessThan(4);
+  }
+
+  @Test
   void takesNoEvidenceOfARollbackFromAReplyToAnEarlierTerm() {
     strandFirstGroup();
     ScriptedShard restarted = new ScriptedShard();
@@ -163,10 +181,14 @@ class StrandedGroupTest {
   }
 
   private List<Long> listReplayedSequences(long watermark) {
+    return listReplayedSequences(watermark, 0);
+  }
+
+  private List<Long> listReplayedSequences(long watermark, long pendingSequence) {
     script.receiveFrom(
         0,
         new ReplayRequest(
-            0, 5, watermark, ReplayRequest.FIRST_PAGE, HistoryMark.NONE, List.of(0L)));
+            0, 5, watermark, ReplayRequest.FIRST_PAGE, HistoryMark.NONE, List.of(pendingSequence)));
     script.commitLog();
     ReplayPage page = (ReplayPage) script.takeVenueMessages(0).get(0);
     return page.executions().stream().map(Execution::sequence).toList();

@@ -29,6 +29,12 @@ public final class SequenceGaps implements Encodable {
     }
   }
 
+  /** Returns false if there is no gap. */
+  boolean followsLastGap(long sequence) {
+    return !lengthByStart.isEmpty()
+        && lengthByStart.entrySet().stream().allMatch(gap -> sequence >= gap.getKey() + gap.getValue());
+  }
+
   long countGroupsBelow(long sequence) {
     long groupCount = sequence;
     if (!lengthByStart.isEmpty()) {
