@@ -7,5 +7,11 @@
 - **Same kind.** A log entry now ends at 256 KiB, where 2,048 commands could exceed a frame. A leader accepts no more fills
   while those of its open groups take 32 MiB, because a snapshot holds them all in one frame.
 - **What remains.** A stored outcome above 32 MiB (about 2.7 million fills) is applied, but exceeds the output backlog of
-  a connection to a client.
+  a connection to a client. No earlier release archived or reported one, since each threw above 16 MiB. It needs votes of three or more venues,
+  in a log that stopped every node before the upgrade.
+- **A snapshot above 64 MiB.** An earlier release did not bound the fills of open groups, so about 5 million of them can exceed the frame. So can
+  the new bounds together, with 24 MiB of completed groups after a recovery. A lagging replica then cannot catch up until those groups close, because each
+  attempt takes a fresh snapshot. No answer is wrong.
+- **Not attempted.** Both need a message in fragments. Higher limits would instead raise what each connection can hold in memory.
+  `LargeOutcomeTest` has an expected failure for each.
 - **Tests.** `VoteValidationTest`, `LargeOutcomeTest`.

@@ -12,4 +12,4 @@
   needs `--accept-incomplete` too.
 - **Several venues:** No fix is possible if every venue of the group is on an old disk and no node or backup has the outcome. The
   disks equal those of a run in which these venues died with open locks and the group never executed. The finding names the group.
-- **Test:** `ClusterRecoveryTest`.
+- **Test:** `ClusterRecoveryTest`, which has the expected failure for several venues too.

@@ -17,4 +17,6 @@
   an operator acts. With one replica, that is every restart of its node. With all venues up, the first group waits for the
   slowest logon of all instead of the slowest of its own venues. With four venues, a restart of all nodes took 1.2 to
   1.5 s to its first commit before, and 1.2 to 1.4 s after, in six runs each. Beside other tests it took 1.6 to 1.9 s and 2.8 to 3.3 s.
+- **After a waiver, no fix is possible.** If only waived venues know a lost ID, every process that runs has the state of a run in which it never traded,
+  and the waiver orders the shard to begin groups in that state. `ColdStartWaitTest` has the expected failure.
 - **Tests.** `ColdStartWaitTest`, and `RollbackEndToEndTest` for the command and the status.

@@ -8,5 +8,7 @@
 - **Fix.** The leader answers `INVALID` to a submission or status query in that form, after the lookup has found nothing.
   The error says that the ID may have traded as 16 bytes.
 - **What remains.** A group that an earlier release stored in the text form is found only in that form and in the feed.
-  The 16-byte form selects another shard, and shards do not communicate, so it can still trade once.
-- **Test.** `UuidEncodingTest`.
+  The 16-byte form selects another shard, and shards do not communicate, so it can still trade once. That shard's state is the same whether or not
+  the text form traded, so a fix needs a second shard's quorum for every UUID, on every cluster, or a tool that moves outcomes between shards. No released
+  client sent the text form. A custom client that did can read the status in that form before it resends.
+- **Test.** `UuidEncodingTest`, which has the expected failure too.

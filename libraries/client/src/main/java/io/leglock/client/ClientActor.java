@@ -162,7 +162,8 @@ public final class ClientActor implements Actor {
   }
 
   Request createOutcomeRequest(GroupId id, long resultDeadlineNs, ResultCallback callback) {
-    StatusRequest request = new StatusRequest(id, ANY_NODE, resultDeadlineNs, statusReads, callback);
+    StatusRequest request =
+        new StatusRequest(id, ANY_NODE, resultDeadlineNs, statusReads, callback);
     request.isUnknownFinal = true;
     return request;
   }

@@ -1,10 +1,8 @@
 package io.leglock.client;
 
-import io.leglock.protocol.group.FinalGroup;
-import java.util.stream.IntStream;
-import java.util.function.BiFunction;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
@@ -16,7 +14,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Detects the resend of a group that release 0.1.0 received. That release ignored the trade date of
@@ -41,7 +41,8 @@ final class FirstReleaseOutcomes {
   private volatile boolean hasRunFirstRelease;
 
   /**
-   * @param outcomeReader returns a stored outcome within a timeout, and waits for no proof of absence
+   * @param outcomeReader returns a stored outcome within a timeout, and waits for no proof of
+   *     absence
    */
   FirstReleaseOutcomes(
       FirstPageReader firstPageReader,
@@ -68,9 +69,10 @@ final class FirstReleaseOutcomes {
 
     // Most clusters never ran 0.1.0, so a shard that has not answered must not stop the others.
     CompletableFuture<Optional<String>> conflict =
-        !isProbed && failedShards.contains(shard)
+        (!isProbed && failedShards.contains(shard))
             ? completedFuture(Optional.empty())
-            : lookUpGroup(group, outcomeReader.apply(undatedId, probeTimeout), /* needsAnswer= */ false);
+            : lookUpGroup(
+                group, outcomeReader.apply(undatedId, probeTimeout), /* needsAnswer= */ false);
     if (isProbed) {
       return conflict;
     }
@@ -81,7 +83,7 @@ final class FirstReleaseOutcomes {
         .thenCompose(unused -> conflict)
         .thenCompose(
             found ->
-                found.isEmpty() && hasRunFirstRelease
+                (found.isEmpty() && hasRunFirstRelease)
                     ? lookUpGroup(group, statusReader.apply(undatedId), /* needsAnswer= */ true)
                     : completedFuture(found));
   }
@@ -165,7 +167,7 @@ final class FirstReleaseOutcomes {
           : Optional.empty();
     }
     boolean hasSameLegs =
-        outcome != null && outcome.hasLostLegs()
+        (outcome != null && outcome.hasLostLegs())
             ? group.legs().containsAll(stored.legs())
             : group.legs().equals(stored.legs());
     // A pending group does not show its submitter.
@@ -175,7 +177,7 @@ final class FirstReleaseOutcomes {
     return Optional.of(
         "release 0.1.0 %s (%s) for this ID and these legs, without the trade date: omit the date to get it, or use a new ID to trade again"
             .formatted(
-                outcome != null && outcome.getDecidedAt() == null
+                (outcome != null && outcome.getDecidedAt() == null)
                     ? "has an outcome"
                     : "may have begun the group",
                 undated.status()));

@@ -72,7 +72,9 @@ public final class LeglockClient implements AutoCloseable {
 
   private final FirstReleaseOutcomes firstReleaseOutcomes =
       new FirstReleaseOutcomes(
-          (shard, sinceMs) -> readFeedPage(shard, 0, sinceMs, TradeDates.NONE), this::getStatus, this::findOutcome);
+          (shard, sinceMs) -> readFeedPage(shard, 0, sinceMs, TradeDates.NONE),
+          this::getStatus,
+          this::findOutcome);
 
   /** 0 until it is first needed. It never changes in a cluster. */
   private volatile int shardCount;
@@ -170,7 +172,8 @@ public final class LeglockClient implements AutoCloseable {
     return startGroupRequest(
         0,
         callback ->
-            thread.actor.createOutcomeRequest(id, ActorHost.getNowNs() + timeout.toNanos(), callback));
+            thread.actor.createOutcomeRequest(
+                id, ActorHost.getNowNs() + timeout.toNanos(), callback));
   }
 
   /** Completes once a seed has accepted the token and described the cluster. */

@@ -32,7 +32,6 @@ abstract class Request {
   /** Set for a read that needs only a stored outcome, which a replica returns before UNKNOWN. */
   boolean isUnknownFinal;
 
-
   /** Whether the rejection that ends this request came from a leader that looked its ID up. */
   boolean isLookedUp;
 

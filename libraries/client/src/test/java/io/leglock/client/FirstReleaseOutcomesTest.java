@@ -1,33 +1,36 @@
 package io.leglock.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
-import java.util.function.IntFunction;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import io.leglock.protocol.group.Submitter;
-import io.leglock.protocol.group.Provenance;
-import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.Outcome;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FirstReleaseOutcomesTest {
   private static final int SHARD_COUNT = 2;
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(50);
   private static final Group UNDATED =
-      Group.of("A0007", "a", List.of(new Leg(0, 1, Side.BUY, 1, 10_000), new Leg(1, 1, Side.SELL, 1, 10_000)));
+      Group.of(
+          "A0007",
+          "a",
+          List.of(new Leg(0, 1, Side.BUY, 1, 10_000), new Leg(1, 1, Side.SELL, 1, 10_000)));
   private static final Group DATED = UNDATED.withTradeDate(LocalDate.of(2027, 1, 8));
   private static final int UNDATED_SHARD = UNDATED.id().computeShard(SHARD_COUNT);
   private static final Outcome FIRST_RELEASE_OUTCOME = Outcome.ofCommit(List.of());
@@ -45,7 +48,8 @@ class FirstReleaseOutcomesTest {
                 completedFuture(
                     new FeedPage(
                         1, 1_024 + (sinceMs > 0 ? firstReleaseCount : 0), false, List.of())),
-            id -> completedFuture(GroupResult.ofError(id, null, ErrorCode.UNKNOWN, "no venue")), (id, timeout) -> completedFuture(FAILED_READ));
+            id -> completedFuture(GroupResult.ofError(id, null, ErrorCode.UNKNOWN, "no venue")),
+            (id, timeout) -> completedFuture(FAILED_READ));
     Group group =
         Group.of("A0007", "a", List.of(new Leg(0, 1, Side.BUY, 1, 10_000)))
             .withTradeDate(LocalDate.of(2027, 1, 8));
@@ -83,26 +87,32 @@ class FirstReleaseOutcomesTest {
   void acceptsADatedCopyOfAGroupOfALaterRelease() {
     assertThat(
             findConflict(
-                shard -> createPage(1, FIRST_RELEASE_OUTCOME), createResult(UNDATED, LATER_OUTCOME)))
+                shard -> createPage(1, FIRST_RELEASE_OUTCOME),
+                createResult(UNDATED, LATER_OUTCOME)))
         .isEmpty();
   }
 
   @Test
   void rejectsTheResendOfAGroupThatIsStillOpen() {
-    assertThat(findConflict(shard -> createPage(1, FIRST_RELEASE_OUTCOME), createResult(UNDATED, null)))
+    assertThat(
+            findConflict(
+                shard -> createPage(1, FIRST_RELEASE_OUTCOME), createResult(UNDATED, null)))
         .isPresent();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void needsAnUnreachableShardOnlyIfAnotherHasOutcomesOfTheFirstRelease(boolean hasOutcomes) {
-    assertThat(findConflictWithoutShard(hasOutcomes ? FIRST_RELEASE_OUTCOME : LATER_OUTCOME).isPresent())
+    assertThat(
+            findConflictWithoutShard(hasOutcomes ? FIRST_RELEASE_OUTCOME : LATER_OUTCOME)
+                .isPresent())
         .isEqualTo(hasOutcomes);
   }
 
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/upgrade-resend-trades-twice.md: no reachable shard shows that 0.1.0 ran",
+      value =
+          "journal/bugs/upgrade-resend-trades-twice.md: no reachable shard shows that 0.1.0 ran",
       withExceptions = AssertionError.class)
   void rejectsAResendIfOnlyAnUnreachableShardHasOutcomesOfTheFirstRelease() {
     assertThat(findConflictWithoutShard(LATER_OUTCOME)).isPresent();
@@ -110,7 +120,8 @@ class FirstReleaseOutcomesTest {
 
   private static Optional<String> findConflictWithoutShard(Outcome otherShardOutcome) {
     return findConflict(
-        shard -> shard == UNDATED_SHARD ? new CompletableFuture<>() : createPage(1, otherShardOutcome),
+        shard ->
+            shard == UNDATED_SHARD ? new CompletableFuture<>() : createPage(1, otherShardOutcome),
         FAILED_READ);
   }
 

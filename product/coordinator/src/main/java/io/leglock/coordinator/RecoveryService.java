@@ -1,6 +1,5 @@
 package io.leglock.coordinator;
 
-import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.OpenGroup;
@@ -14,6 +13,7 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.HistoryPath;
 import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryFragment;
@@ -45,7 +45,8 @@ record RecoveryService(ShardContext context) {
     if (change == null ? !request.stopsShard() : context.state().getStop() == null) {
       context.replica().readLinearizably(reply);
     } else if (change == null) {
-      long feedOffset = context.lane().getRandom().nextLong(FeedPage.MIN_RECOVERED_POSITION, 1L << 62);
+      long feedOffset =
+          context.lane().getRandom().nextLong(FeedPage.MIN_RECOVERED_POSITION, 1L << 62);
       proposeCommands(
           requester,
           List.of(

@@ -18,8 +18,10 @@ import io.leglock.protocol.message.client.WaiverReply;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.session.ShardProgress;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a cold start, venue 2 has not logged on. No group has a leg there. */
 class ColdStartWaitTest {
@@ -110,6 +112,21 @@ class ColdStartWaitTest {
 
     electLeaderWithoutVenue2();
     assertThat(tryStartGroup("second")).isFalse();
+  }
+
+  /** The shard's log is that of a rollback to before the ID traded at venue 2 alone. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/rollback-id-trades-twice.md: only the waived venue knows the ID",
+      withExceptions = AssertionError.class)
+  void beginsNoLostIdThatOnlyAWaivedVenueKnows() {
+    waiveVenue(2);
+    boolean hasStarted = tryStartGroup("lost");
+    script.answerLogon(2, script.term, new ShardProgress(1, 1));
+    script.commitLog();
+    Objects.requireNonNull(script.shard.getStop(), "venue 2 did not show the rollback");
+
+    assertThat(hasStarted).isFalse();
   }
 
   private void restartFromSnapshot(boolean hasContinuousVoter) {

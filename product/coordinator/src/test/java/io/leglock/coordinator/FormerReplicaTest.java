@@ -1,9 +1,5 @@
 package io.leglock.coordinator;
 
-import io.leglock.protocol.message.Message;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.consensus.log.LogSummary;
@@ -16,6 +12,7 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.ShardArchive;
@@ -25,6 +22,9 @@ import io.leglock.storage.log.MemoryLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -101,7 +101,9 @@ class FormerReplicaTest {
     }
   }
 
-  /** Runs four lanes until node 3, whose archive is in {@code store}, has learned of its removal. */
+  /**
+   * Runs four lanes until node 3, whose archive is in {@code store}, has learned of its removal.
+   */
   private static void removeReplica(ArchiveStore store) {
     record Delivery(Address sender, Address receiver, Message message) {}
     Deque<Delivery> deliveries = new ArrayDeque<>();
@@ -134,7 +136,9 @@ class FormerReplicaTest {
       while (!deliveries.isEmpty()) {
         Delivery delivery = deliveries.remove();
         if (delivery.receiver().role() == Address.Role.COORDINATOR) {
-          lanes.get(delivery.receiver().index()).onMessage(delivery.sender(), delivery.message(), nowNs);
+          lanes
+              .get(delivery.receiver().index())
+              .onMessage(delivery.sender(), delivery.message(), nowNs);
         }
       }
     }

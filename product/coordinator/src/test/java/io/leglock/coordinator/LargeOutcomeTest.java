@@ -31,6 +31,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stored outcomes with many fills reach every reader, in pages of bounded size. */
 class LargeOutcomeTest {
@@ -88,6 +89,49 @@ class LargeOutcomeTest {
     assertThat(reply.outcome().fills().size()).isEqualTo(4_400_000);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/oversized-outcome-stops-nodes.md: a reply is one message",
+      withExceptions = AssertionError.class)
+  void keepsTheStatusOfALoggedOutcomeWithinTheBacklogOfAClient() {
+    applyCommands(decideWideCommit(0, 2_100_000));
+    applyCommands(List.of(new Command.RecordOutcome(0, null), new Command.Settle(0)));
+    script.electLeader().commitLog();
+
+    script.shard.readStatus(script.createRequester(), new GroupId(7, "id-0"));
+
+    Message reply = script.takeMessages(ScriptedShard.CLIENT).get(0);
+    assertThat(new Encoder().write(reply).getLength()).isLessThan(32 << 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/oversized-outcome-stops-nodes.md: a snapshot is one frame",
+      withExceptions = AssertionError.class)
+  void keepsTheSnapshotOfAnEarlierLeadersOpenGroupsWithinAFrame() {
+    for (int sequence = 0; sequence < 420; sequence++) {
+      applyCommands(decideWideCommit(sequence, 10_000));
+    }
+
+    assertThat(script.shard.takeSnapshot().data().length).isLessThan(64 << 20);
+  }
+
+  /** Returns the commands of a COMMIT decision whose fills take over 16 bytes each. */
+  private static List<Command> decideWideCommit(int sequence, int fillCount) {
+    Fill fill = new Fill(0, Long.MAX_VALUE / fillCount, Long.MAX_VALUE / 2);
+    return List.of(
+        new Command.Begin(
+            Encoded.of(ScriptedShard.createGroup(7, "id-" + sequence)),
+            Encoded.of(ScriptedShard.SUBMITTER)),
+        new Command.DecideCommit(
+            sequence, Encoded.of(Outcome.ofCommit(Collections.nCopies(fillCount, fill)))));
+  }
+
+  private void applyCommands(List<Command> commands) {
+    script.shard.apply(
+        new Encoder().write(new CommandBatch(0, script.unixTimeMs, commands)).toByteArray());
+  }
+
   /** Applies an earlier leader's groups, which alternate between three archive partitions. */
   private void storeGroups(int groupCount, int fillsPerLeg) {
     Leg leg = new Leg(0, 1, Side.BUY, fillsPerLeg, 10_000);
@@ -103,8 +147,7 @@ class LargeOutcomeTest {
               new Command.DecideCommit(sequence, Encoded.of(Outcome.ofCommit(fills))),
               new Command.RecordOutcome(sequence, null),
               new Command.Settle(sequence));
-      script.shard.apply(
-          new Encoder().write(new CommandBatch(0, script.unixTimeMs, commands)).toByteArray());
+      applyCommands(commands);
     }
     script.electLeader().commitLog();
   }

@@ -1,10 +1,10 @@
 package io.leglock.coordinator;
 
-import io.leglock.coordinator.state.SequenceGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
+import io.leglock.coordinator.state.SequenceGaps;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
@@ -101,7 +101,10 @@ class StrandedGroupTest {
   void scansNoGroupsBetweenForAPendingGroupThatBeganAfterARecovery() {
     long firstSequence = SequenceGaps.MIN_LENGTH;
     applyAndElectLeader(
-        List.of(new Command.BeginRecovery(77), new Command.SetStop(null), new Command.SkipSequences(firstSequence)));
+        List.of(
+            new Command.BeginRecovery(77),
+            new Command.SetStop(null),
+            new Command.SkipSequences(firstSequence)));
     decideCommit(firstSequence);
     for (int index = 1; index < GROUP_COUNT; index++) {
       decideCommit(firstSequence + index);

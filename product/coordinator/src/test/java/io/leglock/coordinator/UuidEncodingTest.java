@@ -12,9 +12,11 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.StatusReply;
 import io.leglock.protocol.message.client.SubmitReply;
+import io.leglock.protocol.message.commit.Reserve;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The text encoding of a UUID is another ID than its 16 bytes, so it never begins a group. */
 class UuidEncodingTest {
@@ -45,5 +47,21 @@ class UuidEncodingTest {
     script.shard.readStatus(script.createRequester(), TEXT_ENCODED_ID);
     assertThat(script.takeMessages(ScriptedShard.CLIENT))
         .hasExactlyElementsOfTypes(SubmitReply.class, SubmitReply.class, StatusReply.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/uuid-text-encoding-trades-twice.md: the two encodings are two IDs",
+      withExceptions = AssertionError.class)
+  void beginsNoUuidThatAnEarlierReleaseBeganAsText() {
+    Command begin = new Command.Begin(Encoded.of(GROUP), Encoded.of(ScriptedShard.SUBMITTER));
+    script.shard.apply(new Encoder().write(new CommandBatch(0, 1, List.of(begin))).toByteArray());
+    script.electLeader().commitLog();
+    script.discardMessages();
+
+    script.submitGroup(ScriptedShard.createGroup(0, TEXT));
+    script.commitLog();
+
+    assertThat(script.takeVenueMessages(0)).noneMatch(Reserve.class::isInstance);
   }
 }

@@ -32,7 +32,8 @@ public final class SequenceGaps implements Encodable {
   /** Returns false if there is no gap. */
   boolean followsLastGap(long sequence) {
     return !lengthByStart.isEmpty()
-        && lengthByStart.entrySet().stream().allMatch(gap -> sequence >= gap.getKey() + gap.getValue());
+        && lengthByStart.entrySet().stream()
+            .allMatch(gap -> sequence >= gap.getKey() + gap.getValue());
   }
 
   long countGroupsBelow(long sequence) {

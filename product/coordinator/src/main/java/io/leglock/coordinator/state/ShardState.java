@@ -515,7 +515,9 @@ public final class ShardState {
     // A recovery stores outcomes in another order, so only the group's own number bounds its
     // position. Each recovery ends with a gap.
     boolean mayPrecedeRecovery = feedOffset != 0 && !gaps.followsLastGap(sequence);
-    return mayPrecedeRecovery ? getReplayStart(sequence) : Math.max(0, getReplayStart(watermark) - 1);
+    return mayPrecedeRecovery
+        ? getReplayStart(sequence)
+        : Math.max(0, getReplayStart(watermark) - 1);
   }
 
   /** Returns the archive position after the last committed group with a leg at {@code venue}. */

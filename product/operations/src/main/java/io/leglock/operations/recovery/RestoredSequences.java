@@ -1,11 +1,11 @@
 package io.leglock.operations.recovery;
 
-import org.agrona.collections.LongHashSet;
-import java.util.function.Consumer;
 import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.protocol.group.GroupId;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 
 /**
  * The sequence numbers that an earlier recovery gave to a backup's groups of one shard. Under any
@@ -22,8 +22,8 @@ final class RestoredSequences {
   }
 
   /**
-   * Only a restored execution lists no venues. It is of another attempt of the ID if any other event
-   * has its sequence number.
+   * Only a restored execution lists no venues. It is of another attempt of the ID if any other
+   * event has its sequence number.
    */
   void readLedgers(LedgerSet ledgers, int shard) {
     if (sequencesByIdHash.isEmpty()) {
@@ -48,7 +48,8 @@ final class RestoredSequences {
         });
   }
 
-  private void readCandidateEvents(LedgerSet ledgers, int shard, Consumer<LedgerEvent> eventConsumer) {
+  private void readCandidateEvents(
+      LedgerSet ledgers, int shard, Consumer<LedgerEvent> eventConsumer) {
     ledgers.readEvents(
         event -> {
           if (event.shard() == shard

@@ -1,9 +1,5 @@
 package io.leglock.operations.recovery;
 
-import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.group.Fill;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.leglock.operations.recovery.RecoveryFixture.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,8 +10,10 @@ import io.leglock.participant.ledger.LockTerms;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.cluster.TradeDateStatus.State;
+import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.RecoveryChange;
@@ -32,6 +30,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code target} has the empty nodes on which a backup of {@code source} is recovered. */
 class BackupRecoveryTest {
@@ -117,7 +117,8 @@ class BackupRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsTheSequenceUnderWhichAnEarlierRecoveryRestoredAGroup(boolean hasAbortedAttempt) throws IOException {
+  void keepsTheSequenceUnderWhichAnEarlierRecoveryRestoredAGroup(boolean hasAbortedAttempt)
+      throws IOException {
     commitGroup(source, 0, GROUP);
     if (hasAbortedAttempt) {
       target.appendLock(0, 2, GROUP, EntryType.RELEASED);
@@ -147,7 +148,10 @@ class BackupRecoveryTest {
     target
         .getLedger(0)
         .appendTerms(
-            EntryType.RESTORED_EXECUTION, 0, 1, new LockTerms(terms.order(), terms.fills(), List.of()));
+            EntryType.RESTORED_EXECUTION,
+            0,
+            1,
+            new LockTerms(terms.order(), terms.fills(), List.of()));
     target.appendLock(1, 1, GROUP, EntryType.EXECUTED);
 
     target.recoverShards(source.saveBackup(() -> {}));

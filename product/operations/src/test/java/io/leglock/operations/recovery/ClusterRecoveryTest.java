@@ -20,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterRecoveryTest {
   private static final Group GROUP = createGroup("basket", 0, 1);
@@ -124,6 +125,21 @@ class ClusterRecoveryTest {
     cluster.recoverShards(null);
 
     assertThat(cluster.findings).singleElement().asString().endsWith("whether they executed");
+  }
+
+  /** Both venues are on disks that were copied before they executed the group. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/recover-aborts-committed-group.md: no input has the execution",
+      withExceptions = AssertionError.class)
+  void keepsTheCommitOfAGroupThatOnlyOldLedgersHave() {
+    cluster.appendLock(0, 0, GROUP);
+    cluster.appendLock(1, 0, GROUP);
+    cluster.getLedger(2).appendWatermark(0, new HistoryMark(77, 1), WatermarkExceptions.NONE);
+
+    cluster.recoverShards(null);
+
+    assertThat(cluster.listOutcomes().get(0).outcome().isCommitted()).isTrue();
   }
 
   @Test
