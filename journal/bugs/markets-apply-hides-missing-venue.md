@@ -3,6 +3,9 @@
 - **Found by:** a model that tested waivers.
 - **Symptom:** The error said that a node cannot write to the config log, although all were ready.
 - **Cause:** `ConfigClient` keeps the last node's reason, so a follower's replaces the leader's.
-- **Fix:** Open, and not yet attempted.
+- **Fix:** A node that knows another leader, or has no replica of the log, says so. The command prints every distinct other reason,
+  and that one only if there is none. Every config command and `cluster history` share this code.
+- **Failed attempt:** The filter first compared the start of the reason, which on a real node is the error code.
 - **Cost:** None.
-- **Test:** the expected failure `markets_apply_hides_missing_venue`.
+- **Test:** `ConfigClientTest.reportsEveryReasonButThatOfAFollower` and
+  `ConfigRollbackTest.onlyTheLeaderGivesAnotherReasonThanThatItDoesNotLead`.

@@ -11,6 +11,7 @@ A model that reviewed the documented limits listed them.
 - **Rejected:** Refusing every unknown name. A gateway can have a new token before the leader does, and
   `trySubmitOnBehalfOf` accepts any name. So a leader that has restarted since the revocation lets the group start
   within its `timeoutMs`, as does one that has another token of that name.
+- **What remains breaks no promise:** a request that was admitted before the revocation may start within its `timeoutMs`.
 - **Cost:** One map lookup for each group.
 - **Test:** `StartSchedulingTest.waitingGroupOfARevokedTokenNeverStarts`.
 
@@ -21,12 +22,18 @@ above now refuses a group that such a gateway passes to a current leader. A susp
 the next poll or the lease's end, at most 2 s of running time. Closing that needs a quorum round for each request, which
 was not built.
 
+A second bound on the wall clock would cover only a host that corrects that clock before it resumes the process. A paused
+virtual machine stops both clocks. The expected failure is `ConfigRollbackTest.nodeWhoseClockWasSuspendedRefusesARevokedToken`.
+
 ## A node without a lease tells whether an ID has an outcome: no fix
 
 That node cannot tell a revoked token from a valid one. A valid one must get a refusal for a new ID, and must not get one
 for an ID whose outcome the node stores. So the two answers differ for both tokens. Neither has the outcome.
 
-## A rollback undoes a revocation that only an unreachable venue saw: not fixed
+## A rollback undoes a revocation that only an unreachable venue saw: no fix
 
 The nodes' state is then that of a cluster that never revoked the token and has one venue down. Refusing to serve would
 let one dead venue stop every restart. See [the config after a rollback](../config-rollback.md).
+
+The waiver for a dead venue does not help. The groups that avoid such a venue must trade without one, and they need the lease.
+The expected failure is `ConfigRollbackTest.restoredNodesRefuseATokenWhoseRevocationOnlyAnUnreachableVenueSaw`.

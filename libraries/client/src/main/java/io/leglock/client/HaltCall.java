@@ -1,5 +1,6 @@
 package io.leglock.client;
 
+import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.codec.Sha256;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -69,7 +70,8 @@ record HaltCall(
 
   private long computeCallId() {
     String key = idempotencyKey == null ? UUID.randomUUID().toString() : idempotencyKey;
-    String hash = Sha256.computeHex((tokenName + "\n" + key).getBytes(StandardCharsets.UTF_8));
+    String scopedKey = Grant.getOriginalName(tokenName) + "\n" + key;
+    String hash = Sha256.computeHex(scopedKey.getBytes(StandardCharsets.UTF_8));
     return MIN_CALL_ID + HexFormat.fromHexDigitsToLong(hash, 0, CALL_ID_HEX_DIGITS);
   }
 

@@ -104,6 +104,19 @@ class LeglockClientTest {
   }
 
   @Test
+  void keyKeepsItsCallIdWhenARotationRenamesTheToken() {
+    try (LeglockClient client = connectClient(FakeCoordinator.TOKEN, 1)) {
+      List<Long> callIds = new ArrayList<>();
+      for (String tokenName : List.of("admin", "admin-retired-7", "risk")) {
+        coordinator.haltRequests.clear();
+        client.haltTradingOnBehalfOf(tokenName, 1, "key").join();
+        callIds.add(coordinator.haltRequests.iterator().next().halt().haltId());
+      }
+      assertThat(callIds.get(0)).isEqualTo(callIds.get(1)).isNotEqualTo(callIds.get(2));
+    }
+  }
+
+  @Test
   void closeLeavesASentGroupUnknownAndRefusesLaterOnes() throws Exception {
     LeglockClient client = connectClient(FakeCoordinator.TOKEN, 8);
     CompletableFuture<GroupResult> open =

@@ -39,7 +39,7 @@ record ClusterStatus(
   enum State {
     READY,
     WAITING,
-    /** It runs on this machine but does not answer, as when it is starting or paused. */
+    /** It runs, but gives no status, as when it is paused or its certificate has expired. */
     UNRESPONSIVE,
     DOWN,
     DRAINED
@@ -228,6 +228,6 @@ record ClusterStatus(
     if (report.reachable()) {
       return report.waitReason() == null ? State.READY : State.WAITING;
     }
-    return runsLocally ? State.UNRESPONSIVE : State.DOWN;
+    return runsLocally || report.isUnreadable() ? State.UNRESPONSIVE : State.DOWN;
   }
 }

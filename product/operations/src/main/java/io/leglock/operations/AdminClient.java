@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -213,8 +214,14 @@ public final class AdminClient {
           && config.getProcess(name).isCoordinator()) {
         onTokenError.accept(error.getDetail());
       }
-      return new ProcessReport(String.valueOf(e.getMessage()), null);
+      return new ProcessReport(String.valueOf(e.getMessage()), null, isCredentialFailure(e));
     }
+  }
+
+  private static boolean isCredentialFailure(@Nullable Throwable failure) {
+    return failure instanceof CertificateException
+        || (failure instanceof HttpStatusException error && error.isTokenError())
+        || (failure != null && isCredentialFailure(failure.getCause()));
   }
 
   private NodeStatus fetchNodeStatus(String name) throws IOException {

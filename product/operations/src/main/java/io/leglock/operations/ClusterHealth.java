@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The reports of a cluster's processes by name, and what they say about each shard. */
@@ -30,8 +29,6 @@ public record ClusterHealth(
                         replicas
                             .computeIfAbsent(status.shard(), shard -> new TreeMap<>())
                             .put(name, status)));
-    Predicate<String> isReachable =
-        name -> Optional.ofNullable(reports.get(name)).filter(ProcessReport::reachable).isPresent();
     List<ShardHealth> shards = new ArrayList<>();
     for (ShardConfig shard : config.shards()) {
       int index = shards.size();
@@ -45,7 +42,7 @@ public record ClusterHealth(
               index,
               shard.nodes(),
               replicas.getOrDefault(index, Map.of()),
-              isReachable,
+              reports,
               isConfigLogMoving));
     }
     return new ClusterHealth(config, reports, shards);

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,12 +41,20 @@ public final class ConfigClient {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int CONFLICT_STATUS = 422;
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 503, 504);
+  private static final Duration SILENT_SKIP_DURATION = Duration.ofSeconds(1);
   private static final String START_ADVICE =
       "start them with `leglock cluster up --only NAME`, even if they are drained, and on an empty data directory if theirs is lost";
 
   private final ClusterDirectory directory;
   private final Duration timeout;
   private final Consumer<String> progress;
+
+  /**
+   * The processes that did not answer their last query. A paused one would delay each step of a
+   * change by the query's timeout, so they are asked again only by a step that has failed for
+   * {@link #SILENT_SKIP_DURATION}.
+   */
+  private final Set<String> silentNames = ConcurrentHashMap.newKeySet();
 
   /** {@code timeout} bounds each wait for the cluster. */
   public ConfigClient(ClusterDirectory directory, Duration timeout, Consumer<String> progress) {
@@ -90,6 +100,7 @@ public final class ConfigClient {
   private ConfigRecord commitChange(UnaryOperator<ClusterConfig> change) {
     ClusterConfig current;
     ConfigRecord committed;
+    silentNames.clear();
     do {
       ConfigRecord parent = fetchCurrentRecord();
       current = parent.config();
@@ -269,7 +280,7 @@ public final class ConfigClient {
         timeout.plus(ConfigLease.DURATION.multipliedBy(2)),
         () -> {
           if (revisions.isEmpty() || Collections.min(revisions.values()) < config.revision()) {
-            revisions.putAll(admin.fetchRevisions(config.listProcesses()));
+            revisions.putAll(fetchRevisions(admin, config.listProcesses()));
           } else if (!needsCompletion) {
             return null;
           }
@@ -305,9 +316,8 @@ public final class ConfigClient {
     }
   }
 
-  private static @Nullable String findShardWithoutRevision(
-      ClusterConfig config, AdminClient admin) {
-    Map<String, Long> revisions = admin.fetchRevisions(config.coordinators());
+  private @Nullable String findShardWithoutRevision(ClusterConfig config, AdminClient admin) {
+    Map<String, Long> revisions = fetchRevisions(admin, config.coordinators());
     for (int shard = 0; shard < config.shards().size(); shard++) {
       List<String> nodes = config.shards().get(shard).nodes();
       List<String> missing =
@@ -353,7 +363,7 @@ public final class ConfigClient {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     waitWithProgress(
         () -> {
-          String reason = null;
+          Set<String> reasons = new LinkedHashSet<>();
           for (String name : listReachableNodes(config, admin)) {
             try {
               answer.complete(admin.sendCommand(name, path, body));
@@ -363,12 +373,12 @@ public final class ConfigClient {
                 answer.completeExceptionally(e);
                 return null;
               }
-              reason = e.getDetail();
+              reasons.add(e.getDetail());
             } catch (IOException e) {
-              reason = String.valueOf(e.getMessage());
+              reasons.add(String.valueOf(e.getMessage()));
             }
           }
-          return reason;
+          return joinReasons(reasons);
         });
     try {
       return answer.join();
@@ -377,8 +387,28 @@ public final class ConfigClient {
     }
   }
 
-  private static List<String> listReachableNodes(ClusterConfig config, AdminClient admin) {
-    Map<String, Long> revisions = admin.fetchRevisions(config.coordinators());
+  /** Any node may be the leader, whose reason the followers' must not hide. */
+  private static String joinReasons(Set<String> reasons) {
+    List<String> otherReasons =
+        reasons.stream().filter(reason -> !reason.contains(ConfigRoutes.FOLLOWER_REASON)).toList();
+    return String.join("; ", otherReasons.isEmpty() ? reasons : otherReasons);
+  }
+
+  /** Skips the {@link #silentNames}, unless no other process answers. */
+  private Map<String, Long> fetchRevisions(AdminClient admin, List<ProcessConfig> processes) {
+    List<ProcessConfig> targets =
+        processes.stream().filter(process -> !silentNames.contains(process.name())).toList();
+    Map<String, Long> revisions = admin.fetchRevisions(targets);
+    if (revisions.isEmpty() && targets.size() < processes.size()) {
+      revisions = admin.fetchRevisions(processes);
+    }
+    processes.forEach(process -> silentNames.add(process.name()));
+    silentNames.removeAll(revisions.keySet());
+    return revisions;
+  }
+
+  private List<String> listReachableNodes(ClusterConfig config, AdminClient admin) {
+    Map<String, Long> revisions = fetchRevisions(admin, config.coordinators());
     if (revisions.isEmpty()) {
       throw new ClusterException("no coordinator node is reachable: see `leglock cluster status`");
     }
@@ -389,6 +419,16 @@ public final class ConfigClient {
   }
 
   private void waitWithProgress(Supplier<@Nullable String> findWaitReason) {
-    Polling.waitUntilClear(timeout, findWaitReason, progress);
+    long startNs = System.nanoTime();
+    Polling.waitUntilClear(
+        timeout,
+        () -> {
+          String reason = findWaitReason.get();
+          if (reason != null && System.nanoTime() - startNs > SILENT_SKIP_DURATION.toNanos()) {
+            silentNames.clear();
+          }
+          return reason;
+        },
+        progress);
   }
 }

@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waitReason why it is not ready or could not be asked, or null if it is ready
  * @param status null if it could not be asked
+ * @param isUnreadable whether it runs, but its certificate or the caller's token was rejected
  */
-public record ProcessReport(@Nullable String waitReason, @Nullable NodeStatus status) {
+public record ProcessReport(
+    @Nullable String waitReason, @Nullable NodeStatus status, boolean isUnreadable) {
+  public ProcessReport(@Nullable String waitReason, @Nullable NodeStatus status) {
+    this(waitReason, status, /* isUnreadable= */ false);
+  }
+
   public boolean reachable() {
     return status != null;
   }

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +51,7 @@ public record ShardHealth(
       int shard,
       List<String> desiredNodes,
       Map<String, ShardStatus> replicas,
-      Predicate<String> isReachable,
+      Map<String, ProcessReport> reports,
       boolean isConfigLogMoving) {
     Optional<ShardStatus> leader =
         replicas.values().stream()
@@ -71,14 +70,20 @@ public record ShardHealth(
     Set<String> members = new TreeSet<>(desiredNodes);
     members.addAll(votingNodes);
     List<String> problems = new ArrayList<>();
+    boolean hasUnreadableMember = false;
     for (String name : members) {
       ShardStatus status = replicas.get(name);
-      if (!isReachable.test(name) && leader.isEmpty() && !desiredNodes.contains(name)) {
+      ProcessReport report = reports.getOrDefault(name, new ProcessReport(null, null));
+      boolean isDown = status == null && !report.reachable();
+      if (report.isUnreadable()) {
+        hasUnreadableMember = true;
+        problems.add(name + " runs, but its status cannot be read: " + report.waitReason());
+      } else if (isDown && leader.isEmpty() && !desiredNodes.contains(name)) {
         problems.add(
             ("%s is down, and the replicas do not know that it has left: start it, or if it is gone,"
                     + " start all nodes on empty data directories and run `leglock recover`")
                 .formatted(name));
-      } else if (!isReachable.test(name)) {
+      } else if (isDown) {
         problems.add(
             "%s is down: start it with `leglock cluster up`, or run `leglock node replace`"
                 .formatted(name));
@@ -99,7 +104,11 @@ public record ShardHealth(
               .formatted(stop.get().cause(), stop.get().detail()));
     } else if (leader.filter(status -> status.waitReason() == null).isEmpty()) {
       state = State.WAITING;
-      problems.add(0, "no leader serves groups");
+      problems.add(
+          0,
+          leader.isEmpty() && hasUnreadableMember
+              ? "the leader is unknown"
+              : "no leader serves groups");
     } else if (!Set.copyOf(votingNodes).equals(Set.copyOf(desiredNodes))) {
       state = State.MOVING;
       problems.add(0, "replicas are moving from " + votingNodes + " to " + desiredNodes);

@@ -1,6 +1,7 @@
 package io.leglock.operations;
 
 import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.Grant;
 import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
@@ -13,19 +14,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Replaces the admin and service tokens in two steps, so that the cluster keeps serving. */
 public final class TokenRotation {
-  private static final String RETIRED_SUFFIX = "-retired-";
-
-  /** Marks a token that was in a replaced file, but had another name than that file's token. */
-  private static final String FILE_SUFFIX = "-file";
-
-  private static final Pattern RETIRED_NAME =
-      Pattern.compile("(admin|service-C\\d+)(" + FILE_SUFFIX + ")?" + RETIRED_SUFFIX + "\\d+");
-
   private final ClusterDirectory directory;
   private final ConfigClient client;
 
@@ -73,27 +64,20 @@ public final class TokenRotation {
         config ->
             config.withTokens(
                 config.tokens().stream()
-                    .filter(token -> !RETIRED_NAME.matcher(token.name()).matches())
+                    .filter(token -> !Grant.isRetiredName(token.name()))
                     .toList()));
-  }
-
-  /** Returns {@code name} without the suffix of a retired token. */
-  static String getOriginalName(String name) {
-    Matcher matcher = RETIRED_NAME.matcher(name);
-    return matcher.matches() ? matcher.group(1) : name;
   }
 
   private static ClusterConfig addTokens(
       ClusterConfig config, List<NewToken> newTokens, Map<String, String> namesByReplacedHash) {
-    String suffix = RETIRED_SUFFIX + config.revision();
+    String suffix = Grant.RETIRED_SUFFIX + config.revision();
     List<TokenConfig> entries = new ArrayList<>();
     for (TokenConfig entry : config.tokens()) {
       String name = entry.name();
       if (newTokens.stream().map(NewToken::name).anyMatch(name::equals)) {
         name += suffix;
-      } else if (namesByReplacedHash.containsKey(entry.sha256())
-          && !RETIRED_NAME.matcher(name).matches()) {
-        name = namesByReplacedHash.get(entry.sha256()) + FILE_SUFFIX + suffix;
+      } else if (namesByReplacedHash.containsKey(entry.sha256()) && !Grant.isRetiredName(name)) {
+        name = namesByReplacedHash.get(entry.sha256()) + Grant.FILE_SUFFIX + suffix;
       }
       entries.add(new TokenConfig(name, entry.sha256(), entry.accounts(), entry.admin()));
     }

@@ -62,7 +62,7 @@ public final class Tokens {
             .collect(Collectors.toSet());
     return config.withTokens(
         config.tokens().stream()
-            .filter(token -> !names.contains(TokenRotation.getOriginalName(token.name())))
+            .filter(token -> !names.contains(Grant.getOriginalName(token.name())))
             .toList());
   }
 

@@ -14,7 +14,7 @@ class OverdueGroupHealthTest {
         new ShardStatus(0, 0, 0, 1, 9, List.of(0), null, List.of(), null, List.of())
             .withOverdueGroups("3 open");
     ShardHealth health =
-        ShardHealth.assessShard(0, List.of("C0"), Map.of("C0", leader), name -> true, false);
+        ShardHealth.assessShard(0, List.of("C0"), Map.of("C0", leader), Map.of(), false);
 
     assertThat(health.problems()).containsExactly("overdue groups: 3 open: see docs/runbook.md");
     assertThat(health.state()).isEqualTo(ShardHealth.State.HEALTHY);

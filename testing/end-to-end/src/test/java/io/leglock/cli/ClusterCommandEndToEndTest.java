@@ -10,6 +10,7 @@ import io.leglock.runtime.config.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,6 +56,22 @@ class ClusterCommandEndToEndTest {
   void statusReportsARejectedAdminTokenFile() throws IOException {
     try (CliCluster operator = createOperator("revoked", "llk_revoked")) {
       operator.assertCommandError("cluster status", "is rejected: the bearer token is unknown");
+    }
+  }
+
+  @Test
+  void statusDoesNotCallANodeWithARejectedCertificateDown() throws IOException {
+    try (CliCluster secure = new CliCluster(root.resolve("secure"))) {
+      secure.runCommand(
+          "cluster up --tls --nodes 1 --lanes 1 --shards 1 " + CliCluster.SIZE_OPTIONS);
+      Files.copy(
+          secure.directory.getAuthorityFiles().venueCaFile(),
+          secure.directory.getCaFile(),
+          StandardCopyOption.REPLACE_EXISTING);
+
+      assertThat(secure.runStatus())
+          .contains("C0 runs, but its status cannot be read: TLS with")
+          .doesNotContain("node replace", "no leader serves groups");
     }
   }
 

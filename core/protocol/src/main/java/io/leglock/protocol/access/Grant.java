@@ -1,6 +1,8 @@
 package io.leglock.protocol.access;
 
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * What the holder of a token may do.
@@ -11,6 +13,25 @@ import java.util.List;
 public record Grant(String name, List<AccountRange> accounts, boolean admin) {
   /** Starts the name of each token with which the gateways of a node act for their callers. */
   public static final String SERVICE_NAME_PREFIX = "service-";
+
+  /** Follows the name of a token that a rotation has replaced, and precedes the revision. */
+  public static final String RETIRED_SUFFIX = "-retired-";
+
+  /** Marks a token that was in a replaced file, but had another name than that file's token. */
+  public static final String FILE_SUFFIX = "-file";
+
+  private static final Pattern RETIRED_NAME =
+      Pattern.compile("(admin|service-C\\d+)(" + FILE_SUFFIX + ")?" + RETIRED_SUFFIX + "\\d+");
+
+  public static boolean isRetiredName(String name) {
+    return RETIRED_NAME.matcher(name).matches();
+  }
+
+  /** Returns {@code name} without the suffix of a retired token. */
+  public static String getOriginalName(String name) {
+    Matcher matcher = RETIRED_NAME.matcher(name);
+    return matcher.matches() ? matcher.group(1) : name;
+  }
 
   /**
    * Returns the author to record. Only a service token replaces its own name by {@code

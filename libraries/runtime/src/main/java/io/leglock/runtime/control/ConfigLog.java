@@ -239,12 +239,18 @@ final class ConfigLog {
         return leader;
       }
     }
+    ShardStatus status = findStatus();
+    boolean isFollower =
+        status == null || (status.leaderNode() >= 0 && status.leaderNode() != node);
     throw new RequestFailedException(
         ErrorCode.NO_QUORUM,
         rollbackReason.orElse(
-            "C%d cannot write to the config log, which needs a majority of %s"
+            "%s, which needs a majority of %s"
                 .formatted(
-                    node, String.join(", ", store.getConfig().shards().get(HOST_SHARD).nodes()))));
+                    isFollower
+                        ? ConfigRoutes.FOLLOWER_REASON
+                        : "the node cannot write to the config log",
+                    String.join(", ", store.getConfig().shards().get(HOST_SHARD).nodes()))));
   }
 
   private Grant authorizeToken(String token) {

@@ -50,6 +50,9 @@ public final class ConfigRoutes {
   /** Adopts the {@link ConfigRecord} in the body, or returns false. It needs only a quorum. */
   public static final String REINSTATE_PATH = "/v1/config/reinstate";
 
+  /** Part of the reason of a node that is no member of the config log, or knows another leader. */
+  public static final String FOLLOWER_REASON = "the node does not lead the config log";
+
   private static final long COMMIT_TIMEOUT_SECONDS = 10;
 
   private final ConfigStore store;

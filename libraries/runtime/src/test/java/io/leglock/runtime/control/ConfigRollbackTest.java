@@ -5,13 +5,17 @@ import static io.leglock.runtime.control.SimulatedConfigCluster.SEED_CONFIG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.leglock.client.RequestFailedException;
+import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.market.Manifest;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.NamedAccount;
 import io.leglock.protocol.market.TradingStatus;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ShardConfig;
+import io.leglock.runtime.config.TokenConfig;
 import io.leglock.runtime.control.SimulatedConfigCluster.Disk;
 import io.leglock.runtime.control.SimulatedConfigCluster.Node;
 import io.leglock.runtime.http.ProblemException;
@@ -22,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes return to earlier disks, or some keep an earlier placement. */
 class ConfigRollbackTest {
@@ -116,6 +121,44 @@ class ConfigRollbackTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/revoked-token-still-works.md: only the venue has the revocation",
+      withExceptions = AssertionError.class)
+  void restoredNodesRefuseATokenWhoseRevocationOnlyAnUnreachableVenueSaw() {
+    revokeAdminToken();
+    cluster.isVenueReachable = false;
+    cluster.startNodes(oldDisks);
+    cluster.advanceTime(4_000);
+
+    assertThat(cluster.nodes)
+        .noneMatch(node -> node.hasLease() && node.store.getPolicy().isAdmin(ADMIN_TOKEN));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/revoked-token-still-works.md: no lease ends on a stopped clock",
+      withExceptions = AssertionError.class)
+  void nodeWhoseClockWasSuspendedRefusesARevokedToken() {
+    long suspendedNs = cluster.nowNs;
+    cluster.sides[4] = 1;
+    revokeAdminToken();
+
+    assertThatThrownBy(() -> cluster.nodes[4].store.requireCurrentAdmin(ADMIN_TOKEN, suspendedNs))
+        .isInstanceOf(ProblemException.class);
+  }
+
+  @Test
+  void onlyTheLeaderGivesAnotherReasonThanThatItDoesNotLead() {
+    assertThat(cluster.nodes)
+        .filteredOn(
+            node ->
+                catchThrowable(() -> node.actor.getLog().createValidator(ADMIN_TOKEN))
+                        instanceof RequestFailedException e
+                    && e.getMessage().contains("the node does not lead the config log"))
+        .hasSize(cluster.nodes.length - 1);
+  }
+
+  @Test
   void addsNoNameAfterAColdStartUntilEveryVenueHasReported() {
     cluster.isVenueReachable = false;
     cluster.startNodes(oldDisks);
@@ -182,6 +225,22 @@ class ConfigRollbackTest {
     cluster.advanceTime(4_000);
     assertThat(cluster.listFormerPlacements()).isEmpty();
     assertThat(cluster.nodes[4].hasLease()).isFalse();
+  }
+
+  /** Throws no {@link AssertionError}, which would pass for the expected failure. */
+  private void revokeAdminToken() {
+    TokenConfig first = SEED_CONFIG.tokens().get(0);
+    TokenConfig second =
+        new TokenConfig("second", AccessPolicy.hashToken("second"), first.accounts(), true);
+    for (List<TokenConfig> tokens : List.of(List.of(first, second), List.of(second))) {
+      var unused =
+          cluster.proposeChange(
+              tokens.contains(first) ? ADMIN_TOKEN : "second", config -> config.withTokens(tokens));
+      cluster.advanceTime(3_000);
+    }
+    if (cluster.nodes[0].store.getPolicy().isAdmin(ADMIN_TOKEN)) {
+      throw new IllegalStateException("the revocation is not committed");
+    }
   }
 
   private void assertStopped(String expectedEvidence) {
