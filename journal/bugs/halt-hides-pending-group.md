@@ -7,4 +7,6 @@
   sequence number is at least the watermark.
 - **Precaution.** After a recovery, the longer replay now covers each pending group that has an outcome, not only a closed one. No run
   showed a failure there, since a replay request voids the venue's acknowledgement of an open group.
-- **Test.** `StrandedGroupTest`.
+- **Why no check found it.** Neither the Spin models nor the simulation had halts. The simulation now has them behind a pending group
+  (`runHaltsDuringPendingGroup`). The models still have none.
+- **Tests.** `StrandedGroupTest`, and the simulation's mutant `replay start ignores the sequence numbers that halts have skipped`.

@@ -121,6 +121,9 @@ public final class Simulation {
     }
     if (context.random().nextBoolean(0.25)) {
       new DataLoss(cluster, workload, faults, liveness).runPhase();
+    } else if (context.random().nextBoolean(0.15)) {
+      new ScriptedFaults(cluster, workload, faults, liveness).runHaltsDuringPendingGroup();
+      liveness.checkFullRecovery();
     }
   }
 

@@ -31,7 +31,7 @@ class SimulationTest {
       termination_healed termination_peers_only termination_shard_only tombstone_written
       venue_empty_disk venue_message_relayed venue_old_disk
       intent_absent intent_recovered lock_released_by_witness
-      trade_date_dropped archive_drop_received""";
+      trade_date_dropped archive_drop_received script_halts_during_pending_group""";
 
   @Test
   void fixedSeedsKeepEveryInvariantAndReachEveryRareBranch() {

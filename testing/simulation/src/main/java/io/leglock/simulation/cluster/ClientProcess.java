@@ -1,5 +1,8 @@
 package io.leglock.simulation.cluster;
 
+import io.leglock.protocol.message.client.HaltRequest;
+import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.actor.Network;
 import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
@@ -25,6 +28,7 @@ final class ClientProcess extends SimulatedProcess {
   private final Address address;
   private final ClientInvariants invariants;
   private final ClientActor actor;
+  private final Network link;
 
   ClientProcess(Cluster cluster, int index) {
     super(cluster.getContext(), "client-" + index);
@@ -39,11 +43,12 @@ final class ClientProcess extends SimulatedProcess {
         IntStream.range(0, cluster.getShape().nodeCount())
             .mapToObj(node -> Address.ofCoordinator(node, 0))
             .toList();
+    link = cluster.getNetwork().createLink(address);
     actor =
         new ClientActor(
             seeds,
             settings,
-            cluster.getNetwork().createLink(address),
+            link,
             topology -> {},
             new Random(random.nextLong()),
             context.metrics());
@@ -76,6 +81,17 @@ final class ClientProcess extends SimulatedProcess {
                         context
                             .scheduler()
                             .scheduleAfter(0, () -> statusConsumer.accept(statuses))));
+  }
+
+  /** Sends one attempt to {@code replica}. The actor ignores the reply, which it does not await. */
+  void sendHalt(Address replica, int shard, int account) {
+    submitTask(
+        0,
+        nowNs ->
+            link.send(
+                replica,
+                new HaltRequest(
+                    Long.MAX_VALUE, shard, HaltRequest.Action.ON, new Halt(account, 0), 0, "")));
   }
 
   @Override

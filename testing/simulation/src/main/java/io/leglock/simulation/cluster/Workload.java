@@ -1,5 +1,6 @@
 package io.leglock.simulation.cluster;
 
+import io.leglock.protocol.actor.Address;
 import static io.leglock.simulation.runtime.Scheduler.MILLISECOND_NS;
 import static io.leglock.simulation.runtime.Scheduler.SECOND_NS;
 
@@ -98,6 +99,15 @@ public final class Workload {
     Group group = new Group(id, legs);
     groups.add(group);
     pickClient().submitGroup(group, SECOND_NS, resultConsumer);
+  }
+
+  /** Asks the leader of {@code shard}, if it has one, to halt account 0. */
+  public void haltFirstAccount(int shard) {
+    int lane = shard % cluster.getShape().laneCount();
+    cluster
+        .findLeaderStatus(shard)
+        .ifPresent(
+            leader -> pickClient().sendHalt(Address.ofCoordinator(leader.node(), lane), shard, 0));
   }
 
   public List<GroupId> listBegunIds() {

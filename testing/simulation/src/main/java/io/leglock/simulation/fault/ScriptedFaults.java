@@ -1,5 +1,10 @@
 package io.leglock.simulation.fault;
 
+import io.leglock.simulation.runtime.NetworkFaults.MessageFault;
+import io.leglock.simulation.runtime.NetworkFaults.Effect;
+import io.leglock.simulation.cluster.VenueProcess;
+import io.leglock.protocol.message.MessageType;
+import java.util.EnumSet;
 import static io.leglock.simulation.runtime.Scheduler.SECOND_NS;
 
 import io.leglock.protocol.cluster.ShardStatus;
@@ -111,6 +116,44 @@ public final class ScriptedFaults {
     }
     workload.sendRandomRequests();
     liveness.awaitRecovery(cluster::findUnreadyShard);
+  }
+
+  /**
+   * Halts skip sequence numbers while a group has no outcome, so that the watermarks pass it as
+   * pending. It then ends, and a venue returns on the disk that has its lock. No group begins
+   * meanwhile, and one account stays halted.
+   */
+  public void runHaltsDuringPendingGroup() {
+    context.metrics().countEvent("script_halts_during_pending_group");
+    Runnable reconnection = faults.cutLinks(cluster.getVenues(), cluster.getVenues());
+    Runnable redelivery =
+        cluster
+            .getNetwork()
+            .getFaults()
+            .addMessageFault(
+                new MessageFault(
+                    Effect.LOSS,
+                    1,
+                    1,
+                    EnumSet.of(
+                        MessageType.CONFIRM,
+                        MessageType.INQUIRY,
+                        MessageType.PREPARE,
+                        MessageType.INTENT_REPORT),
+                    cluster.getVenues()));
+    workload.submitToAllVenues(SHARD, result -> {});
+    context.scheduler().runFor(SECOND_NS / 10);
+    // Each replay also covers the 1,024 sequence numbers below the watermark.
+    for (int count = random.nextInt(900, 1_300); count > 0; count--) {
+      workload.haltFirstAccount(SHARD);
+    }
+    context.scheduler().runFor(random.nextLong(SECOND_NS, 2 * SECOND_NS));
+    VenueProcess venue = faults.getUnreliableVenue();
+    venue.takeBackup();
+    redelivery.run();
+    context.scheduler().runFor(random.nextLong(2 * SECOND_NS));
+    reconnection.run();
+    faults.replaceDisk(venue, /* isEmpty= */ false);
   }
 
   private static void requireWaiting(CoordinatorProcess node) {
