@@ -24,6 +24,7 @@ final class PeerNetwork {
   int maxWindowCount;
   long extraDelayMs;
   long syncMs;
+  boolean isPartitioned;
 
   /** The groups on which every venue has voted yes. */
   int lockedGroupCount;
@@ -120,7 +121,9 @@ final class PeerNetwork {
       int receiver = sent.receiver().index();
       long delayMs = Math.min(40, 1 + Math.round(7 * Math.exp(0.6 * random.nextGaussian())));
       long arrivalMs = Math.max(nowMs + extraDelayMs, getResumeMs(receiver)) + delayMs;
-      deliveries.add(new Delivery(arrivalMs, sender, receiver, sent.message()));
+      if (!isPartitioned) {
+        deliveries.add(new Delivery(arrivalMs, sender, receiver, sent.message()));
+      }
     } else if (sent.message() instanceof Vote vote
         && vote.refusal() == null
         && missingVoteCountBySequence.merge(vote.sequence(), -1, Integer::sum) == 0) {

@@ -8,10 +8,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With no coordinator, every lock that a venue admits ends within 2 s of its TTL. */
 class RecoveryDeadlineTest {
@@ -105,6 +107,60 @@ class RecoveryDeadlineTest {
     network.sendReserves(TTL_MS, 0, 1);
     network.disconnectCoordinators();
     assertThat(network.runUntilFinal()).isLessThanOrEqualTo(TTL_MS + 2_000);
+  }
+
+  /** With up to 40 ms of jitter, each message takes at most the 300 ms that P3 assumes. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 6})
+  void endsALockOverTheSlowestAssumedLink(int venueCount) {
+    PeerNetwork network = new PeerNetwork(Math.max(2, venueCount), 1);
+    network.extraDelayMs = 260;
+    network.sendReserves(TTL_MS, IntStream.range(0, venueCount).boxed().toArray(Integer[]::new));
+    assertThat(network.runUntilFinal()).isLessThanOrEqualTo(TTL_MS + 2_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the budget covers neither a lost window nor the ballots of both venues",
+      withExceptions = AssertionError.class)
+  void endsAFullBudgetOfLocksAfterAPartition() {
+    PeerNetwork network = offerGroups(8_000);
+    network.isPartitioned = true;
+    network.advanceMs(TTL_MS + 200);
+    network.isPartitioned = false;
+    assertThat(network.runUntilFinal()).isLessThanOrEqualTo(2_000);
+  }
+
+  /** The lower limit still admits three messages for each lock in 2 s. */
+  @Test
+  @ExpectedToFail(
+      value = "the budget applies only at admission, and the pacer uses 60% of a limit",
+      withExceptions = AssertionError.class)
+  void endsTheLocksThatPrecedeALowerLimit() {
+    PeerNetwork network = offerGroups(1_300);
+    network.venues.forEach(venue -> venue.participant.setPeerWindowLimit(200));
+    assertThat(network.runUntilFinal()).isLessThanOrEqualTo(TTL_MS + 2_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the budget applies only at admission, and each window waits for a round trip",
+      withExceptions = AssertionError.class)
+  void endsTheLocksThatPrecedeASlowerLink() {
+    PeerNetwork network = offerGroups(2_000);
+    network.extraDelayMs = 100;
+    assertThat(network.runUntilFinal()).isLessThanOrEqualTo(TTL_MS + 2_000);
+  }
+
+  private static PeerNetwork offerGroups(int groupCount) {
+    PeerNetwork network = new PeerNetwork(2, 1);
+    for (int elapsedMs = 0; elapsedMs < OFFER_DURATION_MS; elapsedMs++) {
+      for (int index = 0; index < groupCount / OFFER_DURATION_MS; index++) {
+        network.sendReserves(TTL_MS, 0, 1);
+      }
+      network.advanceMs(1);
+    }
+    return network;
   }
 
   /** The coordinators' connections stay open, so each lock first waits for its inquiry. */

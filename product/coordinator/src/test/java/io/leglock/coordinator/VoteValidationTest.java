@@ -6,6 +6,7 @@ import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.SubmitReply;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader trusts no vote, because a venue need not use the SDK. */
 class VoteValidationTest {
@@ -101,6 +103,28 @@ class VoteValidationTest {
     script.receiveYesVote(1, groupCount);
     script.commitLog();
     assertThat(script.takeVenueMessages(0)).containsExactly(new Confirm(0, groupCount));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "all open groups share one bound on fills, since a snapshot holds them in one frame",
+      withExceptions = AssertionError.class)
+  void commitsALargeGroupThatAvoidsTheVenueOfTheStrandedGroups() {
+    int groupCount = 100;
+    for (int sequence = 0; sequence < groupCount; sequence++) {
+      beginGroup(createSweep(sequence, MAX_FILL_COUNT));
+      voteOnSweep(sequence, MAX_FILL_COUNT);
+    }
+    int fillCount = 100;
+    beginGroup(
+        new Group(
+            new GroupId(0, "large"),
+            List.of(new Leg(1, 1, Side.BUY, fillCount, 1), new Leg(2, 1, Side.BUY, 1, 1))));
+    script.receiveFrom(
+        1, new Vote(0, groupCount, null, Collections.nCopies(fillCount, new Fill(0, 1, 1))));
+    script.receiveFrom(2, new Vote(0, groupCount, null, List.of(new Fill(1, 1, 1))));
+    script.commitLog();
+    assertThat(script.takeVenueMessages(2)).containsExactly(new Confirm(0, groupCount));
   }
 
   private static Group createSweep(int sequence, int lots) {

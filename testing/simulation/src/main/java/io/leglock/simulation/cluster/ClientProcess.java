@@ -1,17 +1,17 @@
 package io.leglock.simulation.cluster;
 
-import io.leglock.protocol.message.client.HaltRequest;
-import io.leglock.protocol.message.client.Halt;
-import io.leglock.protocol.actor.Network;
 import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
 import io.leglock.client.ResultCallback;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.simulation.invariant.ClientInvariants;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.SeededRandom;

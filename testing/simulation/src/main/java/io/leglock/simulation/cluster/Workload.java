@@ -1,11 +1,11 @@
 package io.leglock.simulation.cluster;
 
-import io.leglock.protocol.actor.Address;
 import static io.leglock.simulation.runtime.Scheduler.MILLISECOND_NS;
 import static io.leglock.simulation.runtime.Scheduler.SECOND_NS;
 
 import io.leglock.client.ClientActor;
 import io.leglock.client.GroupResult;
+import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;

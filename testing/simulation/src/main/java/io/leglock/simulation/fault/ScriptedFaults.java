@@ -1,21 +1,21 @@
 package io.leglock.simulation.fault;
 
-import io.leglock.simulation.runtime.NetworkFaults.MessageFault;
-import io.leglock.simulation.runtime.NetworkFaults.Effect;
-import io.leglock.simulation.cluster.VenueProcess;
-import io.leglock.protocol.message.MessageType;
-import java.util.EnumSet;
 import static io.leglock.simulation.runtime.Scheduler.SECOND_NS;
 
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.CoordinatorProcess;
+import io.leglock.simulation.cluster.VenueProcess;
 import io.leglock.simulation.cluster.Workload;
+import io.leglock.simulation.runtime.NetworkFaults.Effect;
+import io.leglock.simulation.runtime.NetworkFaults.MessageFault;
 import io.leglock.simulation.runtime.RunContext;
 import io.leglock.simulation.runtime.SeededRandom;
 import io.leglock.simulation.runtime.Violation;
 import io.leglock.simulation.runtime.Violation.Invariant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 
 /** Sequences that random faults seldom produce. Each starts on a ready cluster with good disks. */
