@@ -15,7 +15,13 @@
   in which it arrives at the start and at the end leave the same bytes in the socket, so any later date starts some groups after
   their deadline. Linux has receive timestamps, but Java's sockets do not expose them, and TCP keeps only the latest for merged segments.
   The same holds for what a blocked sender's socket may have held.
-- **Cost:** One `ioctl` for each connection of a loop after a stall of 50 ms, at most once in 10 µs times their count. A link with a
+- **Result:** A gateway was paused for 1.3 s, eight times. Of 240 requests in the 30 ms after it resumed, 192 were refused before, and
+  3 and 6 in two runs after, all in the first 10 ms. All 280 requests from the start of a pause were refused in each run.
+- **Failed attempt:** A fixed gap of 10 µs for each socket between two datings. With 3,200 connections on a starved core, 8 of 14 thread dumps
+  were in the dating. The gap is now ten times its duration, and a socket with a backlog is skipped. During a gap, a stall
+  ages that loop's input for four timer runs.
+- **Cost:** One `ioctl` for each connection of a loop after a stall of 50 ms. A link with a
   round trip of over 100 ms needs one more to open.
 - **Tests:** `StallArrivalTest`, whose `inputFromTheEndOfAStallIsNew` is expected to fail, and
   `ClientActorTest.aDelayedFirstWelcomeDoesNotShortenTheStartDeadline`. The first replaces `InputDelayTest`, on real sockets.
+  `OverloadedLoopTest.slowDatingOfSocketsLeavesTimeToReadThem` shows the gap.

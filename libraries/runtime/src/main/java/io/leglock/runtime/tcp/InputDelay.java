@@ -21,8 +21,11 @@ final class InputDelay {
   /** A busy loop can need several iterations to read every socket, so their lateness adds up. */
   private static final int SAMPLE_COUNT = 4;
 
-  /** Several times the cost of dating a socket, which bounds the share of an overloaded loop. */
-  private static final long DATING_GAP_PER_SOCKET_NS = TimeUnit.MICROSECONDS.toNanos(10);
+  /** The gap after dating the sockets, in multiples of its duration. */
+  private static final int DATING_GAP_FACTOR = 10;
+
+  /** Limits that gap, since a pause can lengthen the duration. */
+  private static final long MAX_DATING_GAP_PER_SOCKET_NS = TimeUnit.MICROSECONDS.toNanos(200);
 
   /** A connection or a listener. */
   interface InputSocket {
@@ -64,7 +67,12 @@ final class InputDelay {
       Arrays.fill(latenessSamplesNs, 0);
       recentLatenessNs = 0;
       dueNs = nowNs + INTERVAL_NS;
-      nextDatingNs = System.nanoTime() + sockets.size() * DATING_GAP_PER_SOCKET_NS;
+      long endNs = System.nanoTime();
+      nextDatingNs =
+          endNs
+              + Math.min(
+                  DATING_GAP_FACTOR * (endNs - nowNs),
+                  sockets.size() * MAX_DATING_GAP_PER_SOCKET_NS);
     }
   }
 

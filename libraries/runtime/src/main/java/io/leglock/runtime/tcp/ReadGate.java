@@ -21,7 +21,7 @@ public final class ReadGate extends ChannelDuplexHandler {
   private final Channel channel;
   private final ClientQuotas.ConnectionUsage usage;
   private final InputDelay inputDelay;
-  private final InputDelay.InputSocket inputSocket = this::sampleSocket;
+  private final InputDelay.InputSocket inputSocket = this::dateWaitingInput;
 
   /** The bytes of the current read that the clock has yet to date. */
   private int undatedBytes;
@@ -104,16 +104,23 @@ public final class ReadGate extends ChannelDuplexHandler {
     }
   }
 
-  private void sampleSocket() {
-    sampleSocket(inputDelay.estimateArrivalNs());
+  /** The next read or the timer of a backlog adds any later samples. */
+  private void dateWaitingInput(long inputNs) {
+    if (!clock.hasBacklog() && channel.isActive()) {
+      addSample(inputNs);
+    }
   }
 
-  private void sampleSocket(long inputNs) {
+  private void addSample(long inputNs) {
+    long nowNs = System.nanoTime();
+    clock.addSample(countUnreadBytes(), channel.config().isAutoRead(), inputNs, nowNs);
+  }
+
+  private void sampleSocket() {
     if (!channel.isActive()) {
       return;
     }
-    long nowNs = System.nanoTime();
-    clock.addSample(countUnreadBytes(), channel.config().isAutoRead(), inputNs, nowNs);
+    addSample(inputDelay.estimateArrivalNs());
     if (clock.hasBacklog() && !isSampleScheduled) {
       isSampleScheduled = true;
       Runnable task =

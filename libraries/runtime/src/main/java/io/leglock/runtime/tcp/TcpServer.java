@@ -13,6 +13,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -78,7 +79,11 @@ public final class TcpServer implements AutoCloseable {
                         .pipeline()
                         .addLast(new ReadGate(channel, usage, getInputDelay(channel.eventLoop())));
                     if (tls != null) {
-                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                      SslHandler handler = tls.newHandler(channel.alloc());
+                      // The protocol's idle or logon timeout applies. See
+                      // journal/bugs/handshake-burst-never-ends.md.
+                      handler.setHandshakeTimeoutMillis(0);
+                      channel.pipeline().addLast(handler);
                     }
                     initializer.accept(channel, usage);
                   }
