@@ -15,6 +15,8 @@
   the ledger is moved aside, and the replay onto the empty disk is complete.
 - **Same kind:** Two ledgers can have different committed groups under one number, of which even an empty disk would record only one. The later
   stored one now gets an unused number. Its ledgers are refused in the same way, as are those that have a renumbered group of the backup under its old number.
+- **Another cause:** A disk that was replaced after `trade-date drop` lacks that date. If no input shows the drop, the date returns and the same refusal is right.
+  A tester found that the message named only a rollback, so it now names both.
 - **Cost:** An operator step, and a replay of the venue's whole history. The new ledger has no aborted locks, and counts as emptied. A watermark of a
   damaged ledger proves nothing, since the lost segment may have held the execution. A venue that is later started on the refused disk lacks the legs again,
   which `reconcile` reports.

@@ -10,6 +10,7 @@ import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.FinalGroup;
+import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -33,6 +34,8 @@ import java.util.Set;
 record RecoveryService(ShardContext context) {
   private static final int PAGE_GROUPS = 1_024;
   private static final int LOOKUP_BYTES = 256 << 10;
+  private static final Outcome PLACEHOLDER_OUTCOME =
+      Outcome.ofAbort(AbortReason.of(AbortCode.REASON_LOST));
 
   void onRequest(Requester requester, RecoveryRequest request) {
     Runnable reply = () -> runOrRedirect(requester, () -> sendReply(requester, request));
@@ -106,6 +109,15 @@ record RecoveryService(ShardContext context) {
         .forEach(group -> groups.add(state.getCompletedGroups().resolveGroup(group.finalGroup())));
     List<FinalGroup> openGroups = new ArrayList<>();
     int answeredIdCount = findGroups(request.ids(), groups, openGroups);
+    if (request.stopsShard()) {
+      state.listOpenGroups().stream()
+          .filter(open -> open.getPhase() != OpenGroup.Phase.COMMITTED)
+          .map(
+              open ->
+                  new FinalGroup(
+                      open.getSequence(), new Group(open.getId(), List.of()), PLACEHOLDER_OUTCOME))
+          .forEach(openGroups::add);
+    }
     boolean readsControls =
         request.position() == Long.MAX_VALUE
             && request.ids().isEmpty()
@@ -206,10 +218,9 @@ record RecoveryService(ShardContext context) {
    */
   private List<FinalGroup> listOpenGroupsToDrop(RecoveryChange change) {
     Set<Integer> droppedEpochDays = change.controls().listDroppedEpochDays();
-    Outcome placeholder = Outcome.ofAbort(AbortReason.of(AbortCode.REASON_LOST));
     return context.state().listOpenGroups().stream()
         .filter(open -> droppedEpochDays.contains(open.getId().epochDay()))
-        .map(open -> new FinalGroup(open.getSequence(), open.getGroup(), placeholder))
+        .map(open -> new FinalGroup(open.getSequence(), open.getGroup(), PLACEHOLDER_OUTCOME))
         .toList();
   }
 

@@ -98,6 +98,33 @@ class RecoveryEndToEndTest {
   }
 
   @Test
+  void stopsTheShardsIfAVenueStartsOnALedgerThatDiffersFromTheGivenCopy() throws IOException {
+    commitGroups("early");
+    cluster.runCommand("cluster down");
+    copyData(getData(), root.resolve("old"), NODES + ",V00");
+    cluster.runCommand("cluster up");
+    commitGroups("lost");
+    cluster.runCommand("cluster down");
+    copyData(getData(), root.resolve("copies"), VENUES);
+    copyData(root.resolve("old"), getData(), NODES + ",V00");
+    cluster.runCommand("cluster up --only " + NODES + ",V00");
+    cluster.runCommand("kill-switch on");
+    cluster.runCommand("cluster down --only V00");
+
+    cluster.runCommand("recover --accept-incomplete V00 --ledgers " + root.resolve("copies"));
+    cluster.tryCommand("cluster up");
+
+    Polling.waitUntilClear(
+        CliCluster.TIMEOUT,
+        () -> {
+          String status = cluster.runStatus("--json");
+          return status.contains("\"STOPPED\"") ? null : status;
+        });
+    cluster.runCommand("cluster down --only " + VENUES);
+    assertRefusal("", "Move the data directory of V00 aside");
+  }
+
+  @Test
   void reportsEveryOutcomeThatARecoveryDiscardsAfterAnUnnoticedRollback() throws IOException {
     cluster.runCommand("cluster down");
     copyData(getData(), root.resolve("old"), NODES + "," + VENUES);

@@ -45,13 +45,24 @@ public record ClusterRecovery(
     Consumer<List<FinalGroup>> dropReporter,
     Consumer<String> progress) {
   /**
+   * What the pages of one shard's evidence share.
+   *
+   * @param keptOpenGroups collects the groups that are left to the protocol
+   */
+  private record ShardLoad(
+      ShardClient shard,
+      Map<Long, GroupId> openIdBySequence,
+      AtomicLong unusedSequence,
+      List<GroupEvidence> keptOpenGroups) {}
+
+  /**
    * Stops every shard and loads the inputs. The shards stay stopped until {@link #resumeShards}.
    *
    * @param ledgerCheck reports to {@code ledgers} each ledger that is not current
    * @return the argument of {@link #resumeShards}
    */
   public ControlRecovery loadShards(Runnable ledgerCheck) {
-    shards.forEach(ShardClient::stopShard);
+    List<Map<Long, GroupId>> openIds = shards.stream().map(ShardClient::stopShard).toList();
     progress.accept("Every shard is stopped until this command succeeds.");
     ledgerCheck.run();
 
@@ -78,6 +89,7 @@ public record ClusterRecovery(
       for (ShardClient shard : shards) {
         Set<Integer> droppedEpochDays = controls.listDroppedEpochDays(shard);
         reconciler.skipTradeDates(shard, droppedEpochDays);
+        openIds.get(shard.index()).forEach(owners.get(shard.index())::addOwner);
         loadBackup(
             shard,
             owners.get(shard.index()),
@@ -92,11 +104,18 @@ public record ClusterRecovery(
       }
       ledgers.requireWholeLedgers();
 
+      List<ShardLoad> loads = new ArrayList<>();
       for (ShardClient shard : shards) {
-        AtomicLong unusedSequence = unusedSequences.get(shard.index());
-        reconciler.readEvidence(
-            shard, page -> loadLedgers(shard, page, unusedSequence, lackingVenues));
+        ShardLoad load =
+            new ShardLoad(
+                shard,
+                openIds.get(shard.index()),
+                unusedSequences.get(shard.index()),
+                new ArrayList<>());
+        reconciler.readEvidence(shard, page -> loadLedgers(load, page, lackingVenues));
+        loads.add(load);
       }
+      loads.forEach(this::abortGroupsOfConflictingLedgers);
     }
 
     // A venue on another host may have run since the first check.
@@ -122,7 +141,12 @@ public record ClusterRecovery(
     for (ShardClient shard : shards) {
       shard.applyChange(
           RecoveryChange.ofLedgers(
-              ledgers.listEnds(shard.index()), ledgers.listMarks(shard.index())));
+              ledgers.listAcceptedEnds(shard.index()), ledgers.listAcceptedMarks(shard.index())));
+    }
+    for (int venue : ledgers.getDifferingVenues()) {
+      progress.accept(
+          "Warning: the own ledger of %s was not read. Repeat the command with it, or start that venue on an empty disk. Any other disk stops the shards."
+              .formatted(NameFormat.VENUE.format(venue)));
     }
     progress.accept(
         "Warning: no ledger has halts or closed trade dates, and no backup has the history of the kill switches. Before `kill-switch off`, repeat "
@@ -317,10 +341,8 @@ public record ClusterRecovery(
   }
 
   private void loadLedgers(
-      ShardClient shard,
-      List<GroupEvidence> evidenceList,
-      AtomicLong unusedSequence,
-      Set<Integer> lackingVenues) {
+      ShardLoad load, List<GroupEvidence> evidenceList, Set<Integer> lackingVenues) {
+    ShardClient shard = load.shard();
     Set<GroupId> archivedIds = addLoggedGroups(shard, evidenceList);
     Map<Long, List<GroupEvidence>> attemptsBySequence =
         evidenceList.stream().collect(Collectors.groupingBy(GroupEvidence::getSequence));
@@ -328,6 +350,7 @@ public record ClusterRecovery(
     List<FinalGroup> unsettledGroups = new ArrayList<>();
     for (GroupEvidence evidence : evidenceList) {
       if (mustStayOpen(evidence)) {
+        load.keptOpenGroups().add(evidence);
         continue;
       }
       FinalGroup backupGroup = evidence.backupGroup;
@@ -339,13 +362,16 @@ public record ClusterRecovery(
       if (rebuilt != null
           && rebuilt.outcome().isCommitted()
           && evidence.stored == null
-          && attemptsBySequence.getOrDefault(rebuilt.sequence(), List.of()).stream()
-              .filter(other -> !other.getId().equals(evidence.getId()))
-              .anyMatch(other -> other.stored != null || archivedIds.contains(evidence.getId()))) {
+          && needsOtherSequence(
+              load,
+              evidence,
+              attemptsBySequence.getOrDefault(rebuilt.sequence(), List.of()),
+              archivedIds.contains(evidence.getId()))) {
         // A replay gives a venue only one group of each sequence number. Under its new number, or
         // the one that `loadBackup` gave it, these ledgers would record the group again.
         FinalGroup renumbered =
-            new FinalGroup(unusedSequence.getAndIncrement(), rebuilt.group(), rebuilt.outcome());
+            new FinalGroup(
+                load.unusedSequence().getAndIncrement(), rebuilt.group(), rebuilt.outcome());
         rebuiltGroups.add(renumbered);
         reportUnknownFields(shard, evidence, renumbered, true);
         evidence
@@ -381,7 +407,7 @@ public record ClusterRecovery(
     Set<FinalGroup> unstoredGroups = new HashSet<>(repeatedGroups);
     for (List<GroupEvidence> attempts : attemptsBySequence.values()) {
       for (GroupEvidence attempt : attempts) {
-        FinalGroup group = attempt.stored;
+        FinalGroup group = attempt.stored == null ? attempt.logged : attempt.stored;
         if (group != null && group.outcome().isCommitted() && !unstoredGroups.contains(group)) {
           group.group().listVenues().stream()
               .filter(venue -> !attempt.eventsByVenue.containsKey(venue))
@@ -394,6 +420,30 @@ public record ClusterRecovery(
       shard.applyChange(
           new RecoveryChange(ShardControls.NONE, List.of(), List.of(group), List.of()));
     }
+  }
+
+  /** An open group keeps its number, under which alone the shard stores its outcome. */
+  private static boolean needsOtherSequence(
+      ShardLoad load, GroupEvidence evidence, List<GroupEvidence> attempts, boolean isIdArchived) {
+    GroupId openId = load.openIdBySequence().get(evidence.getSequence());
+    return openId != null
+        ? !openId.equals(evidence.getId())
+        : attempts.stream()
+            .filter(other -> !other.getId().equals(evidence.getId()))
+            .anyMatch(other -> other.stored != null || isIdArchived);
+  }
+
+  /** Only a venue that holds a lock can end a COMMIT decision, and these will have empty disks. */
+  private void abortGroupsOfConflictingLedgers(ShardLoad load) {
+    List<FinalGroup> groups = new ArrayList<>();
+    for (GroupEvidence evidence : load.keptOpenGroups()) {
+      if (evidence.listLockedVenues().stream().allMatch(ledgers::hasConflict)) {
+        FinalGroup group = evidence.rebuildGroup(markets);
+        reportUnknownFields(load.shard(), evidence, group, true);
+        groups.add(group);
+      }
+    }
+    load.shard().writeOutcomes(groups).forEach(this::reportRepeatedId);
   }
 
   /** Returns whether {@code venue} would ignore or misapply a replay of {@code sequence}. */

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The ledgers of all venues. Each must be whole, unless the operator has accepted that it is not.
@@ -30,6 +31,7 @@ public final class LedgerSet {
   private final List<LedgerReader> readerByVenue = new ArrayList<>();
   private final Set<Integer> droppedEpochDays = new TreeSet<>();
   private final Map<Integer, String> problemByVenue = new TreeMap<>();
+  private final Set<Integer> differingVenues = new TreeSet<>();
   private final Set<Integer> damagedVenues = new TreeSet<>();
   private final Map<Integer, GroupId> conflictingIdByVenue = new TreeMap<>();
   private boolean acceptsEmptiedLedgers;
@@ -53,6 +55,7 @@ public final class LedgerSet {
     int index = venue.getIndex();
     try {
       if (!admin.isCurrentLedger(venue, directoryByVenue.get(index))) {
+        differingVenues.add(index);
         reportIncomplete(index, "it differs from the venue's own ledger");
       }
     } catch (IOException e) {
@@ -114,6 +117,10 @@ public final class LedgerSet {
     conflictingIdByVenue.putIfAbsent(venue, id);
   }
 
+  boolean hasConflict(int venue) {
+    return conflictingIdByVenue.containsKey(venue);
+  }
+
   /** Call it once the shards have stored every group of the ledgers, so that none is lost. */
   void requireNoConflict() {
     if (!conflictingIdByVenue.isEmpty()) {
@@ -124,7 +131,8 @@ public final class LedgerSet {
                   "the ledger %s cannot record the committed group \"%s\" exactly once"
                       .formatted(directoryByVenue.get(venue), id.text())));
       throw new ClusterException(
-          ("%s, because a sequence number was reused after a rollback. The shards have now stored"
+          ("%s. Either a rollback let its sequence number be used again, or the disk was replaced"
+                  + " after a trade date drop that no input shows. The shards have now stored"
                   + " the ledgers' trades. Move the data directory of %s aside and keep it, do the"
                   + " same with its copy in --ledgers, and repeat the command with"
                   + " `--accept-incomplete %s`. On an empty disk, a venue gets all its trades back")
@@ -162,8 +170,25 @@ public final class LedgerSet {
     return readerByVenue.stream().map(reader -> reader.getNextSequence(shard)).toList();
   }
 
-  List<HistoryMark> listMarks(int shard) {
-    return readerByVenue.stream()
+  /** Returns the venues whose own ledgers are known to differ from the copies that were read. */
+  Set<Integer> getDifferingVenues() {
+    return differingVenues;
+  }
+
+  /**
+   * Returns {@link #listEnds}, but 0 for a differing venue. Its own ledger may have reused a
+   * sequence number, however early it ends, so only an empty disk may serve.
+   */
+  List<Long> listAcceptedEnds(int shard) {
+    List<Long> ends = new ArrayList<>(listEnds(shard));
+    differingVenues.forEach(venue -> ends.set(venue, 0L));
+    return ends;
+  }
+
+  List<HistoryMark> listAcceptedMarks(int shard) {
+    return IntStream.range(0, readerByVenue.size())
+        .filter(venue -> !differingVenues.contains(venue))
+        .mapToObj(readerByVenue::get)
         .flatMap(reader -> reader.listMarks(shard).stream())
         .distinct()
         .toList();

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +71,10 @@ public record ShardClient(Sender client, int index) {
     }
   }
 
-  void stopShard() {
-    sendRequest(true, null, Long.MAX_VALUE, List.of());
+  /** Returns the IDs of the groups that have no outcome, by sequence number. */
+  Map<Long, GroupId> stopShard() {
+    return sendRequest(true, null, Long.MAX_VALUE, List.of()).openGroups().stream()
+        .collect(Collectors.toMap(FinalGroup::sequence, open -> open.group().id()));
   }
 
   /**

@@ -117,6 +117,49 @@ class ReusedSequenceTest {
     assertRefusal("V01", saveBackup(), 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesItsSequenceToAnOpenGroup(boolean hasLock) {
+    cluster.decideCommit(0, LATER_GROUP);
+    if (hasLock) {
+      cluster.appendLock(2, 0, LATER_GROUP, EntryType.EXECUTED);
+    }
+
+    assertRefusal("V01", null, 0);
+
+    assertThat(listCommittedGroups())
+        .filteredOn(group -> group.sequence() == 0)
+        .extracting(FinalGroup::group)
+        .isEqualTo(hasLock ? List.of(LATER_GROUP) : List.of());
+  }
+
+  @Test
+  void movesAGroupOfTheBackupOffTheSequenceOfAnOpenGroup() throws IOException {
+    cluster.emptyLedger(1);
+    cluster.beginGroup(LATER_GROUP);
+
+    cluster.recoverShards(saveBackup());
+
+    assertThat(listCommittedGroups())
+        .extracting(FinalGroup::sequence)
+        .singleElement()
+        .isNotEqualTo(0L);
+  }
+
+  /** No venue could report the outcome once that ledger is moved aside. */
+  @Test
+  void abortsACommitDecisionWhoseOnlyLocksAreInARefusedLedger() {
+    Group oneVenueGroup = createGroup("single", 1, 1);
+    cluster.decideCommit(0, LATER_GROUP);
+    cluster.decideCommit(1, oneVenueGroup);
+    cluster.appendLock(1, 1, oneVenueGroup);
+
+    assertRefusal("V01", null, 0);
+
+    assertThat(cluster.listOutcomes())
+        .anyMatch(group -> group.sequence() == 1 && group.hasLostReason());
+  }
+
   private void assertRefusal(String venue, Backup backup, Integer... incompleteVenues) {
     assertThatThrownBy(() -> cluster.recoverShards(backup, incompleteVenues))
         .hasMessageContainingAll(

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param controls empty if the request has a position, IDs or a fragment
  * @param groups the outcomes from the request's position, and those of its IDs
  * @param openGroups those of the request's IDs that have begun and have no outcome, each with the
- *     fills of its COMMIT decision, or else with an abort
+ *     fills of its COMMIT decision, or else with an abort. The reply to a stop has the sequence
+ *     number and the ID of every such group instead.
  * @param answeredIdCount how many of the request's IDs this reply covers, which bounds its size
  * @param pendingSequence every group below it has an outcome
  * @param history the entries that produced {@code controls}, and empty in the same cases
