@@ -73,6 +73,17 @@ class LedgerRetentionTest extends GroupScript {
         .containsExactly(new Forgotten(0, 0));
   }
 
+  /** A replay onto an empty disk can write a segment that is larger than the largest frame. */
+  @Test
+  void mergesNoRecordsOfARewrittenSegment() throws IOException {
+    tradeDays(1, /* undatedInterval= */ 2);
+    int maxRecordBytes = findMaxRecordBytes(0);
+
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {});
+
+    assertThat(findMaxRecordBytes(0)).isBetween(1, 2 * maxRecordBytes);
+  }
+
   @Test
   void keepsOnlyAnEmptySegmentBeforeTheLastOnceAllDatesAreDropped() throws IOException {
     tradeDays(2, /* undatedInterval= */ 0);
@@ -233,6 +244,13 @@ class LedgerRetentionTest extends GroupScript {
 
   private static void copyRecord(Decoder record, DurableLog log) {
     log.append(Encoded.copyRemaining(record)::copyTo);
+  }
+
+  private int findMaxRecordBytes(long segment) throws IOException {
+    List<Integer> recordSizes = new ArrayList<>();
+    new LogReader(directory, ledger.getLabel())
+        .readSegment(segment, record -> recordSizes.add(record.readRemainingBytes().length));
+    return Collections.max(recordSizes);
   }
 
   private long countRecordBytes() {

@@ -151,7 +151,7 @@ public final class LedgerWriter {
     log.flush();
   }
 
-  private void endRecord() {
+  void endRecord() {
     if (batch.getLength() > 0) {
       log.append(batchRecord);
       batch.clear();

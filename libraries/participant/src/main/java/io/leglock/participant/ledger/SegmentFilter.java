@@ -37,8 +37,10 @@ final class SegmentFilter implements LedgerVisitor {
     this.droppedEpochDays = droppedEpochDays;
   }
 
+  /** Keeps the record's boundary, since a whole segment can exceed the size of a frame. */
   void readRecord(Decoder in) {
     decoder.readRecord(in);
+    getWriter().endRecord();
   }
 
   /** Ends the copy, and passes on its records. */
