@@ -20,6 +20,8 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     usageHelpAutoWidth = true)
 public final class LeglockCommand {
+  /** Equals the code of {@code -XX:+ExitOnOutOfMemoryError}, and of an unknown outcome. */
+  private static final int JVM_ERROR_EXIT_CODE = 3;
 
   private static final List<Class<?>> COMMANDS =
       List.of(
@@ -43,6 +45,15 @@ public final class LeglockCommand {
   private LeglockCommand() {}
 
   public static void main(String[] arguments) {
+    // The JVM would exit with 1, the code of ABORTED. A server replaces this handler.
+    Thread mainThread = Thread.currentThread();
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, error) -> {
+          error.printStackTrace();
+          if (thread.equals(mainThread)) {
+            System.exit(JVM_ERROR_EXIT_CODE);
+          }
+        });
     int exitCode = createCommandLine(arguments).execute(arguments);
     // System.out records a write error instead of throwing it.
     if (exitCode < ErrorMessages.EXIT_CODE && System.out.checkError()) {

@@ -164,6 +164,17 @@ class TradingFilesEndToEndTest {
     assertThat(submission.stderr()).contains("MAY HAVE TRADED");
   }
 
+  @Test
+  void reportsNoAbortAfterAnErrorOfTheJvm() throws IOException {
+    ProcessBuilder builder = createBuilder(SUBMIT + writeCsv(createRows("starved", "", "SPY")));
+    builder.command().add(1, "-XX:MaxDirectMemorySize=1");
+
+    CliProcess.Result result = CliProcess.runProcess(builder);
+
+    assertThat(result.stderr()).contains("OutOfMemoryError");
+    assertThat(result.exitCode()).isEqualTo(3);
+  }
+
   private ProcessBuilder createBuilder(String command) {
     return CliProcess.createBuilder(
         List.of((command + " --dir " + cluster.directory.root()).split(" ")));
