@@ -101,8 +101,9 @@ public final class ConfigClient {
     ClusterConfig current;
     ConfigRecord committed;
     silentNames.clear();
+    ConfigRecord parent;
     do {
-      ConfigRecord parent = fetchCurrentRecord();
+      parent = fetchCurrentRecord();
       current = parent.config();
       ClusterConfig proposed =
           Tokens.revokeDrainedTokens(change.apply(current)).withRevision(current.revision() + 1);
@@ -110,6 +111,9 @@ public final class ConfigClient {
       committed = tryCommit(parent, proposed);
     } while (committed == null);
     ClusterConfig next = committed.config();
+    if (!parent.moves().isFinished()) {
+      tryStoreMoves(committed.toVersion());
+    }
     updateFiles(committed);
 
     // An empty change is how an operator waits for an earlier one that did not complete.
@@ -120,6 +124,20 @@ public final class ConfigClient {
             || next.withRevision(current.revision()).equals(current);
     awaitDistribution(next, needsCompletion);
     return committed;
+  }
+
+  /** Only the nodes know which earlier moves are unfinished, and so which drained nodes vote. */
+  private void tryStoreMoves(ConfigVersion committedVersion) {
+    try {
+      ConfigRecord current = fetchRecord();
+      if (current.containsVersion(committedVersion)) {
+        RecordFile.writeHostCopy(directory, current);
+      }
+    } catch (ClusterException e) {
+      progress.accept(
+          "Warning: `leglock cluster up` may start a draining node only with --only: "
+              + e.getMessage());
+    }
   }
 
   /**

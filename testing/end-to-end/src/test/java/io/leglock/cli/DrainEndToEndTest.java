@@ -7,6 +7,7 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.YamlFiles;
+import io.leglock.runtime.control.RecordFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +78,22 @@ class DrainEndToEndTest {
     cluster.runCommand("cluster renew");
 
     assertThat(readCertificate("C0")).isEqualTo(secondCertificate);
+  }
+
+  @Test
+  void hostCopyKeepsADrainingVoterAcrossAnotherChange() throws IOException {
+    startNodeAndRegisterAnother("--no-tls");
+    placeShardOnC1(/* drainsC0= */ true);
+    ClusterConfig config = cluster.directory.readConfig();
+    CliCluster operator = new CliCluster(root.resolve("operator"));
+    operator.directory.writeConfig(config);
+    Files.copy(cluster.directory.getAdminTokenFile(), operator.directory.getAdminTokenFile());
+
+    operator.runCommand("token create desk --accounts A0001");
+
+    assertThat(
+            RecordFile.readHostMoves(operator.directory, config).isNeeded(config.getProcess("C0")))
+        .isTrue();
   }
 
   private void startNodeAndRegisterAnother(String tlsOption) {

@@ -105,9 +105,15 @@ public record RecordFile(Path path) {
         || next.isDescendantOf(stored)
         || (next.toVersion().equals(stored.toVersion())
             && (next.hasPolicy() == stored.hasPolicy()
-                ? next.moves().isFinished() && !stored.moves().isFinished()
+                ? hasBetterMoves(next.moves(), stored.moves())
                 : next.hasPolicy()))) {
       AtomicFiles.writeSecret(path, next.formatText());
     }
+  }
+
+  /** A result of {@link ConfigRecord#withRemoteChange} can lack former placements. */
+  private static boolean hasBetterMoves(Moves next, Moves stored) {
+    return !stored.isFinished()
+        && (next.isFinished() || next.formerPlacements().size() > stored.formerPlacements().size());
   }
 }
