@@ -43,7 +43,7 @@ public final class ConfigClient {
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 503, 504);
   private static final Duration SILENT_SKIP_DURATION = Duration.ofSeconds(1);
   private static final String START_ADVICE =
-      "start them with `leglock cluster up --only NAME`, even if they are drained, and on an empty data directory if theirs is lost";
+      "start them with `leglock cluster up --only NAME`, even if they are drained. One whose data is lost needs the current cluster.yaml";
 
   private final ClusterDirectory directory;
   private final Duration timeout;

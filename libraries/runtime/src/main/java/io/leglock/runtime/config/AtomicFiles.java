@@ -4,6 +4,7 @@ import io.leglock.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -41,6 +42,9 @@ public final class AtomicFiles {
           Files.setPosixFilePermissions(
               temporaryFile, PosixFilePermissions.fromString(isSecret ? "rw-------" : "rw-r--r--"));
         }
+        if (isSecret) {
+          tryCopyOwner(file, temporaryFile);
+        }
         DurableFiles.adoptDataOwner(temporaryFile);
         DurableFiles.syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -66,6 +70,16 @@ public final class AtomicFiles {
             && Files.getOwner(target).equals(Files.getOwner(path, LinkOption.NOFOLLOW_LINKS))
         ? target
         : path;
+  }
+
+  /** The service user could not read a secret that a command has replaced as root. */
+  private static void tryCopyOwner(Path source, Path target) throws IOException {
+    try {
+      Files.getFileAttributeView(target, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)
+          .setOwner(Files.getOwner(source, LinkOption.NOFOLLOW_LINKS));
+    } catch (FileSystemException e) {
+      // The secret is new, or this user is not root and keeps it.
+    }
   }
 
   /** Returns false if {@code source} is missing, or this user cannot assign its owner or group. */

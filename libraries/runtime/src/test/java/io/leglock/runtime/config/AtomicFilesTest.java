@@ -1,6 +1,7 @@
 package io.leglock.runtime.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,17 @@ class AtomicFilesTest {
 
     assertThat(link).isSymbolicLink();
     assertThat(target).hasContent("new");
+  }
+
+  @Test
+  void rootKeepsTheOwnerOfASecret() throws IOException {
+    assumeThat(System.getProperty("user.name")).isEqualTo("root");
+    Path file = Files.writeString(root.resolve("service.token"), "old");
+    Files.setAttribute(file, "unix:uid", 12_345);
+
+    AtomicFiles.writeSecret(file, "new");
+
+    assertThat(Files.getAttribute(file, "unix:uid")).isEqualTo(12_345);
   }
 
   @Test

@@ -13,7 +13,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The config and its lease follow the voters through a move, and exclude a departed node. */
 class ConfigMembershipTest {
@@ -112,6 +114,7 @@ class ConfigMembershipTest {
   @Test
   void deadFormerPlacementBlocksRevocationsUntilOneOfItsNodesStartsOnAnEmptyDisk() {
     drainPartitionedPlacement(List.of("C2", "C3", "C4"));
+    assertThat(cluster.listFormerPlacements()).containsExactly(List.of("C2", "C3", "C4"));
 
     cluster.sides[3] = 0;
     cluster.startNode(3, Disk.ofFile(cluster.nodes[0].store.getConfig()));
@@ -122,6 +125,49 @@ class ConfigMembershipTest {
     cluster.commitChange(this::incrementRevision);
     assertThat(cluster.nodes[3].getRevision()).isEqualTo(revision);
     assertThat(cluster.listFormerPlacements()).isEmpty();
+  }
+
+  @Test
+  void revocationWaitsForSilentNodesThatAreNotDrained() {
+    cluster.sides[3] = 1;
+    cluster.sides[4] = 2;
+    cluster.commitChange(config -> moveShard(config, 2, List.of("C3", "C4", "C2")));
+    placeShards(List.of("C0", "C1", "C2"));
+    cluster.advanceTime(20_000);
+
+    assertThat(cluster.listFormerPlacements()).containsExactly(List.of("C2", "C3", "C4"));
+  }
+
+  /** C3 has departed, and restarts partitioned on an empty disk, with a file that has it alone. */
+  @Nested
+  class SoleVoterWithAnOutdatedFile {
+    private List<List<String>> formerPlacements;
+
+    @BeforeEach
+    void restartAndReconnect() {
+      placeShards(List.of("C0"));
+      List<ShardConfig> shards =
+          cluster.nodes[0].store.getConfig().shards().stream()
+              .map(shard -> new ShardConfig(shard.initialNodes(), List.of("C3")))
+              .toList();
+      ClusterConfig config = cluster.nodes[0].store.getConfig();
+      drainPartitionedPlacement(List.of("C3"));
+      cluster.sides[4] = 2;
+      cluster.startNode(3, Disk.ofFile(config.withPlacement(config.coordinators(), shards)));
+      cluster.advanceTime(15_000);
+      assertThat(cluster.nodes[3].store.getVersion().isCommitted()).isTrue();
+      cluster.sides[3] = 0;
+      cluster.advanceTime(4_000);
+      formerPlacements = cluster.listFormerPlacements();
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "journal/bugs/departed-node-diverges.md: it has committed its file",
+        withExceptions = AssertionError.class)
+    void endsTheWait() {
+      assertThat(formerPlacements).isEmpty();
+    }
   }
 
   @Test

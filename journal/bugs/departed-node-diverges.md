@@ -1,0 +1,9 @@
+# A departed sole voter on an empty disk can start a history of its own
+
+- **Found by:** a model that tested [the wait for departed nodes](departed-nodes-accept-revoked-token.md).
+- **Symptom:** The node started with an earlier `cluster.yaml` while the config log's leader was paused. It committed that file, never
+  adopted the cluster's config, and revocations kept waiting for it.
+- **Cause:** With an empty disk, a file that names it as the only voter, and no answer from a node, this is a cluster's first start.
+- **Fix:** Open, and not attempted. The node grants itself leases on that file, so the revocation is right to wait. The command's
+  error and the manual now ask for the current `cluster.yaml`, in which the node is no voter.
+- **Test:** the expected failure `ConfigMembershipTest.SoleVoterWithAnOutdatedFile`.
