@@ -236,6 +236,38 @@ class SegmentRepairTest extends GroupScript {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "no repair covers the markers in ledger/dropped",
+      withExceptions = IOException.class)
+  void readsALedgerWhoseDropMarkerWasDamaged() throws IOException {
+    Path marker = damageDropMarker();
+    for (long segment : ledger.listSegments()) {
+      tryRepairSegment(segment);
+    }
+    assertLedgerIsComplete();
+    assertThat(marker).exists();
+  }
+
+  @Test
+  void repeatedDropReplacesADamagedMarkerThatWasDeleted() throws IOException {
+    Path marker = damageDropMarker();
+    assertThatThrownBy(() -> ledger.readEvents(event -> {}))
+        .hasMessageContaining(marker.toString());
+    Files.delete(marker);
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {});
+    assertLedgerIsComplete();
+    assertThat(ledger.readDroppedEpochDays()).containsExactly(20_826);
+  }
+
+  private Path damageDropMarker() throws IOException {
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {});
+    Path marker = ledger.directory().resolve("dropped/" + FIRST_DATE);
+    byte[] bytes = Files.readAllBytes(marker);
+    bytes[0] ^= 1;
+    return Files.write(marker, bytes);
+  }
+
+  @Test
   void leavesTheSegmentThatTheVenueWrites() throws IOException {
     long lastSegment = Collections.max(ledger.listSegments());
     damageSegment(lastSegment, 0);
