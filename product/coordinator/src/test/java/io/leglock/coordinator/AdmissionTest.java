@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionTest {
   private static final long HALT_CALL_ID = 1L << 62;
@@ -280,6 +281,44 @@ class AdmissionTest {
         script.takeMessages(CLIENT).stream().map(HaltReply.class::cast).toList();
     assertThat(replies.get(0).assignedHaltId()).isOne();
     assertThat(replies.get(1).history()).extracting("halted").containsExactly(true, false, true);
+  }
+
+  @Test
+  void liftThatOvertakesTheSecondRoundOfItsHaltStaysInEffect() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID), new Halt(1, 1));
+    assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.OFF_BY_ID, 7));
+
+    assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7));
+  }
+
+  @Test
+  void firstRoundThatALiftOvertakesGetsAHigherId() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.OFF_BY_ID, 7));
+
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID), new Halt(1, 8));
+  }
+
+  /** At a shard that got the second round first, the same requests leave the switch off. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/halt-and-lift-leave-partial.md: a lift by time has no ID to record",
+      withExceptions = AssertionError.class)
+  void liftByTimeThatOvertakesTheSecondRoundStaysInEffect() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    script.shard.setHalted(
+        script.createRequester(), createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID));
+    script.shard.setHalted(
+        script.createRequester(),
+        new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), Long.MAX_VALUE, ""));
+    script.commitLog();
+    ControlEvidenceTest.answerReleases(script);
+    script.discardMessages();
+
+    assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7));
   }
 
   private static HaltRequest createHaltRequest(HaltRequest.Action action, long id) {

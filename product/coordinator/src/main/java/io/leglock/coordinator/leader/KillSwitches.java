@@ -90,6 +90,9 @@ final class KillSwitches {
         if (active != null) {
           log.append(new Command.RecordHaltChange(account, false, request.author()));
         }
+        if (request.action() == HaltRequest.Action.OFF_BY_ID) {
+          recordLiftedHalt(request.halt());
+        }
       }
     }
     if (request.action() == HaltRequest.Action.ON
@@ -135,6 +138,18 @@ final class KillSwitches {
       log.append(new Command.RecordHaltCall(call));
     }
     return haltId;
+  }
+
+  /**
+   * A lift can overtake either round of the call that set {@code halt}. A late ON_WITH_ID is then a
+   * duplicate, and a late ON gets a higher ID, which the second round sets on every shard.
+   */
+  private void recordLiftedHalt(Halt halt) {
+    lastHaltId = Math.max(lastHaltId, halt.haltId());
+    if (halt.haltId() != 0 && calls.findHaltId(halt) == null) {
+      calls.addCall(halt, 0);
+      log.append(new Command.RecordHaltCall(halt));
+    }
   }
 
   private void addHalt(int account, long haltId) {
