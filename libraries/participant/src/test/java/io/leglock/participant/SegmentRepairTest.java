@@ -8,13 +8,18 @@ import io.leglock.participant.ledger.LedgerRetention;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.participant.ledger.SegmentRepair;
 import io.leglock.participant.ledger.StoredLedger;
+import io.leglock.participant.lock.Checkpoint;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.session.ReplayPage;
+import io.leglock.protocol.message.session.ReplayRequest;
+import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.Quarantine;
+import io.leglock.storage.log.FileLog;
 import io.leglock.storage.log.MemoryLog;
+import io.leglock.storage.log.RetainedLog;
 import io.leglock.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,11 +27,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -169,6 +176,47 @@ class SegmentRepairTest extends GroupScript {
         }
         assertLedgerIsComplete();
       }
+    }
+  }
+
+  @Test
+  void ignoresTheEndPositionOfADeposedLeader() throws IOException {
+    damageSegment(0, 900);
+    AtomicInteger pageCount = new AtomicInteger();
+    SegmentRepair.PageSource source =
+        (request, minWatermark) -> {
+          long position = request.position();
+          return pageCount.incrementAndGet() == 2
+              ? new ReplayPage(0, 0, position, position, 1, 1, 0, List.of(), List.of())
+              : createPage(request);
+        };
+
+    assertThat(new SegmentRepair(ledger, 0, 1).tryRepairSegment(source, 1)).isTrue();
+
+    assertLedgerIsComplete();
+  }
+
+  /** A rebuilt segment lacks watermarks and verdicts, so a replay would repeat executions. */
+  @ParameterizedTest
+  @CsvSource({"INTACT, false", "DELETED, true", "EMPTY, true"})
+  void neverStartsFromARebuiltSegment(String lastSegmentState, boolean startsEmpty)
+      throws IOException {
+    long lastSegment = Collections.max(ledger.listSegments());
+    for (long segment : List.of(lastSegment - 1, 0L)) {
+      damageSegment(segment, 0);
+      assertThat(tryRepairSegment(segment)).isTrue();
+    }
+    if (lastSegmentState.equals("DELETED")) {
+      Files.delete(getSegmentPath(lastSegment));
+    } else if (lastSegmentState.equals("EMPTY")) {
+      byte[] bytes = Files.readAllBytes(getSegmentPath(lastSegment));
+      int headerBytes = 20;
+      Files.write(getSegmentPath(lastSegment), Arrays.copyOf(bytes, headerBytes));
+    }
+
+    RetainedLog retainedLog = new RetainedLog(ledger.directory(), ledger.getLabel(), false);
+    try (FileLog log = retainedLog.openLog(() -> {}, new DiskFaults())) {
+      assertThat(Checkpoint.readState(log, 0, 1).isEmpty()).isEqualTo(startsEmpty);
     }
   }
 
@@ -316,22 +364,22 @@ class SegmentRepairTest extends GroupScript {
 
   private boolean tryRepairSegment(long segment) throws IOException {
     return new SegmentRepair(ledger, segment, 1)
-        .tryRepairSegment(
-            (request, minWatermark) -> {
-              long start = Math.max(request.watermark(), request.position());
-              long end = Math.min(GROUP_COUNT, start + 7);
-              return new ReplayPage(
-                  0,
-                  0,
-                  request.position(),
-                  end,
-                  GROUP_COUNT,
-                  GROUP_COUNT,
-                  0,
-                  listExecutions(start, end),
-                  venue.droppedEpochDays);
-            },
-            1);
+        .tryRepairSegment((request, minWatermark) -> createPage(request), 1);
+  }
+
+  private ReplayPage createPage(ReplayRequest request) {
+    long start = Math.max(request.watermark(), request.position());
+    long end = Math.min(GROUP_COUNT, start + 7);
+    return new ReplayPage(
+        0,
+        0,
+        request.position(),
+        end,
+        GROUP_COUNT,
+        GROUP_COUNT,
+        0,
+        listExecutions(start, end),
+        venue.droppedEpochDays);
   }
 
   private List<Execution> listExecutions(long start, long end) {

@@ -28,7 +28,10 @@ public final class RetainedLog {
 
   private final SegmentDirectory segments;
   private final MarkerFile createdMarker;
+
+  /** Its value is the segment after the last one that a repair has rebuilt, or 0. */
   private final MarkerFile emptiedMarker;
+
   private final MarkerFile firstSegmentMarker;
 
   /** {@code acceptsUnlabelled} is for a data directory that its process has not upgraded yet. */
@@ -43,6 +46,9 @@ public final class RetainedLog {
   /** Opens the log for its owner. If it has lost all segments, that is recorded first. */
   public FileLog openLog(Runnable wakeUp, DiskFaults faults) throws IOException {
     Path directory = segments.directory();
+    if (endsWithRebuiltSegment()) {
+      Quarantine.moveFile(directory, directory + " has lost the segment after a rebuilt one");
+    }
     if (!segments.listSegments().isEmpty()) {
       markCreated();
     } else if (createdMarker.exists()) {
@@ -114,7 +120,7 @@ public final class RetainedLog {
    * the log counts as {@linkplain #wasEmptied emptied}.
    */
   public void replaceDamagedSegment(long segment, SegmentRewriter replacement) throws IOException {
-    emptiedMarker.writeValue(0);
+    emptiedMarker.writeValue(Math.max(segment + 1, readRebuiltEnd()));
     quarantineLink(segment, "is damaged or missing");
     replacement.replaceSegment();
   }
@@ -180,6 +186,27 @@ public final class RetainedLog {
         marker.writeValue(0);
       }
     }
+  }
+
+  /** The owner reads its state from the last segment with a record, and a rebuilt one lacks it. */
+  private boolean endsWithRebuiltSegment() throws IOException {
+    long rebuiltEnd = readRebuiltEnd();
+    if (rebuiltEnd <= 0) {
+      return false;
+    }
+    List<Long> stored = segments.listSegments();
+    AtomicBoolean hasRecord = new AtomicBoolean();
+    for (int index = stored.size() - 1;
+        index >= 0 && stored.get(index) >= rebuiltEnd && !hasRecord.get();
+        index--) {
+      new SegmentReader(segments, stored.get(index), record -> hasRecord.set(true))
+          .readSegment(/* isLastSegment= */ index == stored.size() - 1);
+    }
+    return !hasRecord.get();
+  }
+
+  private long readRebuiltEnd() throws IOException {
+    return emptiedMarker.exists() ? emptiedMarker.readValue() : 0;
   }
 
   private void markCreated() throws IOException {

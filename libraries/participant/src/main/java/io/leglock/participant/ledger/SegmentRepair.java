@@ -157,7 +157,10 @@ public final class SegmentRepair {
         }
       }
       requireDroppedInLedger(page.droppedEpochDays());
-      endPosition = Math.min(endPosition, page.endPosition());
+      // Only the first page proves that its sender leads, so a later one can have an earlier end.
+      if (position == ReplayRequest.FIRST_PAGE) {
+        endPosition = page.endPosition();
+      }
       position = page.nextPosition();
     }
   }

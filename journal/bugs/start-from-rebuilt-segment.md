@@ -1,0 +1,11 @@
+# A venue that started from a rebuilt segment recorded its trades twice
+
+- **Found by** a model that tested the repair. After a repair of the last segment but one, the last was deleted. V00 then had two
+  executions of 66,624 of 135,773 groups.
+- **Cause.** A start reads its state from the last segment with a checkpoint. A rebuilt segment has executions, but can lack every
+  watermark and verdict, so the replay restored the earlier segments' trades again.
+- **Fix.** The `emptied` marker, which a repair already wrote, now holds the segment after the last rebuilt one. If no segment from there on
+  has a record, the ledger is quarantined and replayed whole. No release had the repair, and data directory version 4 covers the new meaning.
+- **Rejected.** Quarantining only a state without watermarks. The intact prefix can have some, while an earlier rebuilt segment holds later executions.
+- **Cost.** A repaired ledger's last segment is read once more at a start. A damaged marker disables the check.
+- **Test.** `SegmentRepairTest.neverStartsFromARebuiltSegment`.
