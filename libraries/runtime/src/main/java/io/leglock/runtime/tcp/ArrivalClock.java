@@ -38,8 +38,9 @@ final class ArrivalClock {
   /** The end of the bytes that the sender's socket may have held during the latest stall. */
   private long senderEndPosition;
 
-  ArrivalClock(long nowNs) {
-    lastReadNs = nowNs;
+  /** {@code connectedNs} is the earliest time at which the connection entered the accept queue. */
+  ArrivalClock(long connectedNs) {
+    lastReadNs = connectedNs;
   }
 
   /** Returns whether the caller must keep adding samples. */

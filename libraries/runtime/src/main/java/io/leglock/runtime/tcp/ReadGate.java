@@ -17,7 +17,8 @@ import java.util.concurrent.TimeUnit;
 public final class ReadGate extends ChannelDuplexHandler {
   private static final int SAMPLE_INTERVAL_MS = 25;
 
-  private final ArrivalClock clock = new ArrivalClock(System.nanoTime());
+  private final ArrivalClock clock;
+  private final long queuedSinceNs;
   private final Channel channel;
   private final ClientQuotas.ConnectionUsage usage;
   private final InputDelay inputDelay;
@@ -33,6 +34,8 @@ public final class ReadGate extends ChannelDuplexHandler {
     this.channel = channel;
     this.usage = usage;
     this.inputDelay = inputDelay;
+    queuedSinceNs = channel.attr(AcceptThrottle.QUEUED_SINCE_NS).get();
+    clock = new ArrivalClock(queuedSinceNs);
   }
 
   /** Returns the earliest {@link System#nanoTime} at which the latest input may have arrived. */
@@ -51,7 +54,6 @@ public final class ReadGate extends ChannelDuplexHandler {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     long nowNs = System.nanoTime();
-    long queuedSinceNs = channel.attr(AcceptThrottle.QUEUED_SINCE_NS).get();
     clock.addSample(countUnreadBytes(), /* isReading= */ true, queuedSinceNs, nowNs);
     inputDelay.addSocket(inputSocket);
     context.fireChannelActive();

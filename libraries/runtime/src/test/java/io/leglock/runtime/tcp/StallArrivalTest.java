@@ -1,6 +1,7 @@
 package io.leglock.runtime.tcp;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.metrics.Metrics;
@@ -101,6 +102,29 @@ class StallArrivalTest {
     long sentNs = sendByte(openClient());
 
     assertThat(arrivalTimesNs.take()).isGreaterThan(sentNs - MAX_ERROR_NS);
+  }
+
+  /** Most of the bytes wait in the client's socket until the server reads. */
+  @Test
+  void stallAgesTheBlockedOutputOfAConnectionThatWaited() throws Exception {
+    startServer(2);
+    blockEventLoop(openConnection().channel().parent());
+    Socket client = openClient();
+    int byteCount = 400_000;
+    client.setSendBufferSize(byteCount);
+    long sentNs = System.nanoTime();
+    CompletableFuture<Void> write =
+        CompletableFuture.runAsync(
+            () ->
+                assertThatCode(() -> client.getOutputStream().write(new byte[byteCount]))
+                    .doesNotThrowAnyException());
+    Thread.sleep(STALL_MS);
+    stallEnd.complete(null);
+    write.join();
+
+    for (int index = 0; index < byteCount; index++) {
+      assertThat(arrivalTimesNs.take()).as("byte %d", index).isLessThan(sentNs + MAX_ERROR_NS);
+    }
   }
 
   /** The listener dates the connection, and the other loop registers it after its stall. */
