@@ -302,6 +302,29 @@ class AdmissionTest {
         script, createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID), new Halt(1, 8));
   }
 
+  @Test
+  void liftWithAnArbitraryHighIdDoesNotRaiseLaterIds() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.OFF_BY_ID, Long.MAX_VALUE));
+
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID), new Halt(1, 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/halt-and-lift-leave-partial.md: a lift records only its own ID",
+      withExceptions = AssertionError.class)
+  void liftOfALaterHaltThatOvertakesTheSecondRoundStaysInEffect() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID), new Halt(1, 1));
+    assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.OFF_BY_ID, 9));
+
+    assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7));
+  }
+
   /** At a shard that got the second round first, the same requests leave the switch off. */
   @Test
   @ExpectedToFail(

@@ -20,6 +20,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  * it lifts, so a delayed or retried one cannot undo a later "on". A duplicate "on" changes nothing.
  */
 final class KillSwitches {
+  /** An ID that is further ahead is no shard's, and would make later IDs overflow. */
+  private static final long MAX_HALT_ID_GAP = 1L << 20;
+
   private final int shard;
   private final LaneContext lane;
   private final ShardState state;
@@ -145,7 +148,9 @@ final class KillSwitches {
    * duplicate, and a late ON gets a higher ID, which the second round sets on every shard.
    */
   private void recordLiftedHalt(Halt halt) {
-    lastHaltId = Math.max(lastHaltId, halt.haltId());
+    if (halt.haltId() > lastHaltId && halt.haltId() - lastHaltId <= MAX_HALT_ID_GAP) {
+      lastHaltId = halt.haltId();
+    }
     if (halt.haltId() != 0 && calls.findHaltId(halt) == null) {
       calls.addCall(halt, 0);
       log.append(new Command.RecordHaltCall(halt));
