@@ -10,3 +10,4 @@
   5 s can still stop the shard, until both nodes are restarted.
 - **Test:** `MembershipChangeTest.formerSoleVoterOnAnOldDiskDoesNotLeadBeforeItHasThePlacement`,
   `OpeningReplicaTest.soleVoterLeadsOnceItsConfigIsConfirmed`.
+  `FormerSoleVoterTest.shardRunsAfterAPartitionOfSixSeconds` is expected to fail: the shard stops with DATA_LOST. After 4 s it runs.

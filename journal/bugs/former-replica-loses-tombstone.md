@@ -9,3 +9,4 @@
   unmounted, would lose its archive.
 - **Cost:** One small file. A removal that an earlier release performed, or that a crash followed within about 50 ms, has no marker, so only the checksum covers it.
 - **Test:** `FormerReplicaTest.deletesTheArchiveOfAFormerReplicaThatLostItsLog`.
+  `FormerReplicaTest.RemovalWithoutAMarker` is expected to fail: without the marker, the archive stays.

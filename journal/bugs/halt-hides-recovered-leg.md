@@ -21,3 +21,4 @@
   damaged ledger proves nothing, since the lost segment may have held the execution. A venue that is later started on the refused disk lacks the legs again,
   which `reconcile` reports.
 - **Test:** `ReusedSequenceTest`, `RecoveryEndToEndTest.restoresTheLegsOfAVenueWhoseWatermarkPassedThemAfterAHalt`.
+  `RefusedLedgerTest` is expected to fail: a venue on such a ledger neither stops nor records the leg. It scripts the shard, and does not run `recover`.

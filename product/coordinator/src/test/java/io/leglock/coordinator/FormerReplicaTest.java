@@ -20,6 +20,7 @@ import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.log.MemoryLog;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayDeque;
@@ -29,8 +30,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Node 3 has the archive of a shard, which may have been recovered since it left that node. */
 class FormerReplicaTest {
@@ -98,6 +101,31 @@ class FormerReplicaTest {
     }
     try (ArchiveStore store = openStore()) {
       assertThat(store.openArchive(0).getSize()).isEqualTo(1);
+    }
+  }
+
+  /** An earlier release removed the replica, so its archive has no removal marker. */
+  @Nested
+  class RemovalWithoutAMarker {
+    @BeforeEach
+    void removeReplicaAndRestartWithoutALog() throws IOException {
+      try (ArchiveStore store = openStore()) {
+        removeReplica(store);
+      }
+      Files.delete(directory.resolve("shard-0.removed"));
+      try (ArchiveStore store = openStore()) {
+        startLane(store, NODES_WITH_SELF);
+      }
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "journal/bugs/former-replica-loses-tombstone.md: only the log had the removal",
+        withExceptions = AssertionError.class)
+    void deletesTheArchive() throws IOException {
+      try (ArchiveStore store = openStore()) {
+        assertThat(store.openArchive(0).getSize()).isZero();
+      }
     }
   }
 

@@ -14,8 +14,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands and the operator page include a drained node for as long as it is needed. */
 class DrainEndToEndTest {
@@ -46,6 +48,32 @@ class DrainEndToEndTest {
     cluster.runCommand("node drain C1");
     cluster.killProcesses("C1");
     cluster.runCommand("cluster apply");
+  }
+
+  /** The shard was placed on C1, which never ran and is now drained. */
+  @Nested
+  class BlockedRevocation {
+    private CliProcess.Result status;
+
+    @BeforeEach
+    void drainDeadNodeAndReadStatus() throws IOException {
+      startNodeAndRegisterAnother("--no-tls");
+      placeShardOnC1(/* drainsC0= */ false);
+      placeShard(cluster.directory.readConfig().coordinators(), "C0");
+      assertThat(cluster.tryCommand("node drain C1 --timeout 5").stderr())
+          .contains("until it reaches a majority of C1: start them");
+      assertThat(cluster.tryCommand("token rotate --timeout 3").stderr())
+          .contains("until it reaches a majority of C1: start them");
+      status = cluster.tryCommand("cluster status");
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "journal/bugs/status-hides-blocked-revocation.md: health ignores former placements",
+        withExceptions = AssertionError.class)
+    void statusIsNotHealthy() {
+      assertThat(status.exitCode()).as(status.stdout()).isNotZero();
+    }
   }
 
   @Test

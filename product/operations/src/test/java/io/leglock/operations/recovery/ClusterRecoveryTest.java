@@ -3,6 +3,7 @@ package io.leglock.operations.recovery;
 import static io.leglock.operations.recovery.RecoveryFixture.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.participant.ledger.LedgerWriter;
@@ -140,6 +141,24 @@ class ClusterRecoveryTest {
     cluster.recoverShards(null);
 
     assertThat(cluster.listOutcomes().get(0).outcome().isCommitted()).isTrue();
+  }
+
+  /** Sequence 1 began and reached no venue. The watermark of the idle V02 has passed it. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/recover-refuses-intact-ledgers.md: an idle venue's watermark is ahead",
+      withExceptions = AssertionError.class)
+  void acceptsIntactLedgersThatEndBeforeTheWatermarkOfAnIdleVenue() {
+    cluster.appendLock(0, 0, GROUP, EntryType.EXECUTED);
+    cluster.appendLock(1, 0, GROUP, EntryType.EXECUTED);
+    cluster.getLedger(2).appendWatermark(0, new HistoryMark(77, 2), WatermarkExceptions.NONE);
+
+    Throwable refusal = catchThrowable(() -> cluster.recoverShards(null));
+
+    if (refusal != null && !String.valueOf(refusal.getMessage()).contains("before sequence 1")) {
+      throw new IllegalStateException("recoverShards failed for another reason", refusal);
+    }
+    assertThat(refusal).isNull();
   }
 
   @Test
