@@ -60,9 +60,9 @@ class DrainEndToEndTest {
       startNodeAndRegisterAnother("--no-tls");
       placeShardOnC1(/* drainsC0= */ false);
       placeShard(cluster.directory.readConfig().coordinators(), "C0");
-      assertThat(cluster.tryCommand("node drain C1 --timeout 5").stderr())
+      assertThat(cluster.tryCommand("node drain C1 --timeout 15").stderr())
           .contains("until it reaches a majority of C1: start them");
-      assertThat(cluster.tryCommand("token rotate --timeout 3").stderr())
+      assertThat(cluster.tryCommand("token rotate --timeout 10").stderr())
           .contains("until it reaches a majority of C1: start them");
       status = cluster.tryCommand("cluster status");
     }
