@@ -7,5 +7,6 @@
 - **Fix.** The `emptied` marker, which a repair already wrote, now holds the segment after the last rebuilt one. If no segment from there on
   has a record, the ledger is quarantined and replayed whole. No release had the repair, and data directory version 4 covers the new meaning.
 - **Rejected.** Quarantining only a state without watermarks. The intact prefix can have some, while an earlier rebuilt segment holds later executions.
+- **Gap in that fix.** The rewrite of a lost `identity` runs the migration, which reset the marker to 0. It now keeps the value.
 - **Cost.** A repaired ledger's last segment is read once more at a start. A damaged marker disables the check.
-- **Test.** `SegmentRepairTest.neverStartsFromARebuiltSegment`.
+- **Test.** `SegmentRepairTest.neverStartsFromARebuiltSegment` and `neverStartsFromARebuiltSegmentAfterAMigration`.

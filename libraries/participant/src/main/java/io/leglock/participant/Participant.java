@@ -84,7 +84,6 @@ public final class Participant implements Actor {
   private final WitnessLink witnessLink;
   private final Learner learner;
   private final InputBacklog backlog = new InputBacklog();
-  private final boolean hasStartedEmpty;
   private int lastTtlMs;
   private final ReplayScheduler replays;
 
@@ -143,9 +142,8 @@ public final class Participant implements Actor {
     confirms = new ConfirmBatch(acceptor, outbox);
     replays = new ReplayScheduler(shards, nowNs);
     learner = new Learner(lockTable, metrics);
-    Checkpoint.StoredState storedState = Checkpoint.readState(log, venue, topology.shards().size());
-    hasStartedEmpty = storedState.isEmpty();
-    restoreShards(storedState, topology, incarnation, nowNs);
+    restoreShards(
+        Checkpoint.readState(log, venue, topology.shards().size()), topology, incarnation, nowNs);
   }
 
   /**
@@ -173,19 +171,6 @@ public final class Participant implements Actor {
     if (shard.replay.isComplete() && shard.getLowWatermark() >= minWatermark) {
       shard.link.send(request, isRetry);
     }
-  }
-
-  /**
-   * Returns the dates that every shard dropped before this process began its ledger, which so never
-   * has an event of them. It returns null until every shard has answered.
-   */
-  public @Nullable List<Integer> findAbsentEpochDays() {
-    if (!hasStartedEmpty) {
-      return List.of();
-    }
-    List<Integer> epochDays = new ArrayList<>(shards.get(0).replay.getDroppedEpochDays());
-    shards.forEach(shard -> epochDays.retainAll(shard.replay.getDroppedEpochDays()));
-    return shards.stream().allMatch(shard -> shard.replay.hasFirstPage()) ? epochDays : null;
   }
 
   public void updateTopology(Topology topology) {

@@ -8,7 +8,6 @@ import io.leglock.participant.ledger.LedgerRetention;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.participant.ledger.SegmentRepair;
 import io.leglock.participant.ledger.StoredLedger;
-import io.leglock.participant.lock.Checkpoint;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Execution;
@@ -214,10 +213,19 @@ class SegmentRepairTest extends GroupScript {
       Files.write(getSegmentPath(lastSegment), Arrays.copyOf(bytes, headerBytes));
     }
 
-    RetainedLog retainedLog = new RetainedLog(ledger.directory(), ledger.getLabel(), false);
-    try (FileLog log = retainedLog.openLog(() -> {}, new DiskFaults())) {
-      assertThat(Checkpoint.readState(log, 0, 1).isEmpty()).isEqualTo(startsEmpty);
-    }
+    assertThat(opensEmpty()).isEqualTo(startsEmpty);
+  }
+
+  /** The operator's rewrite of a lost identity file runs the migration again. */
+  @Test
+  void neverStartsFromARebuiltSegmentAfterAMigration() throws IOException {
+    long lastSegment = Collections.max(ledger.listSegments());
+    damageSegment(lastSegment - 1, 0);
+    assertThat(tryRepairSegment(lastSegment - 1)).isTrue();
+    new RetainedLog(ledger.directory(), ledger.getLabel(), true).labelMarkers();
+    Files.delete(getSegmentPath(lastSegment));
+
+    assertThat(opensEmpty()).isTrue();
   }
 
   /** The locks that are open at the earlier damage would count as released. */
@@ -244,6 +252,18 @@ class SegmentRepairTest extends GroupScript {
     assertThatThrownBy(() -> tryRepairSegment(0)).hasMessageContaining("2027-01-08");
     assertThatThrownBy(() -> ledger.readEvents(event -> {}))
         .hasMessageContaining("000000000000.log");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/repair-waits-for-absent-date.md: only `ledger drop` marks a date",
+      withExceptions = IOException.class)
+  void repairsALedgerThatBeganAfterADrop(@TempDir Path dataDirectory) throws IOException {
+    venue.droppedEpochDays = List.of(20_826);
+    storeLedger(dataDirectory);
+    damageSegment(0, 900);
+
+    assertThat(tryRepairSegment(0)).isTrue();
   }
 
   @Test
@@ -320,6 +340,16 @@ class SegmentRepairTest extends GroupScript {
     long lastSegment = Collections.max(ledger.listSegments());
     damageSegment(lastSegment, 0);
     assertThat(tryRepairSegment(lastSegment)).isFalse();
+  }
+
+  private boolean opensEmpty() throws IOException {
+    RetainedLog retainedLog = new RetainedLog(ledger.directory(), ledger.getLabel(), false);
+    try (FileLog log = retainedLog.openLog(() -> {}, new DiskFaults())) {
+      AtomicInteger recordCount = new AtomicInteger();
+      log.listSegments()
+          .forEach(segment -> log.readSegment(segment, record -> recordCount.incrementAndGet()));
+      return recordCount.get() == 0;
+    }
   }
 
   private void assertLedgerIsComplete() throws IOException {

@@ -1,6 +1,5 @@
 package io.leglock.sdk;
 
-import io.leglock.participant.ledger.LedgerRetention;
 import io.leglock.participant.ledger.SegmentRepair;
 import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.message.session.ReplayPage;
@@ -9,11 +8,9 @@ import io.leglock.runtime.ServerContext.HostedActor;
 import io.leglock.storage.disk.BackgroundThread;
 import io.leglock.storage.log.FileLog;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +27,6 @@ final class LedgerRepairer implements AutoCloseable {
   private final HostedActor<VenueEngine> engine;
   private final int shardCount;
   private volatile boolean isClosed;
-  private volatile @Nullable List<Integer> absentEpochDays;
 
   LedgerRepairer(
       StoredLedger ledger, FileLog log, HostedActor<VenueEngine> engine, int shardCount) {
@@ -38,23 +34,7 @@ final class LedgerRepairer implements AutoCloseable {
     this.log = log;
     this.engine = engine;
     this.shardCount = shardCount;
-    thread.executeAfter(CHECK_INTERVAL_NS, this::markAbsentDates);
     thread.executeAfter(CHECK_INTERVAL_NS, this::checkScrubResult);
-  }
-
-  private void markAbsentDates() {
-    List<Integer> epochDays = absentEpochDays;
-    if (epochDays == null) {
-      engine.runOnActor(actor -> absentEpochDays = actor.findAbsentEpochDays());
-      thread.executeAfter(CHECK_INTERVAL_NS, this::markAbsentDates);
-    } else if (!epochDays.isEmpty()) {
-      try {
-        LedgerRetention.markAbsentDates(ledger, epochDays);
-      } catch (IOException | RuntimeException e) {
-        LOG.warn("cannot mark the dropped dates in {}: {}", ledger.directory(), e.toString());
-        thread.executeAfter(RETRY_INTERVAL_NS, this::markAbsentDates);
-      }
-    }
   }
 
   private void checkScrubResult() {

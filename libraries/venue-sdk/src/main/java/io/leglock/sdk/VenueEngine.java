@@ -18,11 +18,9 @@ import io.leglock.runtime.config.VenueConfig;
 import io.leglock.sdk.session.SessionLayer;
 import io.leglock.storage.log.DurableLog;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A venue as an actor: sessions, a {@link Participant} and the {@link Venue}'s books. The last two
@@ -146,10 +144,6 @@ public final class VenueEngine implements Actor {
       ReplayRequest request, long minWatermark, boolean isRetry, Consumer<ReplayPage> listener) {
     repairPageListener = listener;
     participant.requestRepairPage(request, minWatermark, isRetry);
-  }
-
-  @Nullable List<Integer> findAbsentEpochDays() {
-    return participant.findAbsentEpochDays();
   }
 
   public void updateTopology(Topology topology) {

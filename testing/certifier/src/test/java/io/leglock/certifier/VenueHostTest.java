@@ -19,7 +19,6 @@ import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.HistoryMark;
-import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.runtime.config.ClusterDirectory;
@@ -131,20 +130,6 @@ class VenueHostTest {
     Files.delete(root.resolve("markets").resolve(hash));
     Files.delete(root.resolve("data/V00/markets").resolve(hash));
     assertThatNoException().isThrownBy(() -> cluster.restartVenue(/* eraseDisk= */ false));
-  }
-
-  @Test
-  void marksTheDatesThatWereDroppedBeforeItsLedgerBegan() throws IOException {
-    long incarnation = cluster.restartVenue(/* eraseDisk= */ true).incarnation();
-    StoredLedger ledger =
-        new StoredLedger(root.resolve("data/V00/ledger"), directory.readConfig().clusterId(), 0);
-    for (int count = 0; count < 300 && ledger.readDroppedEpochDays().isEmpty(); count++) {
-      cluster.shard.sendMessage(
-          new ReplayPage(
-              0, incarnation, ReplayRequest.FIRST_PAGE, 0, 0, 0, 0, List.of(), List.of(20_826)));
-      cluster.sendOnlyHeartbeats(100);
-    }
-    assertThat(ledger.readDroppedEpochDays()).containsExactly(20_826);
   }
 
   @Test

@@ -176,7 +176,7 @@ public final class RetainedLog {
   /** Writes the markers of an earlier release's log. It can be interrupted and repeated. */
   public void labelMarkers() throws IOException {
     if (wasEmptied()) {
-      emptiedMarker.writeValue(0);
+      emptiedMarker.writeValue(Math.max(0, readRebuiltEnd()));
     }
     if (!firstSegmentMarker.exists() && readFirstSegment() > 0) {
       firstSegmentMarker.writeValue(readFirstSegment());

@@ -7,7 +7,6 @@ import io.leglock.storage.log.RetainedLog;
 import io.leglock.storage.log.SegmentRewriter;
 import java.io.IOException;
 import java.time.LocalDate;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -56,18 +55,6 @@ public final class LedgerRetention {
       if (!log.listDroppedDates().contains(tradeDate)) {
         exporter.exportEvents();
         log.markDropped(tradeDate);
-      }
-    }
-  }
-
-  /** Marks as dropped the dates of which the ledger has no event, so that no repair awaits them. */
-  @SuppressWarnings("try") // The lock keeps a drop out.
-  public static void markAbsentDates(StoredLedger ledger, List<Integer> epochDays)
-      throws IOException {
-    RetainedLog log = ledger.openLog();
-    try (LockedDirectory lock = LockedDirectory.open(log.getDropDirectory(), new DiskFaults())) {
-      for (int epochDay : epochDays) {
-        log.markDropped(LocalDate.ofEpochDay(epochDay));
       }
     }
   }

@@ -22,7 +22,6 @@ public final class Replay {
   private ReplayRequest request;
   private long endPosition;
   private long boundarySequence;
-  private List<Integer> droppedEpochDays = List.of();
   private boolean complete;
   private boolean isRetry;
   private long nextRequestNs;
@@ -49,11 +48,6 @@ public final class Replay {
     return complete || request.position() != ReplayRequest.FIRST_PAGE;
   }
 
-  /** Returns the dates that the first page lists as dropped, of which no page has a group. */
-  public List<Integer> getDroppedEpochDays() {
-    return droppedEpochDays;
-  }
-
   /** Returns whether the restart rule applies. Until the replay is complete, it applies to all. */
   public boolean precedesRestart(long sequence) {
     return !complete || sequence < boundarySequence;
@@ -71,7 +65,6 @@ public final class Replay {
     if (page.position() == ReplayRequest.FIRST_PAGE) {
       endPosition = page.endPosition();
       boundarySequence = page.nextSequence();
-      droppedEpochDays = page.droppedEpochDays();
     }
     link.observeEpoch(page.epoch());
     complete = page.nextPosition() >= endPosition;

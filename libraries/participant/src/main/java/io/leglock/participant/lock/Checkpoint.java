@@ -43,8 +43,7 @@ public final class Checkpoint implements LedgerVisitor {
       RecentExecutions recentExecutions) {}
 
   /** {@code isFromLastSegment} is false if the last segment has no checkpoint yet. */
-  public record StoredState(
-      List<StoredGroups> shards, boolean isEmpty, boolean isFromLastSegment) {}
+  public record StoredState(List<StoredGroups> shards, boolean isFromLastSegment) {}
 
   private final int venue;
   private final StoredGroups[] shards;
@@ -111,9 +110,7 @@ public final class Checkpoint implements LedgerVisitor {
       log.readSegment(segments.get(--index), new LedgerDecoder(checkpoint)::readRecord);
     }
     return new StoredState(
-        List.of(checkpoint.shards),
-        checkpoint.checkpointCount == 0,
-        checkpoint.checkpointCount > 0 && index == segments.size() - 1);
+        List.of(checkpoint.shards), checkpoint.checkpointCount > 0 && index == segments.size() - 1);
   }
 
   @Override
