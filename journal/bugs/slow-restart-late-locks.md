@@ -13,7 +13,8 @@
 - **Cost:** a shard with no restored lock, whose leader the venue cannot reach, replays up to 0.5 s after the other shards.
 - **Not fixed:** the 90 leaders still connect at once, and the venue accepts them in any order. Its time to listen, 5.9 to 18.3 s in
   that test, is unchanged, and two of the eight venues would have failed for that alone. So that test probably still fails.
-- **Test:** `ReplaySchedulerTest` counts the followers. The gain in seconds was not measured.
+- **Test:** `ReplaySchedulerTest` counts the followers. The gain in seconds was not measured. The expected failure
+  `slow_restart_late_lock` restarts one venue on a seventh of a core. It shows the late lock, but has none of the 300 machines' handshakes.
 
 ## The test on one machine
 
