@@ -9,4 +9,6 @@
   reject every dated group. That lookup therefore takes the first UNKNOWN as its answer: a replica returns a stored outcome without any venue.
 - **Cost:** One status read for each dated CSV or FIX group of a numbered account on a recovered shard. A rebuilt undated group of any release
   blocks a dated one with the same ID and legs on those interfaces. On a cluster that ran 0.1.0, a dead shard blocks the dated groups whose undated IDs it has.
+  On any recovered cluster, a dated group of a healthy shard waits about 250 ms if the shard of its undated ID is down. In one run without a control,
+  at a load average of 24, 4 of 17 FIX lists took 279 to 294 ms and the others 22 to 57 ms.
 - **Test:** `FirstReleaseOutcomesTest`, `UpgradeEndToEndTest.opensDirectoryOfFirstRelease`.

@@ -20,12 +20,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +49,15 @@ public record ClusterRecovery(
   /**
    * What the pages of one shard's evidence share.
    *
+   * @param renumberedKeys the {@link #computeAttemptKey} of each group that {@link #loadBackup}
+   *     wrote under another sequence number
    * @param keptOpenGroups collects the groups that are left to the protocol
    */
   private record ShardLoad(
       ShardClient shard,
       Map<Long, GroupId> openIdBySequence,
       AtomicLong unusedSequence,
+      LongHashSet renumberedKeys,
       List<GroupEvidence> keptOpenGroups) {}
 
   /**
@@ -80,22 +85,22 @@ public record ClusterRecovery(
       }
       ledgers.requireWholeLedgers();
 
-      List<AtomicLong> unusedSequences =
-          shards.stream()
-              .map(shard -> computeUnusedSequence(shard, summaries.get(shard.index())))
-              .map(AtomicLong::new)
-              .toList();
+      List<ShardLoad> loads = new ArrayList<>();
+      for (ShardClient shard : shards) {
+        loads.add(
+            new ShardLoad(
+                shard,
+                openIds.get(shard.index()),
+                new AtomicLong(computeUnusedSequence(shard, summaries.get(shard.index()))),
+                new LongHashSet(),
+                new ArrayList<>()));
+      }
       controls = new ControlRecovery(shards, summaries, ledgers.getDroppedEpochDays());
       for (ShardClient shard : shards) {
         Set<Integer> droppedEpochDays = controls.listDroppedEpochDays(shard);
         reconciler.skipTradeDates(shard, droppedEpochDays);
-        openIds.get(shard.index()).forEach(owners.get(shard.index())::addOwner);
         loadBackup(
-            shard,
-            owners.get(shard.index()),
-            unusedSequences.get(shard.index()),
-            droppedEpochDays,
-            reconciler);
+            loads.get(shard.index()), owners.get(shard.index()), droppedEpochDays, reconciler);
       }
       reconciler.scanRanges();
       reconciler.loadEvidence();
@@ -104,18 +109,11 @@ public record ClusterRecovery(
       }
       ledgers.requireWholeLedgers();
 
-      List<ShardLoad> loads = new ArrayList<>();
-      for (ShardClient shard : shards) {
-        ShardLoad load =
-            new ShardLoad(
-                shard,
-                openIds.get(shard.index()),
-                unusedSequences.get(shard.index()),
-                new ArrayList<>());
-        reconciler.readEvidence(shard, page -> loadLedgers(load, page, lackingVenues));
-        loads.add(load);
+      for (ShardLoad load : loads) {
+        reconciler.readEvidence(load.shard(), page -> loadLedgers(load, page, lackingVenues));
       }
       loads.forEach(this::abortGroupsOfConflictingLedgers);
+      loads.forEach(this::reportOpenGroups);
     }
 
     // A venue on another host may have run since the first check.
@@ -189,16 +187,15 @@ public record ClusterRecovery(
    * is archived.
    */
   private void loadBackup(
-      ShardClient shard,
-      SequenceOwners owners,
-      AtomicLong unusedSequence,
-      Set<Integer> droppedEpochDays,
-      Reconciler reconciler) {
+      ShardLoad load, SequenceOwners owners, Set<Integer> droppedEpochDays, Reconciler reconciler) {
     if (backup == null) {
       return;
     }
+    ShardClient shard = load.shard();
     shard.readOutcomes(
         groups -> groups.forEach(group -> owners.addOwner(group.sequence(), group.group().id())));
+    // An open group is added last, since the shard stores its outcome under no other number.
+    load.openIdBySequence().forEach(owners::addOwner);
     RestoredSequences restored = new RestoredSequences();
     backup.readFile(
         shard.index(),
@@ -217,15 +214,19 @@ public record ClusterRecovery(
           List<FinalGroup> page = new ArrayList<>();
           for (FinalGroup group : groups) {
             GroupId id = group.group().id();
-            if (!droppedEpochDays.contains(id.epochDay())) {
-              page.add(
-                  isSequenceReused(shard, owners, group)
-                      ? new FinalGroup(
-                          restored.findSequence(id).orElseGet(unusedSequence::getAndIncrement),
-                          group.group(),
-                          group.outcome())
-                      : group);
+            if (droppedEpochDays.contains(id.epochDay())) {
+              continue;
             }
+            long sequence = group.sequence();
+            if (isSequenceReused(shard, owners, group)) {
+              if (!group.mayLackLegs()) {
+                load.renumberedKeys()
+                    .add(computeAttemptKey(id, sequence, group.outcome().isCommitted()));
+              }
+              sequence =
+                  restored.findSequence(id).orElseGet(load.unusedSequence()::getAndIncrement);
+            }
+            page.add(new FinalGroup(sequence, group.group(), group.outcome()));
           }
           page.stream()
               .filter(FinalGroup::mayLackLegs)
@@ -233,6 +234,20 @@ public record ClusterRecovery(
           page.removeIf(FinalGroup::mayLackLegs);
           shard.writeOutcomes(page).forEach(this::reportRepeatedId);
         });
+  }
+
+  private static long computeAttemptKey(GroupId id, long sequence, boolean isCommitted) {
+    return id.computeSeededHash() + 2 * sequence + (isCommitted ? 1 : 0);
+  }
+
+  /** Returns whether the ledgers agree with a renumbered group of the backup, by its old number. */
+  private static boolean isRenumberedAttempt(
+      ShardLoad load, GroupEvidence evidence, FinalGroup rebuilt) {
+    LongHashSet keys = load.renumberedKeys();
+    GroupId id = evidence.getId();
+    long sequence = evidence.getSequence();
+    return keys.contains(computeAttemptKey(id, sequence, rebuilt.outcome().isCommitted()))
+        || (evidence.isUndecided() && keys.contains(computeAttemptKey(id, sequence, true)));
   }
 
   /** A halt or a skip uses sequence numbers too, and leaves only a tombstone or a watermark. */
@@ -348,6 +363,7 @@ public record ClusterRecovery(
         evidenceList.stream().collect(Collectors.groupingBy(GroupEvidence::getSequence));
     List<FinalGroup> rebuiltGroups = new ArrayList<>();
     List<FinalGroup> unsettledGroups = new ArrayList<>();
+    Set<FinalGroup> renumberedAttempts = new HashSet<>();
     for (GroupEvidence evidence : evidenceList) {
       if (mustStayOpen(evidence)) {
         load.keptOpenGroups().add(evidence);
@@ -359,6 +375,16 @@ public record ClusterRecovery(
         evidence.stored = backupGroup;
       }
       FinalGroup rebuilt = evidence.eventsByVenue.isEmpty() ? null : evidence.rebuildGroup(markets);
+      boolean isRenumbered =
+          rebuilt != null
+              && evidence.stored == null
+              && archivedIds.contains(evidence.getId())
+              && isRenumberedAttempt(load, evidence, rebuilt);
+      if (isRenumbered) {
+        reporter.accept(
+            evidence.getId(),
+            "renumbered: its sequence number was used again, and a ledger has the old one");
+      }
       if (rebuilt != null
           && rebuilt.outcome().isCommitted()
           && evidence.stored == null
@@ -373,7 +399,11 @@ public record ClusterRecovery(
             new FinalGroup(
                 load.unusedSequence().getAndIncrement(), rebuilt.group(), rebuilt.outcome());
         rebuiltGroups.add(renumbered);
-        reportUnknownFields(shard, evidence, renumbered, true);
+        if (isRenumbered) {
+          renumberedAttempts.add(renumbered);
+        } else {
+          reportUnknownFields(shard, evidence, renumbered, true);
+        }
         evidence
             .eventsByVenue
             .keySet()
@@ -389,7 +419,11 @@ public record ClusterRecovery(
         rebuiltGroups.add(backupGroup);
       }
       FinalGroup group = Objects.requireNonNull(evidence.stored);
-      reportUnknownFields(shard, evidence, group, isChanged);
+      if (isRenumbered) {
+        renumberedAttempts.add(group);
+      } else {
+        reportUnknownFields(shard, evidence, group, isChanged);
+      }
       if (group.outcome().isCommitted()) {
         lackingVenues.addAll(evidence.listMissingVenues());
         if (!evidence.listLockedVenues().isEmpty()) {
@@ -403,7 +437,9 @@ public record ClusterRecovery(
       }
     }
     List<FinalGroup> repeatedGroups = shard.writeOutcomes(rebuiltGroups);
-    repeatedGroups.forEach(this::reportRepeatedId);
+    repeatedGroups.stream()
+        .filter(group -> !renumberedAttempts.contains(group))
+        .forEach(this::reportRepeatedId);
     Set<FinalGroup> unstoredGroups = new HashSet<>(repeatedGroups);
     for (List<GroupEvidence> attempts : attemptsBySequence.values()) {
       for (GroupEvidence attempt : attempts) {
@@ -444,6 +480,23 @@ public record ClusterRecovery(
       }
     }
     load.shard().writeOutcomes(groups).forEach(this::reportRepeatedId);
+  }
+
+  /**
+   * The protocol ends a group that is still open. If all its ledgers are incomplete, no venue can
+   * tell it of an execution that they lost, so it may abort a group that had committed.
+   */
+  private void reportOpenGroups(ShardLoad load) {
+    load.shard()
+        .readGroups(
+            List.copyOf(new TreeMap<>(load.openIdBySequence()).values()),
+            reply -> {
+              for (FinalGroup open : reply.openGroups()) {
+                if (open.group().listVenues().stream().allMatch(ledgers::isIncomplete)) {
+                  reporter.accept(open.group().id(), "left open; unknown: whether they executed");
+                }
+              }
+            });
   }
 
   /** Returns whether {@code venue} would ignore or misapply a replay of {@code sequence}. */

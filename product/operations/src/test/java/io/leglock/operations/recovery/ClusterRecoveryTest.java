@@ -21,6 +21,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterRecoveryTest {
@@ -60,6 +62,26 @@ class ClusterRecoveryTest {
     cluster.deliverMessage(Address.ofVenue(0), new Resolved(0, 0, Verdict.COMMIT, 0));
 
     assertThat(cluster.listOutcomes().get(0).outcome().fills()).isEqualTo(FILLS);
+  }
+
+  /** V00 may have executed the group after the nodes' disks and its ledger were copied. */
+  @ParameterizedTest
+  @ValueSource(strings = {"begun", "decided", "locked"})
+  void reportsAGroupThatStaysOpenWithOnlyIncompleteLedgers(String state) {
+    if (state.equals("begun")) {
+      cluster.beginGroup(ONE_VENUE_GROUP);
+    } else {
+      cluster.decideCommit(0, ONE_VENUE_GROUP);
+    }
+    if (state.equals("locked")) {
+      cluster.appendLock(0, 0, ONE_VENUE_GROUP);
+    }
+    cluster.beginGroup(GROUP);
+
+    cluster.recoverShards(null, 0);
+
+    assertThat(cluster.findings)
+        .containsExactly("single: left open; unknown: whether they executed");
   }
 
   @Test

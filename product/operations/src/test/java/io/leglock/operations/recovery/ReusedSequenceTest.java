@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.group.AbortCode;
+import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.HistoryMark;
@@ -144,6 +147,54 @@ class ReusedSequenceTest {
         .extracting(FinalGroup::sequence)
         .singleElement()
         .isNotEqualTo(0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheSequenceOfAGroupOfTheBackupThatIsOpenInTheLog(boolean hasEarlierRecovery)
+      throws IOException {
+    cluster.emptyLedger(1);
+    cluster.beginGroup(GROUP);
+    cluster.appendLock(2, 0, createGroup("aborted", 2, 2), EntryType.RELEASED);
+    if (hasEarlierRecovery) {
+      // It stores the aborted group under the sequence number of the open one.
+      ShardClient shard = cluster.shards.get(0);
+      shard.stopShard();
+      Outcome outcome = Outcome.ofAbort(AbortReason.of(AbortCode.REASON_LOST));
+      shard.writeOutcomes(List.of(new FinalGroup(0, createGroup("aborted", 2, 2), outcome)));
+    }
+
+    cluster.recoverShards(saveBackup());
+
+    assertThat(listCommittedGroups()).extracting(FinalGroup::group).containsExactly(GROUP);
+    assertThat(cluster.findings).noneMatch(finding -> finding.contains("ran twice"));
+  }
+
+  @Test
+  void reportsNoSecondAttemptOfARenumberedGroupOfTheBackup() throws IOException {
+    Backup backup = saveBackup();
+    cluster.appendLock(2, 0, createGroup("aborted", 2, 2), EntryType.RELEASED);
+
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      assertRefusal("V01", backup, 0);
+
+      assertThat(cluster.findings)
+          .filteredOn(finding -> finding.startsWith("lost:"))
+          .singleElement()
+          .asString()
+          .startsWith("lost: renumbered");
+    }
+  }
+
+  @Test
+  void reportsARenumberedGroupOfTheBackupThatALedgerReleased() throws IOException {
+    cluster.emptyLedger(1);
+    cluster.appendLock(1, 0, GROUP, EntryType.RELEASED);
+    cluster.appendLock(2, 0, createGroup("aborted", 2, 2), EntryType.RELEASED);
+
+    cluster.recoverShards(saveBackup());
+
+    assertThat(cluster.findings).anyMatch(finding -> finding.startsWith("lost: ran twice"));
   }
 
   /** No venue could report the outcome once that ledger is moved aside. */
