@@ -12,6 +12,7 @@ import io.leglock.protocol.message.session.*;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueConfig;
 import io.leglock.sdk.*;
+import io.leglock.storage.log.CorruptLogException;
 import io.leglock.storage.log.DurableLog;
 import io.leglock.venue.settings.VenueSettings;
 import java.lang.management.ManagementFactory;
@@ -189,6 +190,7 @@ public final class EngineBenchmark implements Callable<long[]> {
     public long getDurablePosition() { return durablePosition; }
     public List<Long> listSegments() { return List.of(); }
     public void readSegment(long segment, Consumer<Decoder> consumer) {}
+    public CorruptLogException createCorruptionError(long segment, String problem) { return new CorruptLogException("log", 0, problem); }
     public long getSegmentBytes() { return segmentBytes; }
     public long startSegment() { segmentBytes = 0; return 0; }
     public void deleteSegmentsBefore(long segment) {}

@@ -5,5 +5,4 @@
   of over about 16 million groups onto an empty disk writes such a segment, since checkpoints wait for its end.
 - **Fix.** The copy keeps the boundaries of the records.
 - **Cost.** A rewritten segment keeps a frame header for each record.
-- **What remains.** The copy is built in memory, so `ledger drop` fails on a segment that exceeds the heap or 2 GiB. It has then changed nothing in that segment.
 - **Test.** `LedgerRetentionTest.mergesNoRecordsOfARewrittenSegment`.

@@ -8,5 +8,7 @@
   has a record, the ledger is quarantined and replayed whole. No release had the repair, and data directory version 4 covers the new meaning.
 - **Rejected.** Quarantining only a state without watermarks. The intact prefix can have some, while an earlier rebuilt segment holds later executions.
 - **Gap in that fix.** The rewrite of a lost `identity` runs the migration, which reset the marker to 0. It now keeps the value.
-- **Cost.** A repaired ledger's last segment is read once more at a start. A damaged marker disables the check.
+- **Cost.** A repaired ledger's last segment is read once more at a start.
+- **Not a bug.** A tester suspected that a repair can end before the next segment's checkpoint is durable. Each request for a page
+  waits in the outbox for every earlier ledger entry, so it cannot: `SegmentRepairTest.requestsNoPageBeforeTheLedgerIsDurable`.
 - **Test.** `SegmentRepairTest.neverStartsFromARebuiltSegment` and `neverStartsFromARebuiltSegmentAfterAMigration`.

@@ -16,6 +16,7 @@ import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.Prepare;
+import io.leglock.storage.log.CorruptLogException;
 import io.leglock.storage.log.DurableLog;
 import io.leglock.storage.log.LogReader;
 import io.leglock.storage.log.MemoryLog;
@@ -71,6 +72,27 @@ class LedgerRetentionTest extends GroupScript {
     venue.restart(firstSegment.crash());
     assertThat(venue.deliver(PEER, new Prepare(0, 0, PEER_BALLOT)))
         .containsExactly(new Forgotten(0, 0));
+  }
+
+  /** A replay from sequence number 0 would repeat the executions of the earlier segments. */
+  @Test
+  void neverStartsFromARewrittenSegmentWithoutItsWatermarks() throws IOException {
+    tradeDays(1, /* undatedInterval= */ 2);
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {});
+    List<byte[]> records = new ArrayList<>();
+    new LogReader(directory, ledger.getLabel())
+        .readSegment(1, record -> records.add(record.readRemainingBytes()));
+    MemoryLog truncated = new MemoryLog();
+    for (byte[] record : records.subList(0, records.size() - 1)) {
+      copyRecord(new Decoder(record), truncated);
+    }
+    truncated.flush();
+    truncated.completeSync();
+
+    assertThatThrownBy(() -> venue.restart(truncated.crash()))
+        .isInstanceOfSatisfying(
+            CorruptLogException.class,
+            damage -> assertThat(damage.getFile()).endsWith("000000000000.log"));
   }
 
   /** A replay onto an empty disk can write a segment that is larger than the largest frame. */

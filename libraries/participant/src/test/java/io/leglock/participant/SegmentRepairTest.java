@@ -228,6 +228,48 @@ class SegmentRepairTest extends GroupScript {
     assertThat(opensEmpty()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void neverStartsFromARebuiltSegmentWithADamagedMarker(boolean isLastDeleted, boolean isMigrated)
+      throws IOException {
+    long lastSegment = Collections.max(ledger.listSegments());
+    removeEndFrame(lastSegment);
+    for (long segment : List.of(lastSegment - 1, 0L)) {
+      damageSegment(segment, 0);
+      assertThat(tryRepairSegment(segment)).isTrue();
+      Files.writeString(ledger.directory().resolve("emptied"), "damaged");
+    }
+    damageSegment(1, 0);
+    assertThat(tryRepairSegment(1)).isTrue();
+    if (isMigrated) {
+      new RetainedLog(ledger.directory(), ledger.getLabel(), true).labelMarkers();
+    }
+    if (!isLastDeleted) {
+      assertThat(opensEmpty()).isFalse();
+      assertThat(ledger.directory().resolve("emptied")).content().contains("value=" + lastSegment);
+    }
+    Files.delete(getSegmentPath(lastSegment));
+
+    assertThat(opensEmpty()).isTrue();
+  }
+
+  /** So a repair that has a page knows that the checkpoint after its segment is durable. */
+  @Test
+  void requestsNoPageBeforeTheLedgerIsDurable() {
+    int segmentCount = venue.log.listSegments().size();
+    for (long sequence = GROUP_COUNT; venue.log.listSegments().size() == segmentCount; sequence++) {
+      venue.pollAndSync();
+      venue.participant.onMessage(LEADER, new Release(0, sequence), venue.nowNs);
+      venue.pollWithoutSync();
+    }
+    ReplayRequest request = new ReplayRequest(0, 1, 0, ReplayRequest.FIRST_PAGE);
+
+    venue.participant.requestRepairPage(request, 0, /* isRetry= */ false);
+
+    assertThat(venue.pollWithoutSync()).isEmpty();
+    assertThat(ScriptedVenue.selectMessages(venue.pollAndSync(), LEADER)).contains(request);
+  }
+
   /** The locks that are open at the earlier damage would count as released. */
   @Test
   void leavesASegmentWhileAnEarlierOneIsDamaged() throws IOException {
@@ -305,15 +347,29 @@ class SegmentRepairTest extends GroupScript {
 
   @Test
   @ExpectedToFail(
-      value = "no repair covers the markers in ledger/dropped",
+      value = "journal/bugs/damaged-drop-marker.md: the drop rewrote no segment",
       withExceptions = IOException.class)
   void readsALedgerWhoseDropMarkerWasDamaged() throws IOException {
     Path marker = damageDropMarker();
-    for (long segment : ledger.listSegments()) {
-      tryRepairSegment(segment);
-    }
+    LedgerRetention.restoreDropMarkers(ledger);
     assertLedgerIsComplete();
     assertThat(marker).exists();
+  }
+
+  @Test
+  void restoresOnlyTheDropMarkersThatACheckpointLists(@TempDir Path dataDirectory)
+      throws IOException {
+    tradeDateBySequence = sequence -> FIRST_DATE.plusDays(sequence % 2);
+    storeLedger(dataDirectory);
+    venue.droppedEpochDays = List.of(20_826);
+    Path marker = damageDropMarker();
+    Path foreignFile = Files.copy(marker, marker.resolveSibling(FIRST_DATE.plusDays(1).toString()));
+
+    assertThat(LedgerRetention.restoreDropMarkers(ledger)).containsExactly(FIRST_DATE);
+
+    assertThatThrownBy(ledger::readDroppedEpochDays).hasMessageContaining(foreignFile.toString());
+    Files.delete(foreignFile);
+    assertLedgerIsComplete();
   }
 
   @Test
@@ -340,6 +396,13 @@ class SegmentRepairTest extends GroupScript {
     long lastSegment = Collections.max(ledger.listSegments());
     damageSegment(lastSegment, 0);
     assertThat(tryRepairSegment(lastSegment)).isFalse();
+  }
+
+  /** Makes {@code segment} one that the venue still writes. */
+  private void removeEndFrame(long segment) throws IOException {
+    byte[] bytes = Files.readAllBytes(getSegmentPath(segment));
+    int endFrameBytes = 16;
+    Files.write(getSegmentPath(segment), Arrays.copyOf(bytes, bytes.length - endFrameBytes));
   }
 
   private boolean opensEmpty() throws IOException {

@@ -1,5 +1,6 @@
 package io.leglock.sdk;
 
+import io.leglock.participant.ledger.LedgerRetention;
 import io.leglock.participant.ledger.SegmentRepair;
 import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.message.session.ReplayPage;
@@ -8,18 +9,22 @@ import io.leglock.runtime.ServerContext.HostedActor;
 import io.leglock.storage.disk.BackgroundThread;
 import io.leglock.storage.log.FileLog;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Repairs, on its own thread, the ended ledger segments in which the scrub has found damage. */
+/** Repairs, on its own thread, the damaged drop markers and ended segments of a ledger. */
 final class LedgerRepairer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerRepairer.class);
   private static final long CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(30);
   private static final long PAGE_TIMEOUT_MS = 250;
+
+  /** A repair holds the lock that {@code ledger drop} needs, so it gives up on a silent shard. */
+  private static final int MAX_PAGE_ATTEMPT_COUNT = 40;
 
   private final BackgroundThread thread = new BackgroundThread("ledger-repairer");
   private final StoredLedger ledger;
@@ -35,6 +40,18 @@ final class LedgerRepairer implements AutoCloseable {
     this.engine = engine;
     this.shardCount = shardCount;
     thread.executeAfter(CHECK_INTERVAL_NS, this::checkScrubResult);
+    thread.execute(this::restoreDropMarkers);
+  }
+
+  private void restoreDropMarkers() {
+    try {
+      for (LocalDate date : LedgerRetention.restoreDropMarkers(ledger)) {
+        LOG.warn("rewrote the damaged marker of tradeDate {} in {}", date, ledger.directory());
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("cannot check the drop markers of {}: {}", ledger.directory(), e.toString());
+    }
+    thread.executeAfter(RETRY_INTERVAL_NS, this::restoreDropMarkers);
   }
 
   private void checkScrubResult() {
@@ -72,6 +89,11 @@ final class LedgerRepairer implements AutoCloseable {
     for (int attempt = 0; !reply.isDone(); attempt++) {
       if (isClosed) {
         throw new IOException("the venue is stopping");
+      }
+      if (attempt == MAX_PAGE_ATTEMPT_COUNT) {
+        throw new IOException(
+            "shard %d sent no page in %d ms: expected a leader, and a watermark of at least %d"
+                .formatted(request.shard(), attempt * PAGE_TIMEOUT_MS, minWatermark));
       }
       boolean isRetry = attempt > 0;
       engine.runOnActor(actor -> actor.requestRepairPage(request, minWatermark, isRetry, listener));

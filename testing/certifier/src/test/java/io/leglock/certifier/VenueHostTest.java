@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import io.leglock.operations.ClusterSpec;
 import io.leglock.operations.Provisioner;
 import io.leglock.participant.ledger.LedgerEvent;
+import io.leglock.participant.ledger.LedgerRetention;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.StoredLedger;
 import io.leglock.protocol.group.AbortCode;
@@ -14,11 +15,13 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.HistoryMark;
+import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.runtime.config.ClusterDirectory;
@@ -30,11 +33,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +78,8 @@ class VenueHostTest {
     @Override
     public void release(Hold hold, long nowNs) {}
   }
+
+  private static final LocalDate DROPPED_DATE = LocalDate.of(2027, 1, 8);
 
   @TempDir Path root;
   private ClusterDirectory directory;
@@ -133,26 +141,55 @@ class VenueHostTest {
   }
 
   @Test
-  void rebuildsAMissingSegmentFromTheShard() throws IOException {
+  void quarantinesALedgerWhoseLastSegmentHasNoWatermark() throws IOException {
     venue.killProcess();
-    StoredLedger ledger =
-        new StoredLedger(root.resolve("data/V00/ledger"), directory.readConfig().clusterId(), 0);
-    VenueOrder order = cluster.createReserve().order();
-    try (FileLog log =
-        FileLog.open(ledger.directory(), ledger.getLabel(), () -> {}, new DiskFaults())) {
-      LedgerWriter writer = new LedgerWriter(0, log, () -> 1, () -> 1);
-      writer.startSegment(
-          () -> writer.appendWatermark(0, new HistoryMark(0, 1), WatermarkExceptions.NONE));
-      writer.flush();
-    }
-    Files.delete(ledger.directory().resolve("000000000000.log"));
+    appendSegment(writer -> {});
+
     cluster.completeReplay(cluster.restartVenue(/* eraseDisk= */ false));
 
-    ReplayRequest request =
-        cluster.shard.awaitMessage(
-            ReplayRequest.class,
-            candidate -> candidate.watermark() == 0,
-            "a request for the lost range");
+    assertThat(root.resolve("data/V00/corrupt-0/ledger/000000000001.log")).exists();
+  }
+
+  /** An operator can restore segments with that date's events into the new ledger. */
+  @Test
+  void exportsADateThatTheShardsDroppedBeforeItsLedgerBegan() throws IOException {
+    long incarnation = cluster.restartVenue(/* eraseDisk= */ true).incarnation();
+    List<Integer> epochDays = List.of(TradeDates.toEpochDay(DROPPED_DATE));
+    for (int count = 0; count < 40; count++) {
+      cluster.shard.sendMessage(
+          new ReplayPage(
+              0, incarnation, ReplayRequest.FIRST_PAGE, 0, 0, 0, 0, List.of(), epochDays));
+      cluster.sendOnlyHeartbeats(100);
+    }
+    AtomicBoolean isExported = new AtomicBoolean();
+
+    LedgerRetention.dropTradeDate(getLedger(), DROPPED_DATE, () -> isExported.set(true));
+
+    assertThat(isExported).isTrue();
+  }
+
+  @Test
+  void releasesTheDropLockWhileNoShardAnswersARepair() throws IOException {
+    restartWithoutFirstSegment();
+    StoredLedger ledger = getLedger();
+
+    for (int count = 0; count < 300 && ledger.readDroppedEpochDays().isEmpty(); count++) {
+      cluster.sendOnlyHeartbeats(100);
+      try {
+        LedgerRetention.hideTradeDate(ledger, DROPPED_DATE, () -> {});
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("is in use");
+      }
+    }
+
+    assertThat(ledger.readDroppedEpochDays()).hasSize(1);
+  }
+
+  @Test
+  void rebuildsAMissingSegmentFromTheShard() throws IOException {
+    StoredLedger ledger = getLedger();
+    VenueOrder order = cluster.createReserve().order();
+    ReplayRequest request = restartWithoutFirstSegment();
     List<Fill> fills = List.of(new Fill(order.legs().get(0).index(), 1, 10_000));
     cluster.sendReplayPage(request.incarnation(), new Execution(0, 0, order, fills));
     for (int count = 0;
@@ -163,5 +200,32 @@ class VenueHostTest {
     List<LedgerEvent> events = new ArrayList<>();
     ledger.readEvents(events::add);
     assertThat(events).extracting(LedgerEvent::fills).containsExactly(fills);
+  }
+
+  /** Returns the repair's first request. */
+  private ReplayRequest restartWithoutFirstSegment() throws IOException {
+    venue.killProcess();
+    appendSegment(
+        writer -> writer.appendWatermark(0, new HistoryMark(0, 1), WatermarkExceptions.NONE));
+    Files.delete(getLedger().directory().resolve("000000000000.log"));
+    cluster.completeReplay(cluster.restartVenue(/* eraseDisk= */ false));
+    return cluster.shard.awaitMessage(
+        ReplayRequest.class,
+        candidate -> candidate.watermark() == 0,
+        "a request for the lost range");
+  }
+
+  private void appendSegment(Consumer<LedgerWriter> stateWriter) throws IOException {
+    StoredLedger ledger = getLedger();
+    try (FileLog log =
+        FileLog.open(ledger.directory(), ledger.getLabel(), () -> {}, new DiskFaults())) {
+      LedgerWriter writer = new LedgerWriter(0, log, () -> 1, () -> 1);
+      writer.startSegment(() -> stateWriter.accept(writer));
+      writer.flush();
+    }
+  }
+
+  private StoredLedger getLedger() throws IOException {
+    return new StoredLedger(root.resolve("data/V00/ledger"), directory.readConfig().clusterId(), 0);
   }
 }

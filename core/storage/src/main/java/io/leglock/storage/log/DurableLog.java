@@ -31,6 +31,9 @@ public interface DurableLog extends AutoCloseable {
   /** Reads the records of {@code segment}, in order. It blocks, so it is for recovery only. */
   void readSegment(long segment, Consumer<Decoder> recordConsumer);
 
+  /** Returns the error with which the owner rejects the content of {@code segment} at a start. */
+  CorruptLogException createCorruptionError(long segment, String problem);
+
   /** Returns the size of the last segment, buffered records included. */
   long getSegmentBytes();
 

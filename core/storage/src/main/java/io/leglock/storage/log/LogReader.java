@@ -50,6 +50,10 @@ public final class LogReader {
     }
   }
 
+  CorruptLogException createCorruptionError(long segment, String problem) {
+    return new CorruptLogException(source.getFileName(segment), problem, /* isMisplaced= */ false);
+  }
+
   public void readSegment(long segment, Consumer<Decoder> recordConsumer) {
     try {
       boolean isLastSegment = source.listSegments().stream().allMatch(other -> other <= segment);

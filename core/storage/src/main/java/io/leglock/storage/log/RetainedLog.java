@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
@@ -60,6 +61,10 @@ public final class RetainedLog {
     FileLog log = FileLog.open(directory, segments.label(), wakeUp, faults);
     try {
       markCreated();
+      if (readRebuiltEnd() == MarkerFile.INVALID) {
+        // No repair rebuilds the last segment, and the open has synced its records.
+        emptiedMarker.writeValue(log.readSyncedRange().lastSegment());
+      }
       return log;
     } catch (IOException e) {
       log.close();
@@ -120,7 +125,11 @@ public final class RetainedLog {
    * the log counts as {@linkplain #wasEmptied emptied}.
    */
   public void replaceDamagedSegment(long segment, SegmentRewriter replacement) throws IOException {
-    emptiedMarker.writeValue(Math.max(segment + 1, readRebuiltEnd()));
+    long rebuiltEnd = readRebuiltEnd();
+    // A damaged marker may have had a higher value, so it stays until the next start.
+    if (rebuiltEnd != MarkerFile.INVALID) {
+      emptiedMarker.writeValue(Math.max(segment + 1, rebuiltEnd));
+    }
     quarantineLink(segment, "is damaged or missing");
     replacement.replaceSegment();
   }
@@ -164,7 +173,18 @@ public final class RetainedLog {
       if (!isUnlabelled(marker)) {
         readMarker(marker);
       }
-      dates.add(TradeDates.parseDate(String.valueOf(marker.path().getFileName())));
+      dates.add(parseDate(marker));
+    }
+    return dates;
+  }
+
+  /** Returns the dates for whose markers {@link #listDroppedDates} throws. */
+  public List<LocalDate> listDatesWithInvalidMarker() throws IOException {
+    List<LocalDate> dates = new ArrayList<>();
+    for (MarkerFile marker : listDateMarkers()) {
+      if (!isUnlabelled(marker) && marker.readValue() == MarkerFile.INVALID) {
+        dates.add(parseDate(marker));
+      }
     }
     return dates;
   }
@@ -175,8 +195,8 @@ public final class RetainedLog {
 
   /** Writes the markers of an earlier release's log. It can be interrupted and repeated. */
   public void labelMarkers() throws IOException {
-    if (wasEmptied()) {
-      emptiedMarker.writeValue(Math.max(0, readRebuiltEnd()));
+    if (wasEmptied() && readRebuiltEnd() != MarkerFile.INVALID) {
+      emptiedMarker.writeValue(readRebuiltEnd());
     }
     if (!firstSegmentMarker.exists() && readFirstSegment() > 0) {
       firstSegmentMarker.writeValue(readFirstSegment());
@@ -191,11 +211,19 @@ public final class RetainedLog {
   /** The owner reads its state from the last segment with a record, and a rebuilt one lacks it. */
   private boolean endsWithRebuiltSegment() throws IOException {
     long rebuiltEnd = readRebuiltEnd();
-    if (rebuiltEnd <= 0) {
+    if (rebuiltEnd == 0) {
       return false;
     }
     List<Long> stored = segments.listSegments();
     AtomicBoolean hasRecord = new AtomicBoolean();
+    if (rebuiltEnd == MarkerFile.INVALID) {
+      // Any ended segment may be a rebuilt one.
+      return stored.isEmpty()
+          || new SegmentReader(segments, Collections.max(stored), record -> hasRecord.set(true))
+              .readSegment(/* isLastSegment= */ true)
+              .isEnded()
+          || !hasRecord.get();
+    }
     for (int index = stored.size() - 1;
         index >= 0 && stored.get(index) >= rebuiltEnd && !hasRecord.get();
         index--) {
@@ -230,6 +258,10 @@ public final class RetainedLog {
         .filter(file -> DATE_NAME.matcher(String.valueOf(file.getFileName())).matches())
         .map(file -> new MarkerFile(file, segments.label()))
         .toList();
+  }
+
+  private static LocalDate parseDate(MarkerFile marker) {
+    return TradeDates.parseDate(String.valueOf(marker.path().getFileName()));
   }
 
   private static long readMarker(MarkerFile marker) throws IOException {

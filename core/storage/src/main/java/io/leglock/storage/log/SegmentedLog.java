@@ -107,6 +107,11 @@ public abstract class SegmentedLog implements DurableLog {
   }
 
   @Override
+  public final CorruptLogException createCorruptionError(long segment, String problem) {
+    return reader.createCorruptionError(segment, problem);
+  }
+
+  @Override
   public final long getSegmentBytes() {
     return segmentBytes;
   }

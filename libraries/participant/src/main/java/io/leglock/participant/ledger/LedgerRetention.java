@@ -1,5 +1,6 @@
 package io.leglock.participant.ledger;
 
+import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.LockedDirectory;
 import io.leglock.storage.log.LogReader;
@@ -7,6 +8,8 @@ import io.leglock.storage.log.RetainedLog;
 import io.leglock.storage.log.SegmentRewriter;
 import java.io.IOException;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -59,18 +62,44 @@ public final class LedgerRetention {
     }
   }
 
+  /**
+   * Rewrites each invalid marker whose date a checkpoint lists, and returns those dates. The name
+   * of such a file alone does not prove that the date's events were exported.
+   */
+  @SuppressWarnings("try") // The lock keeps a drop out.
+  public static List<LocalDate> restoreDropMarkers(StoredLedger ledger) throws IOException {
+    RetainedLog log = ledger.openLog();
+    List<LocalDate> dates = new ArrayList<>(log.listDatesWithInvalidMarker());
+    if (dates.isEmpty()) {
+      return dates;
+    }
+    LedgerReader reader = new LedgerReader(event -> {});
+    for (long segment : ledger.listSegments()) {
+      ledger.scanSegment(segment, reader);
+    }
+    dates.removeIf(date -> !reader.getDroppedEpochDays().contains(TradeDates.toEpochDay(date)));
+    try (LockedDirectory lock = LockedDirectory.open(log.getDropDirectory(), new DiskFaults())) {
+      for (LocalDate date : dates) {
+        log.markDropped(date);
+      }
+    }
+    return dates;
+  }
+
   private static void rewriteSegments(RetainedLog log, Set<Integer> droppedEpochDays)
       throws IOException {
     LogReader reader = log.createReader();
     boolean hasEarlierGroup = false;
     long emptySegment = -1;
     for (long segment : log.listSupersededSegments()) {
-      SegmentFilter filter = new SegmentFilter(droppedEpochDays);
+      SegmentFilter filter = new SegmentFilter(droppedEpochDays, record -> {});
       reader.readSegment(segment, filter::readRecord);
       hasEarlierGroup |= filter.hasKeptGroup;
       if (!hasEarlierGroup || filter.hasDroppedGroup) {
         SegmentRewriter rewriter = log.createRewriter(segment);
-        filter.forEachRecord(rewriter::addRecord);
+        SegmentFilter copier = new SegmentFilter(droppedEpochDays, rewriter::addRecord);
+        reader.readSegment(segment, copier::readRecord);
+        copier.endCopy();
         rewriter.replaceSegment();
       }
       // The last of the leading empty segments stays, since its checkpoint records the drop.

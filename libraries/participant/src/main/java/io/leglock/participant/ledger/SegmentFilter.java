@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a ledger segment without the groups of dropped dates and without outdated watermarks. */
 final class SegmentFilter implements LedgerVisitor {
+  private static final int MAX_BUFFERED_BYTES = 256 << 10;
+
   private record GroupKey(int shard, long sequence) {}
 
   private record Watermark(HistoryMark mark, WatermarkExceptions exceptions) {}
@@ -33,27 +35,37 @@ final class SegmentFilter implements LedgerVisitor {
   private final MemoryLog output = new MemoryLog();
   private @Nullable LedgerWriter writer;
 
-  SegmentFilter(Set<Integer> droppedEpochDays) {
+  SegmentFilter(Set<Integer> droppedEpochDays, Consumer<byte[]> recordConsumer) {
     this.droppedEpochDays = droppedEpochDays;
+    output.setDurableRecordListener(record -> recordConsumer.accept(record.readRemainingBytes()));
   }
 
   /** Keeps the record's boundary, since a whole segment can exceed the size of a frame. */
   void readRecord(Decoder in) {
     decoder.readRecord(in);
     getWriter().endRecord();
+    if (output.getSegmentBytes() >= MAX_BUFFERED_BYTES) {
+      drainOutput();
+    }
   }
 
-  /** Ends the copy, and passes on its records. */
-  void forEachRecord(Consumer<byte[]> recordConsumer) {
+  /** Passes on the watermarks and the buffered records. */
+  void endCopy() {
     lastWatermarks.forEach(
         (shard, watermarkById) -> {
           for (Watermark last : watermarkById.values()) {
             getWriter().appendWatermark(shard, last.mark(), last.exceptions());
           }
         });
+    drainOutput();
+  }
+
+  private void drainOutput() {
     getWriter().flush();
+    output.deleteSegmentsBefore(output.startSegment());
     output.completeSync();
-    output.crash().readSegment(0, record -> recordConsumer.accept(record.readRemainingBytes()));
+    // This throws if the sync has failed, which would leave records out of the copy.
+    output.getDurablePosition();
   }
 
   @Override
@@ -68,7 +80,10 @@ final class SegmentFilter implements LedgerVisitor {
   public void onTerms(EntryType type, int shard, long sequence, LockTerms terms) {
     if (droppedEpochDays.contains(terms.order().id().epochDay())) {
       hasDroppedGroup = true;
-      droppedGroups.add(new GroupKey(shard, sequence));
+      // No later entry needs a restored execution, and one segment can hold the whole history.
+      if (type != EntryType.RESTORED_EXECUTION) {
+        droppedGroups.add(new GroupKey(shard, sequence));
+      }
     } else {
       hasKeptGroup = true;
       getWriter().appendClockIfChanged();

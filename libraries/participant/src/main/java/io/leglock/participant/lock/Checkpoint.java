@@ -109,6 +109,11 @@ public final class Checkpoint implements LedgerVisitor {
     while (index > 0 && checkpoint.checkpointCount == 0) {
       log.readSegment(segments.get(--index), new LedgerDecoder(checkpoint)::readRecord);
     }
+    // A drop moves the watermarks to the last record, whose loss reads as a torn tail.
+    if (checkpoint.checkpointCount > 0 && checkpoint.shardsWithWatermark.isEmpty()) {
+      throw log.createCorruptionError(
+          segments.get(index), "has no watermark, so a replay would repeat earlier executions");
+    }
     return new StoredState(
         List.of(checkpoint.shards), checkpoint.checkpointCount > 0 && index == segments.size() - 1);
   }
