@@ -1,7 +1,9 @@
-# `cluster status` is healthy while a revocation waits for dead former nodes
+# `cluster status` was healthy while a revocation waited for dead former nodes
 
 - **Found by:** a model that tested config changes.
-- **Symptom:** `token rotate` times out on a [dead former placement](dead-placement-blocks-revocations.md), and `cluster status` prints "The cluster is healthy."
-- **Cause:** `ClusterHealth` skips drained processes, and does not ask the config log for its former placements.
-- **Fix:** Open, and not attempted.
-- **Test:** `DrainEndToEndTest.BlockedRevocation`, which is expected to fail.
+- **Symptom:** `token rotate` timed out on a [dead former placement](dead-placement-blocks-revocations.md), and `cluster status` printed "The cluster is healthy."
+- **Cause:** Health skips drained processes, and only the config log's leader knows for which former placements it waits.
+- **Fix:** That leader sets `config_revocation_blocked` once it has kept a placement of a finished move for 5 s. The status and the operator page show it as an error.
+  Without the delay, a status in the half second after any move would fail.
+- **Cost:** Such a cluster is unhealthy until the operator acts, although it trades. The 5 s start again with each revision and each leader.
+- **Test:** `DrainEndToEndTest.BlockedRevocation`.

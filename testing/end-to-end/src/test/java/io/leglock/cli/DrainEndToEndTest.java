@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The commands and the operator page include a drained node for as long as it is needed. */
 class DrainEndToEndTest {
@@ -68,11 +67,14 @@ class DrainEndToEndTest {
     }
 
     @Test
-    @ExpectedToFail(
-        value = "journal/bugs/status-hides-blocked-revocation.md: health ignores former placements",
-        withExceptions = AssertionError.class)
     void statusIsNotHealthy() {
       assertThat(status.exitCode()).as(status.stdout()).isNotZero();
+      assertThat(status.stdout()).contains("wait for the former nodes of a moved shard");
+
+      cluster.runCommand("cluster up --only C1");
+      cluster.runCommand("node drain C1");
+      cluster.killProcesses("C1");
+      assertThat(cluster.tryCommand("cluster status").stdout()).doesNotContain("former nodes");
     }
   }
 

@@ -133,6 +133,7 @@ final class ConfigActor implements Actor {
         follower.moveProgress.addLocalReports(shardStatuses.get(), log.findStatus());
       }
       metrics.getGauge("config_log_moving").set(log.isMoving() ? 1 : 0);
+      metrics.getGauge("config_revocation_blocked").set(log.isRevocationBlocked(nowNs) ? 1 : 0);
     }
     ConfigVersion version = store.getVersion();
     metrics.getGauge("config_revision").set(version.isCommitted() ? version.revision() : 0);

@@ -38,6 +38,9 @@ final class ConfigLog {
 
   private static final long DEPARTED_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Running nodes store the end of a move well within this time. */
+  private static final long BLOCKED_DELAY_NS = TimeUnit.SECONDS.toNanos(5);
+
   private record UpdateKey(
       ConfigVersion version, boolean commitsFile, List<List<Integer>> nodeSets) {}
 
@@ -50,6 +53,7 @@ final class ConfigLog {
   private final InstantSource clock;
   private @Nullable ConfigStateMachine machine;
   private long nextDepartedPollNs;
+  private long lastUnblockedNs;
 
   /** Formatting a large config can cost the leadership, so the next term reuses the result. */
   private @Nullable Update lastUpdate;
@@ -67,6 +71,7 @@ final class ConfigLog {
     this.store = store;
     this.follower = follower;
     this.clock = clock;
+    lastUnblockedNs = nowNs;
     Network consensusNetwork =
         (receiver, message) -> {
           // The replica of an earlier generation stays open until the process ends.
@@ -98,7 +103,23 @@ final class ConfigLog {
     if (machine != null && machine.isIdleLeader() && follower.isConfirmed()) {
       updateLog(machine);
     }
+    if (!hasFinishedPlacement()) {
+      lastUnblockedNs = nowNs;
+    }
     return host.poll(nowNs);
+  }
+
+  /** Returns whether this node leads, and a revocation would wait for silent former nodes. */
+  boolean isRevocationBlocked(long nowNs) {
+    return nowNs - lastUnblockedNs >= BLOCKED_DELAY_NS;
+  }
+
+  /** Returns whether this node leads, and its log has a former placement of a finished move. */
+  private boolean hasFinishedPlacement() {
+    return machine != null
+        && machine.isIdleLeader()
+        && store.getMoves().isFinished()
+        && !machine.listFormerNodeSets().isEmpty();
   }
 
   @Nullable ShardStatus findStatus() {
