@@ -1,17 +1,19 @@
-# A `PUT` and a concurrent `DELETE` left only some shards halted
+# A halt and a concurrent lift left only some shards halted
 
-- **Found by:** a model that tested the HTTP API.
-- **Symptom:** In about 1 of 200 rounds both got 200, and the switch stayed on at some shards, under the lifted `haltId`.
-- **Cause:** The lift and the second round of the halt arrived in different orders at different shards.
-- **Fix:** A lift records its ID as a call, so a later second round is a duplicate. It also raises the leader's last ID, so a
-  first round that it overtook gets a higher one, which then halts every shard.
-- **Limits:** A new leader does not know the raised ID, and a lift by time, as in `kill-switch off`, has no ID to record. Such a race
-  can still leave a partial halt, which the status and `GET` name, and a repeated lift ends.
+- **Found by:** a model that tested the HTTP API, and one that tested the first fix.
+- **Symptom:** In about 1 of 200 rounds a `PUT` and a `DELETE` both got 200, and the switch stayed on at some shards, under the lifted
+  `haltId`. The same happened if the lift was of a later halt, was `kill-switch off`, or was followed by an election.
+- **Cause:** The lift and a round of the halt arrived in different orders at different shards.
+- **Fix:** A shard logs each lifted ID among its calls, and ignores a second round of that switch up to that ID. The lift also raises
+  the leader's last ID, which a new leader recomputes from the calls. So a first round that it overtook gets a higher ID, which then halts every
+  shard. A lift by time returns the ID that it lifted. If every shard accepts it, the client repeats it as a lift by the highest of them.
+- **First fix:** It ignored only a second round with exactly the lifted ID, and kept the raised ID in the leader's memory.
 - **Regression of that fix:** A lift with an arbitrary high ID, such as `Long.MAX_VALUE`, made later IDs overflow. Only an ID within
-  2^20 of the last one now raises it (`AdmissionTest.liftWithAnArbitraryHighIdDoesNotRaiseLaterIds`).
-- **A third case, open:** A model that tested the fix lifted a second halt while the first one's second round was delayed. The first
-  then stayed on at 2 of 6 shards (`liftOfALaterHaltThatOvertakesTheSecondRoundStaysInEffect`, expected to fail). Ignoring every second round
-  below the highest lifted ID was not built: after a lift with a mistyped ID it could confirm a halt that a shard lacks, whereas this bug only stops trading.
-- **Cost:** One of the 10,000 remembered calls for a lift that overtakes.
-- **Tests:** `AdmissionTest.liftThatOvertakesTheSecondRoundOfItsHaltStaysInEffect` and `firstRoundThatALiftOvertakesGetsAHigherId`.
-  `liftByTimeThatOvertakesTheSecondRoundStaysInEffect` is expected to fail.
+  2^20 of the last one raises it, or covers a second round.
+- **Rejected:** Ignoring a second round after a lift by time. Another shard can refuse that lift because the halt reached it later. The second
+  round must then restore the halt everywhere, or a halt that succeeded would leave shards trading. The former expected failure asked for this.
+- **Limits:** A repeated lift by time finds no halt, and so returns no ID. If the first reply of every shard with the highest ID is lost during such a race, the
+  late second round still halts some shards, which the status names.
+- **Cost:** One of the 10,000 remembered calls for a lift, and a second round for `kill-switch off`.
+- **Tests:** The `AdmissionTest` cases from `liftThatOvertakesTheSecondRoundOfItsHaltStaysInEffect` to `liftByTimeReturnsTheLiftedIdAndPermitsTheSecondRound`, and
+  `LeglockClientTest.liftByTimeIsRepeatedByTheLiftedIdOnlyIfNoShardRefusedIt`.

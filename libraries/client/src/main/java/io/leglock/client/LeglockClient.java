@@ -257,8 +257,22 @@ public final class LeglockClient implements AutoCloseable {
     }
     return halted
         ? haltTrading(account).thenAccept(halt -> {})
-        : sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs, "")
-            .thenAccept(halts -> {});
+        : liftEarlierHalts(account, issuedNs).thenAccept(halts -> {});
+  }
+
+  /**
+   * The second round of a lifted halt may be in flight to some shards, which only a lift by ID
+   * covers. A halt that began after {@code issuedNs} has a higher ID than any that was lifted.
+   */
+  private CompletableFuture<ShardHalts> liftEarlierHalts(int account, long issuedNs) {
+    return sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs, "")
+        .thenCompose(
+            halts -> {
+              Halt lifted = new Halt(account, halts.getMaxAssignedHaltId());
+              return lifted.haltId() == 0
+                  ? CompletableFuture.completedFuture(halts)
+                  : sendHaltRequest(HaltRequest.Action.OFF_BY_ID, lifted, 0, "");
+            });
   }
 
   /** Like {@code setHalted(account, true)}, and returns the argument for {@link #liftHalt}. */
@@ -319,6 +333,12 @@ public final class LeglockClient implements AutoCloseable {
             halts -> {
               Halt latest = halts.findLatest(halt.account()).orElse(null);
               if (latest == null) {
+                if (halts.listLatest().stream().anyMatch(on -> on.haltId() == halt.haltId())) {
+                  throw new RequestFailedException(
+                      ErrorCode.CONFLICT,
+                      "haltId %d stays on, because it belongs to another kill switch: pass the account with which it was set, or none for all accounts"
+                          .formatted(halt.haltId()));
+                }
                 return CompletableFuture.completedFuture(halts);
               } else if (!latest.equals(halt)) {
                 throw new RequestFailedException(

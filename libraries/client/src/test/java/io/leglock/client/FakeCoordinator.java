@@ -65,6 +65,10 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
   public final List<HaltRequest> haltRequests = new CopyOnWriteArrayList<>();
   public final Map<Integer, ErrorCode> haltErrorsByShard = new ConcurrentHashMap<>();
   public final List<Integer> unhaltedShards = new CopyOnWriteArrayList<>();
+
+  /** If not null, the replies name this account's halt instead of that of the request. */
+  public volatile Integer haltedAccount;
+
   public final Map<GroupId, Group> groups = new ConcurrentHashMap<>();
   public final Map<GroupId, OrderDetails> detailsById = new ConcurrentHashMap<>();
   public final Semaphore submissions = new Semaphore(0);
@@ -166,7 +170,7 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
         return new Rejection(requestId, haltErrorsByShard.get(halt.shard()), "scripted");
       }
       haltRequests.add(halt);
-      int account = halt.halt().account();
+      int account = haltedAccount == null ? halt.halt().account() : haltedAccount;
       return new HaltReply(
           requestId,
           unhaltedShards.contains(halt.shard()) ? List.of() : List.of(new Halt(account, HALT_ID)),

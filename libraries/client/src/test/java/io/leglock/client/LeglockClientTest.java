@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +87,36 @@ class LeglockClientTest {
       assertThat(coordinator.haltRequests.stream().map(on -> on.halt().haltId()).distinct())
           .hasSize(2)
           .allMatch(callId -> callId >= 1L << 62);
+    }
+  }
+
+  @Test
+  void liftByTimeIsRepeatedByTheLiftedIdOnlyIfNoShardRefusedIt() {
+    try (LeglockClient client = connectClient(FakeCoordinator.TOKEN, 1)) {
+      client.setHalted(1, false).join();
+      assertThat(coordinator.haltRequests)
+          .filteredOn(request -> request.action() == HaltRequest.Action.OFF_BY_ID)
+          .allMatch(request -> request.halt().equals(new Halt(1, FakeCoordinator.HALT_ID)))
+          .extracting(HaltRequest::shard)
+          .containsOnly(0, 1, 2);
+
+      coordinator.haltErrorsByShard.put(1, ErrorCode.CONFLICT);
+      assertThat(client.setHalted(2, false)).failsWithin(TIMEOUT);
+      assertThat(coordinator.haltRequests)
+          .filteredOn(request -> request.halt().account() == 2)
+          .noneMatch(request -> request.action() == HaltRequest.Action.OFF_BY_ID);
+    }
+  }
+
+  @Test
+  void liftFailsIfItsIdBelongsToAnotherSwitch() {
+    coordinator.haltedAccount = 7;
+    try (LeglockClient client = connectClient(FakeCoordinator.TOKEN, 1)) {
+      assertThat(client.liftHalt(new Halt(LeglockClient.ALL_ACCOUNTS, FakeCoordinator.HALT_ID)))
+          .failsWithin(TIMEOUT)
+          .withThrowableThat()
+          .withMessageContainingAll("CONFLICT", "another kill switch");
+      assertThat(client.liftHalt(new Halt(1, FakeCoordinator.HALT_ID + 1))).succeedsWithin(TIMEOUT);
     }
   }
 

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionTest {
   private static final long HALT_CALL_ID = 1L << 62;
@@ -182,7 +181,7 @@ class AdmissionTest {
         new HaltRequest(
             3, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), script.lane.getNowNs() + 1, ""));
     script.commitLog();
-    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(3, List.of(), List.of()));
+    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(3, List.of(), List.of(), 1));
   }
 
   @Test
@@ -313,9 +312,38 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/halt-and-lift-leave-partial.md: a lift records only its own ID",
-      withExceptions = AssertionError.class)
+  void firstRoundThatALiftAndAnElectionOvertakeGetsAHigherId() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.OFF_BY_ID, 7));
+    script.electLeader();
+
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID), new Halt(1, 8));
+  }
+
+  @Test
+  void liftCoversOnlyTheSecondRoundsOfItsSwitchUpToItsIdAfterAnElection() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 9), new Halt(1, 9));
+    assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.OFF_BY_ID, 9));
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.OFF_BY_ID, Long.MAX_VALUE));
+    script.electLeader();
+
+    assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7));
+    assertHaltsAfterRequest(
+        script,
+        new HaltRequest(1, 0, HaltRequest.Action.ON_WITH_ID, new Halt(2, 8), 0, ""),
+        new Halt(2, 8));
+    assertHaltsAfterRequest(
+        script,
+        createHaltRequest(HaltRequest.Action.ON_WITH_ID, 10),
+        new Halt(1, 10),
+        new Halt(2, 8));
+  }
+
+  @Test
   void liftOfALaterHaltThatOvertakesTheSecondRoundStaysInEffect() {
     ScriptedShard script = new ScriptedShard().electLeader();
     assertHaltsAfterRequest(
@@ -325,12 +353,9 @@ class AdmissionTest {
     assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7));
   }
 
-  /** At a shard that got the second round first, the same requests leave the switch off. */
+  /** Another shard may refuse the lift, so only the client's lift by ID may end this halt. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/halt-and-lift-leave-partial.md: a lift by time has no ID to record",
-      withExceptions = AssertionError.class)
-  void liftByTimeThatOvertakesTheSecondRoundStaysInEffect() {
+  void liftByTimeReturnsTheLiftedIdAndPermitsTheSecondRound() {
     ScriptedShard script = new ScriptedShard().electLeader();
     script.shard.setHalted(
         script.createRequester(), createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID));
@@ -339,9 +364,12 @@ class AdmissionTest {
         new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), Long.MAX_VALUE, ""));
     script.commitLog();
     ControlEvidenceTest.answerReleases(script);
-    script.discardMessages();
+    assertThat(script.takeMessages(CLIENT))
+        .map(reply -> ((HaltReply) reply).assignedHaltId())
+        .containsExactly(1L, 1L);
 
-    assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7));
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 1), new Halt(1, 1));
   }
 
   private static HaltRequest createHaltRequest(HaltRequest.Action action, long id) {

@@ -49,6 +49,7 @@ final class KillSwitches {
     this.evidence = evidence;
     calls = state.copyHaltCalls();
     lastHaltId = state.getLastHaltId();
+    calls.streamLiftedHalts().forEach(this::raiseLastHaltId);
     long lastHaltNs = state.timestampLastHalt(lane.getNowNs());
     for (Halt halt : state.listHalts()) {
       haltByAccount.put(halt.account(), new ActiveHalt(halt.haltId(), lastHaltNs));
@@ -73,13 +74,17 @@ final class KillSwitches {
         switch (request.action()) {
           case ON -> addHaltOnce(request, computeNextHaltId());
           case READ -> Objects.requireNonNullElse(calls.findHaltId(request.halt()), 0L);
+          case OFF_BY_TIME -> active == null ? 0 : active.haltId();
           default -> 0;
         };
     switch (request.action()) {
       case READ, READ_HISTORY, ON -> {}
-      case ON_WITH_ID ->
+      case ON_WITH_ID -> {
+        if (!isLifted(request.halt())) {
           addHaltOnce(
               request, Math.max(request.halt().haltId(), active == null ? 0 : active.haltId()));
+        }
+      }
       case OFF_BY_ID, OFF_BY_TIME -> {
         if (active != null && !active.isLiftedBy(request)) {
           requester.sendError(
@@ -144,17 +149,32 @@ final class KillSwitches {
   }
 
   /**
-   * A lift can overtake either round of the call that set {@code halt}. A late ON_WITH_ID is then a
-   * duplicate, and a late ON gets a higher ID, which the second round sets on every shard.
+   * A lift can overtake either round of a call that it covers. A late ON_WITH_ID is then ignored,
+   * and a late ON gets a higher ID, which the second round sets on every shard.
    */
   private void recordLiftedHalt(Halt halt) {
-    if (halt.haltId() > lastHaltId && halt.haltId() - lastHaltId <= MAX_HALT_ID_GAP) {
-      lastHaltId = halt.haltId();
-    }
-    if (halt.haltId() != 0 && calls.findHaltId(halt) == null) {
+    raiseLastHaltId(halt);
+    if (halt.haltId() != 0 && !Objects.equals(calls.findHaltId(halt), 0L)) {
       calls.addCall(halt, 0);
       log.append(new Command.RecordHaltCall(halt));
     }
+  }
+
+  private void raiseLastHaltId(Halt lifted) {
+    if (lifted.haltId() > lastHaltId && lifted.haltId() - lastHaltId <= MAX_HALT_ID_GAP) {
+      lastHaltId = lifted.haltId();
+    }
+  }
+
+  /** Only a lift up to {@code lastHaltId} counts, since every later call gets a higher ID. */
+  private boolean isLifted(Halt halt) {
+    return calls
+        .streamLiftedHalts()
+        .anyMatch(
+            lifted ->
+                lifted.account() == halt.account()
+                    && halt.haltId() <= lifted.haltId()
+                    && lifted.haltId() <= lastHaltId);
   }
 
   private void addHalt(int account, long haltId) {

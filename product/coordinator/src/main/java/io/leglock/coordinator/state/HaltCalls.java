@@ -6,12 +6,13 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.client.Halt;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code halt} fields of a shard's most recent "on" requests, which identify their duplicates,
- * each with the halt ID that it got. It is bounded, because each snapshot holds it. A duplicate of
- * an evicted call halts again.
+ * each with the halt ID that it got, and of its lifts by ID, each with 0. It is bounded, because each
+ * snapshot holds it. A duplicate of an evicted call halts again.
  */
 public final class HaltCalls implements Encodable {
   private static final int MAX_CALL_COUNT = 10_000;
@@ -24,10 +25,16 @@ public final class HaltCalls implements Encodable {
   }
 
   public void addCall(Halt call, long haltId) {
-    haltIdByCall.putIfAbsent(call, haltId);
+    haltIdByCall.put(call, haltId);
     if (haltIdByCall.size() > MAX_CALL_COUNT) {
       haltIdByCall.remove(haltIdByCall.keySet().iterator().next());
     }
+  }
+
+  public Stream<Halt> streamLiftedHalts() {
+    return haltIdByCall.entrySet().stream()
+        .filter(entry -> entry.getValue() == 0)
+        .map(Map.Entry::getKey);
   }
 
   HaltCalls copyCalls() {
