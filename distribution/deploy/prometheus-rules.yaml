@@ -57,6 +57,11 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.thread }} of {{ $labels.instance }} makes no progress."}
+      - alert: LeglockRevocationBlocked
+        expr: leglock_config_revocation_blocked > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Revocations wait for the former nodes of a moved shard. `leglock cluster apply` names them."}
       - alert: LeglockWireVersionsDiffer
         expr: max by (job) (leglock_wire_version) != min by (job) (leglock_wire_version)
         labels: {severity: critical}

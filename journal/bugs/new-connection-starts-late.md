@@ -7,5 +7,6 @@
 - **Fix.** It counts from when the connection entered the accept queue.
 - **Cost.** After a stall, such a connection's input counts as old until 100 ms after its congestion ends, as on any other.
 - **What remains.** A connection that the kernel's full accept queue delays has no arrival time at the server. One stress run had 221 late groups,
-  probably for that reason, and a run with a larger `somaxconn` had none.
+  probably for that reason, and a run with a larger `somaxconn` had none. With `somaxconn` 32 and 100 connections during a 5 s pause, the 33 that the kernel
+  accepted got `START_TIMEOUT`. The other 67 connected only after the pause, and committed. That breaks no promise, since `timeoutMs` counts from the arrival.
 - **Test.** `StallArrivalTest.stallAgesTheBlockedOutputOfAConnectionThatWaited`.

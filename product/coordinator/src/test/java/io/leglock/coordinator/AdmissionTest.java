@@ -181,7 +181,8 @@ class AdmissionTest {
         new HaltRequest(
             3, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), script.lane.getNowNs() + 1, ""));
     script.commitLog();
-    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(3, List.of(), List.of(), 1));
+    assertThat(script.takeMessages(CLIENT))
+        .containsExactly(new HaltReply(3, List.of(), List.of(), 1));
   }
 
   @Test

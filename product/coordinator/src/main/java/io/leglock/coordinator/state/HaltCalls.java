@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code halt} fields of a shard's most recent "on" requests, which identify their duplicates,
- * each with the halt ID that it got, and of its lifts by ID, each with 0. It is bounded, because each
- * snapshot holds it. A duplicate of an evicted call halts again.
+ * each with the halt ID that it got, and of its lifts by ID, each with 0. It is bounded, because
+ * each snapshot holds it. A duplicate of an evicted call halts again.
  */
 public final class HaltCalls implements Encodable {
   private static final int MAX_CALL_COUNT = 10_000;
