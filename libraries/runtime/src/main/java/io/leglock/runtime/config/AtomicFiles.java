@@ -34,7 +34,14 @@ public final class AtomicFiles {
     try {
       Path file = resolveLink(path);
       Path directory = file.toAbsolutePath().resolveSibling("");
+      Path credentials = directory.resolveSibling("");
+      boolean isNewCredential =
+          credentials.endsWith(ClusterDirectory.CREDENTIALS_DIRECTORY) && Files.notExists(file);
+      boolean isNewDirectory = Files.notExists(directory);
       DurableFiles.createDirectories(directory);
+      if (isNewCredential && isNewDirectory) {
+        tryCopyOwner(credentials, directory);
+      }
       Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
       try {
         Files.write(temporaryFile, content);
@@ -43,7 +50,7 @@ public final class AtomicFiles {
               temporaryFile, PosixFilePermissions.fromString(isSecret ? "rw-------" : "rw-r--r--"));
         }
         if (isSecret) {
-          tryCopyOwner(file, temporaryFile);
+          tryCopyOwner(isNewCredential ? credentials : file, temporaryFile);
         }
         DurableFiles.adoptDataOwner(temporaryFile);
         DurableFiles.syncPath(temporaryFile);
@@ -72,7 +79,7 @@ public final class AtomicFiles {
         : path;
   }
 
-  /** The service user could not read a secret that a command has replaced as root. */
+  /** The service user could not read a secret that a command has written as root. */
   private static void tryCopyOwner(Path source, Path target) throws IOException {
     try {
       Files.getFileAttributeView(target, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS)

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param callerToken the token that replaces {@code admin.token} in requests, or null
  */
 public record ClusterDirectory(Path root, Path configFile, @Nullable String callerToken) {
+  static final String CREDENTIALS_DIRECTORY = "credentials";
+
   private static final ParseCache<ByteBuffer, ClusterConfig> CACHE = new ParseCache<>();
 
   public ClusterDirectory {
@@ -301,7 +303,7 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
   }
 
   public Path getCredentialDirectory(String name) {
-    return root.resolve("credentials").resolve(name);
+    return root.resolve(CREDENTIALS_DIRECTORY).resolve(name);
   }
 
   public Path getCertificateFile(String name) {

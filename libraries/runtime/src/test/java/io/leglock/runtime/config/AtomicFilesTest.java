@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +34,24 @@ class AtomicFilesTest {
     AtomicFiles.writeSecret(file, "new");
 
     assertThat(Files.getAttribute(file, "unix:uid")).isEqualTo(12_345);
+  }
+
+  @Test
+  void rootGivesOnlyNewCredentialsToTheOwnerOfTheOthers() throws IOException {
+    assumeThat(System.getProperty("user.name")).isEqualTo("root");
+    ClusterDirectory directory = new ClusterDirectory(root);
+    Files.setAttribute(root, "unix:uid", 12_345);
+    AtomicFiles.writeSecret(directory.getKeyFile("C0"), "first");
+    assertThat(Files.getAttribute(directory.getKeyFile("C0"), "unix:uid")).isEqualTo(0);
+    Files.setAttribute(directory.getCredentialDirectory("C0").getParent(), "unix:uid", 12_345);
+
+    AtomicFiles.writeSecret(directory.getKeyFile("C3"), "new");
+    AtomicFiles.writeSecret(directory.getAdminTokenFile(), "new");
+
+    for (Path path : List.of(directory.getKeyFile("C3"), directory.getCredentialDirectory("C3"))) {
+      assertThat(Files.getAttribute(path, "unix:uid")).isEqualTo(12_345);
+    }
+    assertThat(Files.getAttribute(directory.getAdminTokenFile(), "unix:uid")).isEqualTo(0);
   }
 
   @Test
