@@ -80,7 +80,7 @@ final class GroupSpool implements AutoCloseable {
       out.writeShort(encoder.getLength());
       out.write(encoder.getBuffer(), 0, encoder.getLength());
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException(describeWriteError(e));
     }
     if (++groupCount % PROGRESS_GROUP_COUNT == 0) {
       System.err.println("Validated " + groupCount + " groups");
@@ -109,7 +109,11 @@ final class GroupSpool implements AutoCloseable {
   /** Returns the next group, which always has a timeout. */
   GroupRequest readNextGroup() throws IOException {
     if (in == null) {
-      out.flush();
+      try {
+        out.flush();
+      } catch (IOException e) {
+        throw describeWriteError(e);
+      }
       in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
     }
     Decoder decoder = new Decoder(in.readNBytes(in.readUnsignedShort()));
@@ -119,6 +123,14 @@ final class GroupSpool implements AutoCloseable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  /** Every temporary file is written before the first group is submitted. */
+  static IOException describeWriteError(IOException cause) {
+    return new IOException(
+        "cannot write to java.io.tmpdir %s: %s; nothing was submitted"
+            .formatted(System.getProperty("java.io.tmpdir"), cause.getMessage()),
+        cause);
   }
 
   /** Of two different groups with one ID, the one that arrives first would trade. */

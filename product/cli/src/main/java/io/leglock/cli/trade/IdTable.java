@@ -64,11 +64,7 @@ final class IdTable {
       }
       return file.map(FileChannel.MapMode.READ_WRITE, 0, byteCount).asLongBuffer();
     } catch (IOException e) {
-      throw new UncheckedIOException(
-          new IOException(
-              "cannot write %d bytes to java.io.tmpdir %s: %s; nothing was submitted"
-                  .formatted(byteCount, System.getProperty("java.io.tmpdir"), e.getMessage()),
-              e));
+      throw new UncheckedIOException(GroupSpool.describeWriteError(e));
     }
   }
 }

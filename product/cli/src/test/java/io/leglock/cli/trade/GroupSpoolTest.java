@@ -78,6 +78,30 @@ class GroupSpoolTest {
     assertThat(output).content().containsPattern("\"g1\" (is also on an|also has) earlier");
   }
 
+  @Test
+  void namesTheTemporaryDirectoryIfItCannotBeWritten(@TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("groups"), LINE.repeat(2_000));
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    Process process =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "ulimit -f 1 && exec \"$@\"",
+                "sh",
+                java,
+                "-XX:-UsePerfData",
+                "-Djava.io.tmpdir=" + directory,
+                "-cp",
+                System.getProperty("java.class.path"),
+                getClass().getName())
+            .redirectInput(file.toFile())
+            .start();
+
+    assertThat(process.getErrorStream())
+        .asString(StandardCharsets.UTF_8)
+        .contains("java.io.tmpdir " + directory, "nothing was submitted");
+  }
+
   public static void main(String[] arguments) throws IOException {
     countGroups(System.in);
   }
