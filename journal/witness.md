@@ -42,3 +42,4 @@ Only the last was built. The others were rejected by argument.
 - A venue's intents share one peer session, of 500 messages per 100 ms. Spreading them by sequence
   number would raise that limit, but any dead venue would then block some of every venue's locks.
 - A lock that release 0.1.0 expired has no intent, so it is safe only while its ledger survives.
+  That matters only while its group is open, and [an upgrade](../docs/runbook.md#upgrade) starts by waiting until none is.

@@ -10,5 +10,8 @@
 - **Rejected:** Keeping the placements in the computed record. A node can start from the host's copy, and would take leases from a
   placement for which revocations no longer wait.
 - **Limits:** If no node answers just after the commit, the command warns, and the node needs `cluster up --only`.
+- **Failed attempt at that:** `cluster up` started every drained node that an unfinished record does not list as departed. The record of an earlier release
+  looks the same, so an upgrade then started every node that had ever been drained and still had data (`LocalClusterTest.skipsANodeThatAnEarlierReleaseDrained`).
+  `LocalClusterTest.needsADrainingVoterIfNoNodeAnsweredAfterAnotherChange` is expected to fail.
 - **Cost:** One more request during a move.
 - **Test:** `DrainEndToEndTest.hostCopyKeepsADrainingVoterAcrossAnotherChange`.

@@ -22,8 +22,8 @@ above now refuses a group that such a gateway passes to a current leader. A susp
 the next poll or the lease's end, at most 2 s of running time. Closing that needs a quorum round for each request, which
 was not built.
 
-A second bound on the wall clock would cover only a host that corrects that clock before it resumes the process. A paused
-virtual machine stops both clocks. The expected failure is `ConfigRollbackTest.nodeWhoseClockWasSuspendedRefusesARevokedToken`.
+An attempt also bounded the store's lease by the wall clock, and the test, in which no clock of the node advances, still failed. That
+bound covers only a host that corrects its clock before it resumes the process, and it lets a step of the wall clock end a lease. The expected failure is `ConfigRollbackTest.nodeWhoseClockWasSuspendedRefusesARevokedToken`.
 
 ## A node without a lease tells whether an ID has an outcome: no fix
 

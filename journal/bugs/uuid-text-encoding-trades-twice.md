@@ -11,4 +11,6 @@
   The 16-byte form selects another shard, and shards do not communicate, so it can still trade once. That shard's state is the same whether or not
   the text form traded, so a fix needs a second shard's quorum for every UUID, on every cluster, or a tool that moves outcomes between shards. No released
   client sent the text form. A custom client that did can read the status in that form before it resends.
+- **Failed attempt.** A shard also looked up the text form of each new UUID in its archive and its open groups, and answered `CONFLICT`. That passes the
+  expected failure, which has one shard. With six shards, only 1,686 of 10,000 UUIDs had both forms on one shard, and every UUID paid a second lookup.
 - **Test.** `UuidEncodingTest`, which has the expected failure too.

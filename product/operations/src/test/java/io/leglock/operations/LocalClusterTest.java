@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.control.ConfigChange;
 import io.leglock.runtime.control.ConfigRecord;
 import io.leglock.runtime.control.RecordFile;
 import java.io.IOException;
@@ -15,8 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LocalClusterTest {
   private final ClusterSpec spec = new ClusterSpec().setNodeCount(1).setVenueCount(1).setTls(true);
@@ -51,18 +54,51 @@ class LocalClusterTest {
   @Test
   void needsADrainedNodeWhoseHostCrashedBeforeItStoredTheMove(@TempDir Path root)
       throws IOException {
+    assertThat(isDrainedNodeNeeded(root, (first, drained) -> createRecord(first))).isTrue();
+  }
+
+  @Test
+  void skipsANodeThatAnEarlierReleaseDrained(@TempDir Path root) throws IOException {
+    assertThat(isDrainedNodeNeeded(root, (first, drained) -> createRecord(drained))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "journal/bugs/config-change-hides-draining-voter.md: only the nodes have the placement",
+      withExceptions = AssertionError.class)
+  void needsADrainingVoterIfNoNodeAnsweredAfterAnotherChange(@TempDir Path root)
+      throws IOException {
+    ConfigChange change = new ConfigChange(2, "hash", "admin", "", "");
+    assertThat(
+            isDrainedNodeNeeded(
+                root,
+                (first, drained) ->
+                    createRecord(first)
+                        .withRemoteChange(change, drained)
+                        .withRemoteChange(change, drained)))
+        .isTrue();
+  }
+
+  private static ConfigRecord createRecord(ClusterConfig config) {
+    return new ConfigRecord(0, List.of(0), config, List.of());
+  }
+
+  /** {@code recordFactory} gets the configs from before and after the drain of C0. */
+  private boolean isDrainedNodeNeeded(
+      Path root, BiFunction<ClusterConfig, ClusterConfig, ConfigRecord> recordFactory)
+      throws IOException {
     ClusterDirectory directory = new ClusterDirectory(root);
     Provisioner.provisionLocal(directory, spec.setNodeCount(4));
     ClusterConfig config = directory.readConfig();
-    RecordFile.writeHostCopy(directory, new ConfigRecord(0, List.of(0), config, List.of()));
     List<ProcessConfig> nodes = new ArrayList<>(config.coordinators());
     nodes.set(0, nodes.get(0).markDrained());
-    directory.writeConfig(PlacementPlanner.planRebalance(config, nodes, name -> false));
-
+    ClusterConfig drained = PlacementPlanner.planRebalance(config, nodes, name -> false);
+    RecordFile.writeHostCopy(directory, recordFactory.apply(config, drained));
+    directory.writeConfig(drained);
     try (LocalCluster cluster = LocalCluster.openDetached(directory)) {
       Files.createDirectories(cluster.getDataDirectory("C0"));
-
-      assertThat(cluster.isNeeded(nodes.get(0))).isTrue();
+      return cluster.isNeeded(nodes.get(0));
     }
   }
 
