@@ -37,8 +37,8 @@ and [a note on abstract sockets](https://utcc.utoronto.ca/~cks/space/blog/linux/
 
 ## Open
 
-- Servers do not fall back from the Unix socket to TCP. On one machine, a server with native epoll
-  cannot dial one without it. Abstract sockets have no permissions, like loopback ports.
+- Servers did not fall back from the Unix socket to TCP ([since fixed](bugs/unix-dial-has-no-fallback.md)). On one machine, a server with native epoll
+  could not dial one without it. Abstract sockets have no permissions, like loopback ports.
 - Replacing `cluster.yaml` replaces a symbolic link instead of its target, and resets the mode to
   0644. The file holds token hashes and no secret.
 - A limit with a blank value is YAML null, so it is absent. An unquoted name that is a YAML integer,

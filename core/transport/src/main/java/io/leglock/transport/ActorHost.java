@@ -293,13 +293,14 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     actor.setDelegate(created);
     Endpoint endpoint = router.directory.findEndpoint(settings.self());
     if (hasListener && endpoint != null) {
-      String host = Objects.requireNonNullElse(settings.bindHost(), endpoint.host());
-      bindListener(
-          new InetSocketAddress(host, endpoint.port()), new Endpoint(host, endpoint.port()));
+      // The Unix socket is bound first, since a peer that it refuses would connect over TCP.
       SocketAddress unixAddress = router.connector.findUnixAddress(endpoint);
       if (unixAddress != null) {
         bindListener(unixAddress, endpoint);
       }
+      String host = Objects.requireNonNullElse(settings.bindHost(), endpoint.host());
+      bindListener(
+          new InetSocketAddress(host, endpoint.port()), new Endpoint(host, endpoint.port()));
     }
     return created;
   }

@@ -178,6 +178,15 @@ final class Connection extends ByteToMessageDecoder {
     }
   }
 
+  /** Closes a failed dial that another one has replaced, so its peer stays in the dialing state. */
+  void discardDial() {
+    if (!isClosed) {
+      isClosed = true;
+      channel.close();
+      router.removeConnection(this);
+    }
+  }
+
   void closeWithError(LinkError error, String detail) {
     if (isClosed) {
       return;

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,12 @@ final class Connector {
 
   /** Starts to connect. Returns false if no socket can be opened, as at the descriptor limit. */
   boolean dialPeer(Address address, Endpoint endpoint) {
-    SocketAddress unixAddress = findUnixAddress(endpoint);
+    return dialSocket(address, endpoint, findUnixAddress(endpoint));
+  }
+
+  /** Dials over TCP if {@code unixAddress} is null or refuses, as a peer without epoll does. */
+  private boolean dialSocket(
+      Address address, Endpoint endpoint, @Nullable SocketAddress unixAddress) {
     Channel channel;
     try {
       channel = Sockets.createChannel(unixAddress != null);
@@ -69,7 +75,11 @@ final class Connector {
                   .connect(unixAddress != null ? unixAddress : remote)
                   .addListener(
                       result -> {
-                        if (!result.isSuccess()) {
+                        if (unixAddress != null
+                            && result.cause() instanceof ConnectException
+                            && dialSocket(address, endpoint, null)) {
+                          connection.discardDial();
+                        } else if (!result.isSuccess()) {
                           connection.close();
                         }
                       });

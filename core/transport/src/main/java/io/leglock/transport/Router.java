@@ -243,10 +243,15 @@ final class Router {
     }
   }
 
-  void onClosed(Connection connection, boolean isRejected) {
+  /** Stops tracking {@code connection}, and leaves the state of its peer unchanged. */
+  void removeConnection(Connection connection) {
     connections.remove(connection);
     unidentifiedConnections.remove(connection);
     metrics.connectionCount.decrementAndGet();
+  }
+
+  void onClosed(Connection connection, boolean isRejected) {
+    removeConnection(connection);
     Peer peer = peers.get(connection.getAddress());
     if (peer != null) {
       long nowNs = ActorHost.getNowNs();

@@ -58,6 +58,17 @@ class ActorHostTest {
   }
 
   @Test
+  void dialsOverTcpIfThePeerHasNoUnixSocket() throws Exception {
+    RecordingActor venue = hosts.startNode(V00);
+    RecordingActor coordinator = hosts.startHost(hosts.createSettings(C0).withUnixSockets());
+
+    coordinator.sendMessage(V00, new Confirm(0, 7));
+
+    assertThat(takeNext(venue.deliveries)).isEqualTo(new Delivery(C0, new Confirm(0, 7)));
+    assertThat(coordinator.getConnectionCount()).isEqualTo(1);
+  }
+
+  @Test
   void carriesASnapshotLargerThanTheConnectingQueue() throws Exception {
     RecordingActor receiver = hosts.startNode(C1);
     byte[] payload = new byte[3 * Router.MAX_CONNECTING_QUEUE_BYTES];
