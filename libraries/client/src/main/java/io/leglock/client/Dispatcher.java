@@ -34,7 +34,7 @@ final class Dispatcher {
   static final int PACED_BATCH_SIZE = 250;
 
   private static final long PACING_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long PINNED_LINK_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long LINK_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Later redirects back off, since two nodes can name each other during an election. */
   private static final int MAX_IMMEDIATE_REDIRECTS = 2;
@@ -190,6 +190,10 @@ final class Dispatcher {
   }
 
   private void sendRequest(Request request, long nowNs) {
+    if (request.acceptsAnyShard) {
+      routes.get(request.shard).queue.remove(request);
+      request.shard = selectNextShard(request.shard);
+    }
     ShardRoute route = routes.get(request.shard);
     NodeLink link =
         request.pinnedNode == ClientActor.ANY_NODE
@@ -198,9 +202,12 @@ final class Dispatcher {
     if (link == null) {
       route.getReplicas().forEach(links::probeLink);
       enqueueRequest(request);
+      if (request.acceptsAnyShard) {
+        requests.setTimer(request, nowNs + LINK_WAIT_NS);
+      }
     } else if (!link.isReady) {
       links.probeLink(link);
-      requests.setTimer(request, nowNs + PINNED_LINK_WAIT_NS);
+      requests.setTimer(request, nowNs + LINK_WAIT_NS);
     } else {
       if (request.getAttemptCount() > 0) {
         retryCount.incrementAndGet();
@@ -209,6 +216,17 @@ final class Dispatcher {
       network.send(link.address, request.startAttempt(link, nowNs));
       requests.setTimer(request, nowNs + ATTEMPT_TIMEOUT_NS);
     }
+  }
+
+  /** Returns the first shard after {@code shard} that has a connection, or else the next one. */
+  private int selectNextShard(int shard) {
+    for (int offset = 1; offset <= routes.size(); offset++) {
+      int candidate = (shard + offset) % routes.size();
+      if (routes.get(candidate).selectLink(0) != null) {
+        return candidate;
+      }
+    }
+    return (shard + 1) % routes.size();
   }
 
   private void onRedirect(NodeLink sender, Request request, Redirect redirect, long nowNs) {

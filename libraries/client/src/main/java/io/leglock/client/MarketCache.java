@@ -87,14 +87,18 @@ final class MarketCache {
     return requestedMarkets;
   }
 
-  /** Any replica of shard 0 answers. A large table is decoded off the client's thread. */
+  /** Any node with a config lease answers. A large table is decoded off the client's thread. */
   private CompletableFuture<MarketTable> fetchTable(String hash, long minVersion, long timeoutNs) {
     return requestSender
-        .apply(
-            new PageRequest(
-                0,
-                attemptId -> new MarketTableQuery(attemptId, hash, minVersion),
-                ActorHost.getNowNs() + timeoutNs))
+        .apply(createTableRequest(hash, minVersion, ActorHost.getNowNs() + timeoutNs))
         .thenApplyAsync(reply -> MarketTable.decodeBytes(((MarketTableReply) reply).table()));
+  }
+
+  static PageRequest createTableRequest(String hash, long minVersion, long deadlineNs) {
+    PageRequest request =
+        new PageRequest(
+            0, attemptId -> new MarketTableQuery(attemptId, hash, minVersion), deadlineNs);
+    request.acceptsAnyShard = true;
+    return request;
   }
 }

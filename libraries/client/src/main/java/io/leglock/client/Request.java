@@ -32,6 +32,9 @@ abstract class Request {
   /** Set for a read that needs only a stored outcome, which a replica returns before UNKNOWN. */
   boolean isUnknownFinal;
 
+  /** Set for a read that every node answers, so that {@code shard} only selects the nodes. */
+  boolean acceptsAnyShard;
+
   /** Whether the rejection that ends this request came from a leader that looked its ID up. */
   boolean isLookedUp;
 

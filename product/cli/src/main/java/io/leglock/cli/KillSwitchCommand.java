@@ -53,9 +53,7 @@ final class KillSwitchCommand implements Runnable {
 
     try (LeglockClient client = connectClient(directory, config)) {
       int accountIndex =
-          account == null
-              ? LeglockClient.ALL_ACCOUNTS
-              : parseAccount(client.getMarkets().join(), account);
+          account == null ? LeglockClient.ALL_ACCOUNTS : fetchAccountIndex(client, account);
       Duration age = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
       client.setHalted(accountIndex, position == Position.ON, age).join();
     } catch (CompletionException e) {
@@ -105,7 +103,16 @@ final class KillSwitchCommand implements Runnable {
     }
   }
 
-  private static int parseAccount(Markets markets, String name) {
+  private static int fetchAccountIndex(LeglockClient client, String name) {
+    Markets markets;
+    try {
+      markets = client.getMarkets().join();
+    } catch (CompletionException e) {
+      throw new ClusterException(
+          "no kill switch was changed, because no node returned the account names: "
+              + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+          e);
+    }
     GroupId id = markets.createId(name, name);
     markets.getCatalog().validateId(id);
     return id.account();
