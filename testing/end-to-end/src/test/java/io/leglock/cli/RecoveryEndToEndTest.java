@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code leglock recover} with old, foreign and damaged inputs. */
 class RecoveryEndToEndTest {
@@ -97,8 +99,10 @@ class RecoveryEndToEndTest {
     assertThat(commitGroups("saved")).isEqualTo(savedLegs);
   }
 
-  @Test
-  void stopsTheShardsIfAVenueStartsOnALedgerThatDiffersFromTheGivenCopy() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void stopsTheShardsIfAVenueStartsOnALedgerThatDiffersFromTheGivenCopy(boolean hasDigest)
+      throws IOException {
     commitGroups("early");
     cluster.runCommand("cluster down");
     copyData(getData(), root.resolve("old"), NODES + ",V00");
@@ -111,7 +115,13 @@ class RecoveryEndToEndTest {
     cluster.runCommand("kill-switch on");
     cluster.runCommand("cluster down --only V00");
 
+    if (!hasDigest) {
+      Files.move(getData().resolve("V00/ledger"), root.resolve("unmounted"));
+    }
     cluster.runCommand("recover --accept-incomplete V00 --ledgers " + root.resolve("copies"));
+    if (!hasDigest) {
+      Files.move(root.resolve("unmounted"), getData().resolve("V00/ledger"));
+    }
     cluster.tryCommand("cluster up");
 
     Polling.waitUntilClear(

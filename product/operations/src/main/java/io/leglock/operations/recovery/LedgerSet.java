@@ -59,6 +59,7 @@ public final class LedgerSet {
         reportIncomplete(index, "it differs from the venue's own ledger");
       }
     } catch (IOException e) {
+      differingVenues.add(index);
       reportIncomplete(index, "nothing proves that it is current: " + e.getMessage());
     }
   }
@@ -170,7 +171,7 @@ public final class LedgerSet {
     return readerByVenue.stream().map(reader -> reader.getNextSequence(shard)).toList();
   }
 
-  /** Returns the venues whose own ledgers are known to differ from the copies that were read. */
+  /** Returns the venues whose own ledgers may differ from the copies that were read. */
   Set<Integer> getDifferingVenues() {
     return differingVenues;
   }
