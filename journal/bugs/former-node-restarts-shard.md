@@ -8,6 +8,9 @@
   config's nodes are down. The Spin model has no shard of one voter.
 - **Cost:** A shard of one replica starts up to 5 s later. A restored former node that learns no current config in those
   5 s can still stop the shard, until both nodes are restarted.
+- **Failed attempt** at that remainder: waiting for the lease without a timeout. The expected failure passed, but
+  `OpeningReplicaTest.soleVoterLeadsWithoutAConfigLeaseAfterATimeout` failed: a current sole voter never led while the config's nodes were down, so its venues kept their locks.
+  A node that is cut off has the same inputs in both cases, so it must lead in both or in neither.
 - **Test:** `MembershipChangeTest.formerSoleVoterOnAnOldDiskDoesNotLeadBeforeItHasThePlacement`,
   `OpeningReplicaTest.soleVoterLeadsOnceItsConfigIsConfirmed`.
   `FormerSoleVoterTest.shardRunsAfterAPartitionOfSixSeconds` is expected to fail: the shard stops with DATA_LOST. After 4 s it runs.

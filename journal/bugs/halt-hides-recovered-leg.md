@@ -18,7 +18,10 @@
 - **Another cause:** A disk that was replaced after `trade-date drop` lacks that date. If no input shows the drop, the date returns and the same refusal is right.
   A tester found that the message named only a rollback, so it now names both.
 - **Cost:** An operator step, and a replay of the venue's whole history. The new ledger has no aborted locks, and counts as emptied. A watermark of a
-  damaged ledger proves nothing, since the lost segment may have held the execution. A venue that is later started on the refused disk lacks the legs again,
-  which `reconcile` reports.
+  damaged ledger proves nothing, since the lost segment may have held the execution. The refused disk stops the shards if the venue's first start after the recovery uses it,
+  because the empty ledger's bound is 0. Once the venue has logged on from the new disk, a return to the refused one lacks the legs again, which `reconcile` reports.
+- **Failed attempt** at that remainder: the venue asked for a replay of its whole last segment, and exited for a missing execution also if a recovery followed it.
+  The expected failure passed, but `AbandonedHistoryTest.acceptsAMissingExecutionThatARecoveryStored` failed: a venue could no longer start on a ledger that
+  the recovery of an earlier release had accepted. It also lengthened every replay, and still saw only the last 1,024 executions.
 - **Test:** `ReusedSequenceTest`, `RecoveryEndToEndTest.restoresTheLegsOfAVenueWhoseWatermarkPassedThemAfterAHalt`.
   `RefusedLedgerTest` is expected to fail: a venue on such a ledger neither stops nor records the leg. It scripts the shard, and does not run `recover`.

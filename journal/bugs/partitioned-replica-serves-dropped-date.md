@@ -7,7 +7,8 @@
 - **Why it is open:** That replica has the same state whether or not the date was dropped, so it cannot give both the outcome of an
   open date and `TRADE_DATE_DROPPED`. It could only give neither.
 - **Rejected:**
-  - Confirming each dated outcome with a quorum. A shard without one would withhold every dated outcome that it stores, just when
+  - Confirming each dated outcome with a quorum. With every status read of a dated ID sent to the leader, the expected failure passed, and
+    `partitionedReplicaReturnsTheOutcomeOfAnOpenDate` failed. A shard without one would withhold every dated outcome that it stores, just when
     traders need to know what traded. Doing so only for a closed date misses a replica that lacks the close too.
   - A `drop` that waits for every replica. One dead node would block the command that frees a full disk.
-- **Test:** the expected failure `MissedDropTest`.
+- **Test:** `MissedDropTest`, which has the expected failure.

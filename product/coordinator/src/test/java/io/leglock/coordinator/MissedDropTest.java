@@ -31,6 +31,15 @@ class MissedDropTest {
     script.discardMessages();
   }
 
+  /** The replica has the same inputs if the others drop nothing. */
+  @Test
+  void partitionedReplicaReturnsTheOutcomeOfAnOpenDate() {
+    script.shard.readStatus(script.createRequester(), id);
+    script.advanceTime(1);
+
+    assertThat(script.takeMessages(ScriptedShard.CLIENT)).anyMatch(StatusReply.class::isInstance);
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/partitioned-replica-serves-dropped-date.md: it cannot know of the drop",
