@@ -47,6 +47,37 @@ class LauncherScriptTest {
     assertThat(result.stderr()).contains(expectedStderr);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "submit, -XX:+NoSuchOption, NoSuchOption, 2",
+    "status, -XX:+NoSuchOption, NoSuchOption, 2",
+    "submit, -Xmn1m -Xms2m -Xmx8g -XX:MinHeapDeltaBytes=2g, insufficient memory, 137",
+    "status, -Xmn1m -Xms2m -Xmx8g -XX:MinHeapDeltaBytes=2g, insufficient memory, 137"
+  })
+  void reportsNoAbortAfterAFatalErrorOfTheJvm(
+      String command, String options, String expectedText, int expectedCode, @TempDir Path home)
+      throws IOException {
+    Path script = createDistribution(home, System.getProperty("java.class.path"));
+    // The limit of 1 GB on private memory lets a JVM start, but not grow its heap by 2 GB.
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                "bash",
+                "-c",
+                "ulimit -d 1000000; exec bash \"$@\"",
+                "-",
+                script.toString(),
+                command)
+            .directory(home.toFile());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("JAVA_TOOL_OPTIONS", "-Xms16m");
+    builder.environment().put("LEGLOCK_OPTIONS", options);
+
+    CliProcess.Result result = CliProcess.runProcess(builder);
+
+    assertThat(result.stdout() + result.stderr()).contains(expectedText);
+    assertThat(result.exitCode()).isEqualTo(expectedCode);
+  }
+
   @Test
   void createsClassArchiveAtFirstStartOfHost(@TempDir Path home, @TempDir Path root)
       throws IOException {
