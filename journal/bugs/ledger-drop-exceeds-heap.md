@@ -4,6 +4,6 @@
 - **Symptom.** After a long replay onto an empty disk, every drop ended with `OutOfMemoryError`, and freed no space from that segment on.
 - **Cause.** The filter and the rewriter each held the whole copy, the second in one array of at most 2 GiB. The filter also kept a key for each dropped execution.
 - **Fix.** Both pass the copy on to the temporary file as they go. The filter keeps no key for a restored execution.
-- **Cost.** A segment that changes is read twice. A failed rewrite leaves its `.tmp` file until the next one. The repair of such a segment
-  still holds the lost executions in memory. No segment of over 2 GiB was tested.
+- **Cost.** A segment that changes is read twice. A failed rewrite leaves its `.tmp` file until the next one.
+  No segment of over 2 GiB was tested.
 - **Test.** `LargeSegmentTest`.

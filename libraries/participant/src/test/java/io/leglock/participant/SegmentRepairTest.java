@@ -185,7 +185,7 @@ class SegmentRepairTest extends GroupScript {
     SegmentRepair.PageSource source =
         (request, minWatermark) -> {
           long position = request.position();
-          return pageCount.incrementAndGet() == 2
+          return position != ReplayRequest.FIRST_PAGE && pageCount.incrementAndGet() == 1
               ? new ReplayPage(0, 0, position, position, 1, 1, 0, List.of(), List.of())
               : createPage(request);
         };

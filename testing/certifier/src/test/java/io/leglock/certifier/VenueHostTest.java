@@ -191,10 +191,10 @@ class VenueHostTest {
     VenueOrder order = cluster.createReserve().order();
     ReplayRequest request = restartWithoutFirstSegment();
     List<Fill> fills = List.of(new Fill(order.legs().get(0).index(), 1, 10_000));
-    cluster.sendReplayPage(request.incarnation(), new Execution(0, 0, order, fills));
     for (int count = 0;
         count < 600 && Files.notExists(ledger.directory().resolve("000000000000.log"));
         count++) {
+      cluster.sendReplayPage(request.incarnation(), new Execution(0, 0, order, fills));
       cluster.sendOnlyHeartbeats(100);
     }
     List<LedgerEvent> events = new ArrayList<>();

@@ -6,7 +6,9 @@ import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.MarkerFile;
 import io.leglock.storage.disk.Quarantine;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -139,10 +141,18 @@ public final class RetainedLog {
    * checksum accepts those, so every later read finds the same damage.
    */
   public void replaceUnreadableSegment(long segment) throws IOException {
-    byte[] bytes = segments.readAvailablePages(segment);
-    if (bytes != null) {
+    Path copy = DurableFiles.getTemporaryPath(segments.getPath(segment));
+    boolean hasReadError;
+    try (OutputStream out =
+        new BufferedOutputStream(Files.newOutputStream(DurableFiles.createPrivateFile(copy)))) {
+      hasReadError = segments.copyAvailablePages(segment, out);
+    }
+    if (hasReadError) {
+      DurableFiles.syncPath(copy);
       quarantineLink(segment, "has a read error");
-      DurableFiles.replacePrivateFile(segments.getPath(segment), bytes);
+      DurableFiles.replaceFile(copy, segments.getPath(segment));
+    } else {
+      Files.delete(copy);
     }
   }
 

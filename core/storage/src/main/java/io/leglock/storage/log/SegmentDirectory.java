@@ -5,6 +5,7 @@ import io.leglock.storage.disk.FileLabel;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Names and reads the segment files in {@code directory}.
@@ -93,27 +93,27 @@ record SegmentDirectory(Path directory, FileLabel label, boolean acceptsUnlabell
   }
 
   /**
-   * Returns the bytes of {@code segment}, with zeros for each page whose read fails, or null if
-   * none does. If several pages fail and none is readable, it throws, because the device may
-   * recover.
+   * Copies {@code segment}, with zeros for each page whose read fails, and returns whether any
+   * does. If several pages fail and none is readable, it throws, because the device may recover.
    */
-  byte @Nullable [] readAvailablePages(long segment) throws IOException {
+  boolean copyAvailablePages(long segment, OutputStream out) throws IOException {
     try (FileChannel channel = FileChannel.open(getPath(segment))) {
-      byte[] bytes = new byte[Math.toIntExact(channel.size())];
-      int failedPageCount = 0;
-      for (int offset = 0; offset < bytes.length; offset += PAGE_BYTES) {
-        int pageBytes = Math.min(PAGE_BYTES, bytes.length - offset);
+      long byteCount = channel.size();
+      long failedPageCount = 0;
+      for (long offset = 0; offset < byteCount; offset += PAGE_BYTES) {
+        byte[] page = new byte[(int) Math.min(PAGE_BYTES, byteCount - offset)];
         try {
-          Channels.newInputStream(channel.position(offset)).readNBytes(bytes, offset, pageBytes);
+          Channels.newInputStream(channel.position(offset)).readNBytes(page, 0, page.length);
         } catch (IOException e) {
           failedPageCount++;
           if (!channel.isOpen()
-              || (failedPageCount > 1 && (long) failedPageCount * PAGE_BYTES >= bytes.length)) {
+              || (failedPageCount > 1 && failedPageCount * PAGE_BYTES >= byteCount)) {
             throw e;
           }
         }
+        out.write(page);
       }
-      return failedPageCount == 0 ? null : bytes;
+      return failedPageCount > 0;
     }
   }
 

@@ -4,7 +4,6 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.paxos.Acceptor;
-import io.leglock.storage.log.MemoryLog;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a ledger segment without the groups of dropped dates and without outdated watermarks. */
 final class SegmentFilter implements LedgerVisitor {
-  private static final int MAX_BUFFERED_BYTES = 256 << 10;
-
   private record GroupKey(int shard, long sequence) {}
 
   private record Watermark(HistoryMark mark, WatermarkExceptions exceptions) {}
@@ -32,21 +29,19 @@ final class SegmentFilter implements LedgerVisitor {
   private final Map<Integer, Map<Long, Watermark>> lastWatermarks = new TreeMap<>();
 
   private final LedgerDecoder decoder = new LedgerDecoder(this);
-  private final MemoryLog output = new MemoryLog();
+  private final RecordBuffer output;
   private @Nullable LedgerWriter writer;
 
   SegmentFilter(Set<Integer> droppedEpochDays, Consumer<byte[]> recordConsumer) {
     this.droppedEpochDays = droppedEpochDays;
-    output.setDurableRecordListener(record -> recordConsumer.accept(record.readRemainingBytes()));
+    output = new RecordBuffer(recordConsumer);
   }
 
   /** Keeps the record's boundary, since a whole segment can exceed the size of a frame. */
   void readRecord(Decoder in) {
     decoder.readRecord(in);
     getWriter().endRecord();
-    if (output.getSegmentBytes() >= MAX_BUFFERED_BYTES) {
-      drainOutput();
-    }
+    output.drainIfFull();
   }
 
   /** Passes on the watermarks and the buffered records. */
@@ -57,21 +52,14 @@ final class SegmentFilter implements LedgerVisitor {
             getWriter().appendWatermark(shard, last.mark(), last.exceptions());
           }
         });
-    drainOutput();
-  }
-
-  private void drainOutput() {
-    getWriter().flush();
-    output.deleteSegmentsBefore(output.startSegment());
-    output.completeSync();
-    // This throws if the sync has failed, which would leave records out of the copy.
-    output.getDurablePosition();
+    getWriter().endRecord();
+    output.drainRecords();
   }
 
   @Override
   public void onCheckpoint(int venue) {
     if (writer == null) {
-      writer = new LedgerWriter(venue, output, decoder::getHostMicros, decoder::getVenueMicros);
+      writer = new LedgerWriter(venue, output.log, decoder::getHostMicros, decoder::getVenueMicros);
     }
     writer.appendCheckpoint(List.copyOf(droppedEpochDays), () -> {});
   }

@@ -8,18 +8,19 @@ import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.LockedDirectory;
 import io.leglock.storage.log.CorruptLogException;
-import io.leglock.storage.log.MemoryLog;
 import io.leglock.storage.log.RetainedLog;
 import io.leglock.storage.log.SegmentRewriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,9 @@ public final class SegmentRepair {
 
   private final long[] endSequences;
   private final Map<GroupKey, LedgerEvent> unfinishedLocks = new LinkedHashMap<>();
-  private final Map<GroupKey, Execution> lostExecutions = new LinkedHashMap<>();
+
+  /** For each shard, the groups of that range that need no more events, counted from its start. */
+  private final BitSet[] storedGroups;
 
   public SegmentRepair(StoredLedger ledger, long segment, int shardCount) throws IOException {
     this.ledger = ledger;
@@ -54,6 +57,7 @@ public final class SegmentRepair {
     this.segment = segment;
     startSequences = new long[shardCount];
     endSequences = new long[shardCount];
+    storedGroups = Stream.generate(BitSet::new).limit(shardCount).toArray(BitSet[]::new);
   }
 
   public boolean isDamaged() {
@@ -84,11 +88,12 @@ public final class SegmentRepair {
       if (readRecords(segment, record -> {}) || !tryFindLostRange(rewriter)) {
         return false;
       }
+      // A page shows that the shard's watermark has passed the lost range.
       for (int shard = 0; shard < startSequences.length; shard++) {
-        fetchExecutions(source, shard, hostMicros);
+        fetchPage(source, shard, hostMicros, ReplayRequest.FIRST_PAGE);
       }
-      removeStoredEvents();
-      appendLostEvents(rewriter, hostMicros);
+      markStoredGroups();
+      appendLostEvents(source, rewriter, hostMicros);
       log.replaceDamagedSegment(segment, rewriter);
       return true;
     }
@@ -144,19 +149,23 @@ public final class SegmentRepair {
     }
   }
 
-  private void fetchExecutions(PageSource source, int shard, long incarnation) throws IOException {
+  private ReplayPage fetchPage(PageSource source, int shard, long incarnation, long position)
+      throws IOException {
+    ReplayPage page =
+        source.fetchPage(
+            new ReplayRequest(shard, incarnation, startSequences[shard], position),
+            endSequences[shard]);
+    requireDroppedInLedger(page.droppedEpochDays());
+    return page;
+  }
+
+  private void fetchExecutions(
+      PageSource source, int shard, long incarnation, Consumer<Execution> executionConsumer)
+      throws IOException {
     long endPosition = Long.MAX_VALUE;
     for (long position = ReplayRequest.FIRST_PAGE; position < endPosition; ) {
-      ReplayPage page =
-          source.fetchPage(
-              new ReplayRequest(shard, incarnation, startSequences[shard], position),
-              endSequences[shard]);
-      for (Execution execution : page.executions()) {
-        if (execution.sequence() < endSequences[shard]) {
-          lostExecutions.put(new GroupKey(shard, execution.sequence()), execution);
-        }
-      }
-      requireDroppedInLedger(page.droppedEpochDays());
+      ReplayPage page = fetchPage(source, shard, incarnation, position);
+      page.executions().forEach(executionConsumer);
       // Only the first page proves that its sender leads, so a later one can have an earlier end.
       if (position == ReplayRequest.FIRST_PAGE) {
         endPosition = page.endPosition();
@@ -181,38 +190,68 @@ public final class SegmentRepair {
    * The watermarks have passed the lost range, so each of its groups has had its last event. If a
    * later segment has lost that of a lock that it names, its own repair ends the lock.
    */
-  private void removeStoredEvents() throws IOException {
+  private void markStoredGroups() throws IOException {
     for (long stored : ledger.listSegments()) {
       LedgerReader reader =
           ledger.createReader(
               event -> {
                 if (stored > segment || !isOpen(event)) {
-                  GroupKey key = new GroupKey(event.shard(), event.sequence());
-                  unfinishedLocks.remove(key);
-                  lostExecutions.remove(key);
+                  unfinishedLocks.remove(new GroupKey(event.shard(), event.sequence()));
+                  tryMarkStored(event.shard(), event.sequence());
                 }
               });
       readRecords(stored, reader::readRecord);
     }
   }
 
-  private void appendLostEvents(SegmentRewriter rewriter, long hostMicros) throws IOException {
-    MemoryLog records = new MemoryLog();
-    records.setDurableRecordListener(record -> rewriter.addRecord(record.readRemainingBytes()));
-    LedgerWriter writer =
-        new LedgerWriter(ledger.venue(), records, () -> hostMicros, () -> hostMicros);
-    writer.appendCheckpoint(List.copyOf(ledger.readDroppedEpochDays()), () -> {});
-    unfinishedLocks.forEach((key, lock) -> finishLock(writer, lock, lostExecutions.remove(key)));
-    for (Execution execution : lostExecutions.values()) {
-      writer.recordTime(0);
-      writer.appendTerms(
-          EntryType.RESTORED_EXECUTION,
-          execution.shard(),
-          execution.sequence(),
-          new LockTerms(execution.order(), execution.fills(), List.of()));
+  /** Returns false if the group is outside the lost range, or was marked before. */
+  private boolean tryMarkStored(int shard, long sequence) {
+    if (sequence < startSequences[shard] || sequence >= endSequences[shard]) {
+      return false;
     }
-    writer.flush();
-    records.completeSync();
+    int index = Math.toIntExact(sequence - startSequences[shard]);
+    boolean wasStored = storedGroups[shard].get(index);
+    storedGroups[shard].set(index);
+    return !wasStored;
+  }
+
+  /** Keeps no execution in memory: after a replay onto an empty disk, the range is all history. */
+  private void appendLostEvents(PageSource source, SegmentRewriter rewriter, long hostMicros)
+      throws IOException {
+    RecordBuffer records = new RecordBuffer(rewriter::addRecord);
+    LedgerWriter writer =
+        new LedgerWriter(ledger.venue(), records.log, () -> hostMicros, () -> hostMicros);
+    writer.appendCheckpoint(List.copyOf(ledger.readDroppedEpochDays()), () -> {});
+    for (int shard = 0; shard < startSequences.length; shard++) {
+      fetchExecutions(
+          source,
+          shard,
+          hostMicros,
+          execution -> {
+            if (tryMarkStored(execution.shard(), execution.sequence())) {
+              appendExecution(writer, execution);
+              records.drainIfFull();
+            }
+          });
+    }
+    unfinishedLocks.values().forEach(lock -> finishLock(writer, lock, null));
+    writer.endRecord();
+    records.drainRecords();
+  }
+
+  private void appendExecution(LedgerWriter writer, Execution execution) {
+    LedgerEvent lock =
+        unfinishedLocks.remove(new GroupKey(execution.shard(), execution.sequence()));
+    if (lock != null) {
+      finishLock(writer, lock, execution);
+      return;
+    }
+    writer.recordTime(0);
+    writer.appendTerms(
+        EntryType.RESTORED_EXECUTION,
+        execution.shard(),
+        execution.sequence(),
+        new LockTerms(execution.order(), execution.fills(), List.of()));
   }
 
   private void finishLock(LedgerWriter writer, LedgerEvent lock, @Nullable Execution execution) {
