@@ -9,7 +9,8 @@ import org.agrona.collections.IntHashSet;
  * four times the mean of the others. Refused requests count too.
  */
 final class FloodDetector {
-  private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
   private static final int FLOOD_RATIO = 4;
   private static final int MIN_FLOOD_DEMAND = 32;
 
@@ -19,7 +20,8 @@ final class FloodDetector {
   private final Int2IntCounterMap demandByAccount = new Int2IntCounterMap(0);
   private final IntHashSet floodingAccounts = new IntHashSet();
   private long totalDemand;
-  private long intervalEndNs;
+  private int maxDemand;
+  private long intervalStartNs;
 
   void countRequest(int account) {
     addDemand(account, 1);
@@ -34,13 +36,20 @@ final class FloodDetector {
   }
 
   void poll(long nowNs) {
-    if (nowNs >= intervalEndNs) {
-      intervalEndNs = nowNs + INTERVAL_NS;
+    if (nowNs - intervalStartNs >= (hasEnoughDemand() ? MIN_INTERVAL_NS : MAX_INTERVAL_NS)) {
+      intervalStartNs = nowNs;
       floodingAccounts.clear();
       demandByAccount.forEach(this::classifyAccount);
       demandByAccount.clear();
       totalDemand = 0;
+      maxDemand = 0;
     }
+  }
+
+  /** Returns whether the interval has enough requests to show a flood, or its absence. */
+  private boolean hasEnoughDemand() {
+    return totalDemand > FLOOD_RATIO * MIN_FLOOD_DEMAND
+        || (maxDemand > MIN_FLOOD_DEMAND && demandByAccount.size() > 1);
   }
 
   private void classifyAccount(int account, long demand) {
@@ -51,7 +60,7 @@ final class FloodDetector {
   }
 
   private void addDemand(int account, int demand) {
-    demandByAccount.addAndGet(account, demand);
+    maxDemand = Math.max(maxDemand, demandByAccount.addAndGet(account, demand));
     totalDemand += demand;
   }
 }
