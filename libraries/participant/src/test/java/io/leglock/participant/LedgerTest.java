@@ -9,6 +9,7 @@ import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.participant.ledger.LockTerms;
+import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.IndexedLeg;
@@ -21,10 +22,12 @@ import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Release;
+import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.storage.log.MemoryLog;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -77,6 +80,34 @@ class LedgerTest extends GroupScript {
     assertThat(venue.log.listSegments()).hasSize(1);
     venue.sendLogon(0, boundarySequence);
     assertThat(venue.log.listSegments()).hasSize(2);
+  }
+
+  @Test
+  void admitsNoMoreFillsThanACheckpointHolds() {
+    venue.settings = new ParticipantSettings(1_000, Long.MAX_VALUE);
+    venue.restart(new MemoryLog());
+    venue.completeReplay(0);
+    List<IndexedLeg> legs = new ArrayList<>();
+    List<Fill> fills = new ArrayList<>();
+    for (int index = 0; index < 5; index++) {
+      legs.add(new IndexedLeg(index, new Leg(0, 1, Side.BUY, Leg.MAX_QUANTITY, Prices.MAX_TICKS)));
+      fills.addAll(Collections.nCopies(10_000, new Fill(index, Leg.MAX_QUANTITY / 10_000, 1)));
+    }
+    venue.liquidity.fillEditor = unused -> fills;
+    int groupCount = 400;
+    for (int sequence = 0; sequence < groupCount; sequence++) {
+      VenueOrder order = new VenueOrder(venue.createOrder(sequence).id(), legs);
+      venue.deliver(LEADER, new Reserve(0, sequence, order, 50, 0, 49, List.of(0, 1)));
+    }
+    int lockCount = venue.liquidity.heldCount;
+
+    venue.restart(venue.log.crash());
+    venue.completeReplay(groupCount);
+
+    assertThat(venue.liquidity.heldCount).isEqualTo(lockCount).isGreaterThan(100);
+    assertThat(venue.requestVote(groupCount, 0, 1)).isEqualTo(AbortCode.VENUE_REFUSED);
+    venue.deliver(LEADER, new Release(0, 0));
+    assertThat(venue.requestVote(groupCount + 1, 0, 1)).isNull();
   }
 
   /** A checkpoint is one record, which cannot hold the verdicts of 350 million groups. */

@@ -23,6 +23,9 @@ public final class LockTable {
   /** Limits the fsyncs that heartbeats cause at a venue with no other writes. */
   private static final long WATERMARK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A checkpoint has the terms of all open locks in one log record, of at most 128 MiB. */
+  private static final long MAX_TERMS_BYTES = 96L << 20;
+
   private final Liquidity liquidity;
   private final LedgerWriter ledger;
   private final RecoveryBudget recoveryBudget;
@@ -31,6 +34,7 @@ public final class LockTable {
   private final LockMetrics lockMetrics;
   private final int maxOpenLocks;
   private int openLockCount;
+  private long termsBytes;
 
   public LockTable(
       Liquidity liquidity,
@@ -50,7 +54,9 @@ public final class LockTable {
   }
 
   public boolean hasCapacity() {
-    return openLockCount < maxOpenLocks && ledger.hasSpaceForNewLocks();
+    return openLockCount < maxOpenLocks
+        && termsBytes < MAX_TERMS_BYTES
+        && ledger.hasSpaceForNewLocks();
   }
 
   LockTerms decodeTerms(Lock lock) {
@@ -193,6 +199,7 @@ public final class LockTable {
     if (lock.isBudgeted) {
       recoveryBudget.removeLock(lock.venues);
     }
+    termsBytes -= lock.encodedTerms.length;
     lockMetrics.openLocks.lazySet(--openLockCount);
     lock.proposer = null;
   }
@@ -202,6 +209,7 @@ public final class LockTable {
     Lock lock =
         new Lock(shard, sequence, ledger.encodeTerms(terms), terms.venues(), hold, expiryNs);
     shard.nextLockSequence = Math.max(shard.nextLockSequence, sequence + 1);
+    termsBytes += lock.encodedTerms.length;
     lockMetrics.openLocks.lazySet(++openLockCount);
     return lock;
   }
