@@ -8,6 +8,7 @@ import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.TokenConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,8 +49,7 @@ public final class TokenRotation {
         throw new ClusterException(
             token.file() + " is missing: use the directory in which the cluster was created");
       }
-      namesByReplacedHash.put(
-          AccessPolicy.hashToken(Files.readString(token.file()).strip()), token.name());
+      namesByReplacedHash.put(readTokenHash(token.file()), token.name());
     }
     ClusterConfig config =
         client.changeConfig(current -> addTokens(current, tokens, namesByReplacedHash));
@@ -61,11 +61,40 @@ public final class TokenRotation {
 
   public void revokeRetiredTokens() {
     client.changeConfig(
-        config ->
-            config.withTokens(
-                config.tokens().stream()
-                    .filter(token -> !Grant.isRetiredName(token.name()))
-                    .toList()));
+        config -> {
+          requireCurrentToken(config, directory.getAdminTokenFile());
+          config.coordinators().stream()
+              .filter(node -> !node.drained())
+              .forEach(
+                  node -> requireCurrentToken(config, directory.getServiceTokenFile(node.name())));
+          return config.withTokens(
+              config.tokens().stream()
+                  .filter(token -> !Grant.isRetiredName(token.name()))
+                  .toList());
+        });
+  }
+
+  /** After an interrupted {@link #issueTokens}, no file may have the new secrets. */
+  private static void requireCurrentToken(ClusterConfig config, Path file) {
+    if (!Files.isReadable(file)) {
+      return;
+    }
+    String hash = readTokenHash(file);
+    for (TokenConfig token : config.tokens()) {
+      if (token.sha256().equals(hash) && Grant.isRetiredName(token.name())) {
+        throw new ClusterException(
+            "%s has the old token %s, so nothing was revoked: repeat `leglock token rotate` and its next steps if it did not succeed, or else copy hosts/HOST to this host"
+                .formatted(file, token.name()));
+      }
+    }
+  }
+
+  private static String readTokenHash(Path file) {
+    try {
+      return AccessPolicy.hashToken(Files.readString(file).strip());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static ClusterConfig addTokens(

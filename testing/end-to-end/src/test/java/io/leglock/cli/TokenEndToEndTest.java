@@ -75,6 +75,23 @@ class TokenEndToEndTest {
   }
 
   @Test
+  void rotationDoesNotFinishWhileAFileHasAnOldToken() throws IOException {
+    cluster.runCommand(CLUSTER_UP + " --nodes 1");
+    String serviceToken = cluster.directory.readServiceToken("C0");
+    cluster.runCommand("token rotate");
+    // This is the state after an interruption between the commit and the write of the file.
+    Files.writeString(cluster.directory.getServiceTokenFile("C0"), serviceToken);
+
+    assertThat(cluster.tryCommand("token rotate --finish").stderr())
+        .contains("service.token", "nothing was revoked");
+    assertThat(cluster.sendUntilAnswered("C0", serviceToken, "/v1/outcomes", null).statusCode())
+        .isEqualTo(200);
+
+    cluster.runCommand("token rotate");
+    cluster.runCommand("token rotate --finish");
+  }
+
+  @Test
   @EnabledOnOs(value = OS.LINUX, disabledReason = "it reads /proc")
   void restartsAVenueWithoutGivingItOrNeedingAnAdminToken() throws IOException {
     cluster.runCommand(CLUSTER_UP + " --nodes 1");
