@@ -17,6 +17,8 @@
   stored one now gets an unused number. Its ledgers are refused in the same way, as are those that have a renumbered group of the backup under its old number.
 - **Another cause:** A disk that was replaced after `trade-date drop` lacks that date. If no input shows the drop, the date returns and the same refusal is right.
   A tester found that the message named only a rollback, so it now names both.
+- **A third cause:** A first recovery lacks a leg, the venue starts on an empty disk, and a repeat with a backup completes the group below that venue's watermark.
+  A model that tested the operator's tools found this. The same refusal covers it, and names it.
 - **Cost:** An operator step, and a replay of the venue's whole history. The new ledger has no aborted locks, and counts as emptied. A watermark of a
   damaged ledger proves nothing, since the lost segment may have held the execution. The refused disk stops the shards if the venue's first start after the recovery uses it,
   because the empty ledger's bound is 0. Once the venue has logged on from the new disk, a return to the refused one lacks the legs again, which `reconcile` reports.

@@ -132,7 +132,8 @@ public final class LedgerSet {
                   "the ledger %s cannot record the committed group \"%s\" exactly once"
                       .formatted(directoryByVenue.get(venue), id.text())));
       throw new ClusterException(
-          ("%s. Either a rollback let its sequence number be used again, or the disk was replaced"
+          ("%s. Either a rollback let its sequence number be used again, or an earlier"
+                  + " recovery lacked that leg, or the disk was replaced"
                   + " after a trade date drop that no input shows. The shards have now stored"
                   + " the ledgers' trades. Move the data directory of %s aside and keep it, do the"
                   + " same with its copy in --ledgers, and repeat the command with"
