@@ -257,22 +257,8 @@ public final class LeglockClient implements AutoCloseable {
     }
     return halted
         ? haltTrading(account).thenAccept(halt -> {})
-        : liftEarlierHalts(account, issuedNs).thenAccept(halts -> {});
-  }
-
-  /**
-   * The second round of a lifted halt may be in flight to some shards, which only a lift by ID
-   * covers. A halt that began after {@code issuedNs} has a higher ID than any that was lifted.
-   */
-  private CompletableFuture<ShardHalts> liftEarlierHalts(int account, long issuedNs) {
-    return sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs, "")
-        .thenCompose(
-            halts -> {
-              Halt lifted = new Halt(account, halts.getMaxAssignedHaltId());
-              return lifted.haltId() == 0
-                  ? CompletableFuture.completedFuture(halts)
-                  : sendHaltRequest(HaltRequest.Action.OFF_BY_ID, lifted, 0, "");
-            });
+        : sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs, "")
+            .thenAccept(halts -> {});
   }
 
   /** Like {@code setHalted(account, true)}, and returns the argument for {@link #liftHalt}. */

@@ -91,20 +91,12 @@ class LeglockClientTest {
   }
 
   @Test
-  void liftByTimeIsRepeatedByTheLiftedIdOnlyIfNoShardRefusedIt() {
+  void liftByTimeSendsNoLiftByIdWhichCouldEndALaterHalt() {
     try (LeglockClient client = connectClient(FakeCoordinator.TOKEN, 1)) {
       client.setHalted(1, false).join();
       assertThat(coordinator.haltRequests)
-          .filteredOn(request -> request.action() == HaltRequest.Action.OFF_BY_ID)
-          .allMatch(request -> request.halt().equals(new Halt(1, FakeCoordinator.HALT_ID)))
-          .extracting(HaltRequest::shard)
-          .containsOnly(0, 1, 2);
-
-      coordinator.haltErrorsByShard.put(1, ErrorCode.CONFLICT);
-      assertThat(client.setHalted(2, false)).failsWithin(TIMEOUT);
-      assertThat(coordinator.haltRequests)
-          .filteredOn(request -> request.halt().account() == 2)
-          .noneMatch(request -> request.action() == HaltRequest.Action.OFF_BY_ID);
+          .extracting(HaltRequest::action)
+          .containsOnly(HaltRequest.Action.OFF_BY_TIME);
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionTest {
   private static final long HALT_CALL_ID = 1L << 62;
@@ -181,8 +182,7 @@ class AdmissionTest {
         new HaltRequest(
             3, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), script.lane.getNowNs() + 1, ""));
     script.commitLog();
-    assertThat(script.takeMessages(CLIENT))
-        .containsExactly(new HaltReply(3, List.of(), List.of(), 1));
+    assertThat(script.takeMessages(CLIENT)).containsExactly(new HaltReply(3, List.of(), List.of()));
   }
 
   @Test
@@ -354,9 +354,12 @@ class AdmissionTest {
     assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7));
   }
 
-  /** Another shard may refuse the lift, so only the client's lift by ID may end this halt. */
+  /** At a shard that got the second round first, the same requests leave the switch off. */
   @Test
-  void liftByTimeReturnsTheLiftedIdAndPermitsTheSecondRound() {
+  @ExpectedToFail(
+      value = "journal/bugs/halt-and-lift-leave-partial.md: a lift by time has no ID to record",
+      withExceptions = AssertionError.class)
+  void liftByTimeThatOvertakesTheSecondRoundStaysInEffect() {
     ScriptedShard script = new ScriptedShard().electLeader();
     script.shard.setHalted(
         script.createRequester(), createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID));
@@ -365,12 +368,9 @@ class AdmissionTest {
         new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), Long.MAX_VALUE, ""));
     script.commitLog();
     ControlEvidenceTest.answerReleases(script);
-    assertThat(script.takeMessages(CLIENT))
-        .map(reply -> ((HaltReply) reply).assignedHaltId())
-        .containsExactly(1L, 1L);
+    script.discardMessages();
 
-    assertHaltsAfterRequest(
-        script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 1), new Halt(1, 1));
+    assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7));
   }
 
   private static HaltRequest createHaltRequest(HaltRequest.Action action, long id) {

@@ -74,7 +74,6 @@ final class KillSwitches {
         switch (request.action()) {
           case ON -> addHaltOnce(request, computeNextHaltId());
           case READ -> Objects.requireNonNullElse(calls.findHaltId(request.halt()), 0L);
-          case OFF_BY_TIME -> active == null ? 0 : active.haltId();
           default -> 0;
         };
     switch (request.action()) {

@@ -10,7 +10,7 @@ import java.util.List;
  * on.
  *
  * @param assignedHaltId the ID that this shard gave the call that an {@code ON} or {@code READ}
- *     request names, or that of the halt which {@code OFF_BY_TIME} lifted, and else 0
+ *     request names, and else 0
  * @param isConfirmed false if no venue has stored evidence of an "on", which a rollback of every
  *     replica can then lose unnoticed
  */
