@@ -59,14 +59,15 @@ record ShardHalts(List<ClientReply> replies) {
   /** Lists each change once, however many shards and retries logged it. */
   List<HaltChange> mergeHistories() {
     List<HaltChange> merged = new ArrayList<>();
-    for (ClientReply reply : replies) {
+    // The longest goes first, so that a change it has twice is not matched with the wrong one.
+    List<List<HaltChange>> histories =
+        replies.stream()
+            .map(reply -> removeRetries(((HaltReply) reply).history()))
+            .sorted(Comparator.comparingInt(history -> -history.size()))
+            .toList();
+    for (List<HaltChange> history : histories) {
       Deque<HaltChange> unmatched = new ArrayDeque<>(merged);
-      Map<Integer, HaltChange> previousByAccount = new HashMap<>();
-      for (HaltChange change : ((HaltReply) reply).history()) {
-        HaltChange previous = previousByAccount.put(change.account(), change);
-        if (previous != null && isSameChange(previous, change)) {
-          continue;
-        }
+      for (HaltChange change : history) {
         unmatched.stream()
             .filter(known -> isSameChange(known, change))
             .findFirst()
@@ -75,6 +76,18 @@ record ShardHalts(List<ClientReply> replies) {
     }
     merged.sort(Comparator.comparingLong(HaltChange::unixTimeMs));
     return merged;
+  }
+
+  private static List<HaltChange> removeRetries(List<HaltChange> history) {
+    List<HaltChange> changes = new ArrayList<>();
+    Map<Integer, HaltChange> previousByAccount = new HashMap<>();
+    for (HaltChange change : history) {
+      HaltChange previous = previousByAccount.put(change.account(), change);
+      if (previous == null || !isSameChange(previous, change)) {
+        changes.add(change);
+      }
+    }
+    return changes;
   }
 
   /** The times differ by the leaders' clocks and by the retries of one call. */

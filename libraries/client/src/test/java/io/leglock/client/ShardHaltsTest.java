@@ -6,6 +6,7 @@ import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.message.client.HaltReply;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShardHaltsTest {
   @Test
@@ -26,7 +27,38 @@ class ShardHaltsTest {
             List.of(new HaltReply(1, List.of(), first), new HaltReply(2, List.of(), second)));
 
     assertThat(halts.mergeHistories())
-        .containsExactly(first.get(0), first.get(1), first.get(2), partial);
+        .containsExactly(second.get(0), second.get(2), second.get(3), partial);
+  }
+
+  @Test
+  void keepsAHaltThatTheFirstShardMissed() {
+    List<HaltChange> complete =
+        List.of(createChange(true, 1_000), createChange(false, 12_000), createChange(true, 29_000));
+    List<HaltChange> partial = List.of(createChange(true, 29_000));
+
+    ShardHalts halts =
+        new ShardHalts(
+            List.of(new HaltReply(1, List.of(), partial), new HaltReply(2, List.of(), complete)));
+
+    assertThat(halts.mergeHistories()).isEqualTo(complete);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a logged change has no call ID, so equal changes within a minute count as one",
+      withExceptions = AssertionError.class)
+  void keepsTwoHaltsThatReachedDifferentShards() {
+    HaltChange firstHalt = createChange(true, 1_000);
+    HaltChange lift = createChange(false, 12_000);
+    HaltChange secondHalt = createChange(true, 29_000);
+
+    ShardHalts halts =
+        new ShardHalts(
+            List.of(
+                new HaltReply(1, List.of(), List.of(firstHalt, lift)),
+                new HaltReply(2, List.of(), List.of(secondHalt))));
+
+    assertThat(halts.mergeHistories()).containsExactly(firstHalt, lift, secondHalt);
   }
 
   private static HaltChange createChange(boolean halted, long unixTimeMs) {
