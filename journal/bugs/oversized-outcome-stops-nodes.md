@@ -12,6 +12,8 @@
 - **A snapshot above 64 MiB.** An earlier release did not bound the fills of open groups, so about 5 million of them can exceed the frame. So can
   the new bounds together, with 24 MiB of completed groups after a recovery. A lagging replica then cannot catch up until those groups close, because each
   attempt takes a fresh snapshot. No answer is wrong.
-- **Not attempted.** Both need a message in fragments. Higher limits would instead raise what each connection can hold in memory.
+- **Failed attempt.** Deflate, put into `takeSnapshot` and applied to the encoded reply, shrinks the tests' identical fills to under 1 MiB. With random
+  fills, a snapshot of 69 MiB still took 64 MiB, and 2.6 s on the shard's thread. A reply shrank only from 31 to 29 MiB. So it bounds neither.
+- **Not attempted.** Both need a message in fragments, which changes the wire protocol. Higher limits would instead raise what each connection can hold in memory.
   `LargeOutcomeTest` has an expected failure for each.
 - **Tests.** `VoteValidationTest`, `LargeOutcomeTest`.
