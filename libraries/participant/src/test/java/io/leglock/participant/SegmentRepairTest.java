@@ -392,6 +392,23 @@ class SegmentRepairTest extends GroupScript {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/segment-of-earlier-ledger.md: both ledgers have the same label",
+      withExceptions = AssertionError.class)
+  void rebuildsASegmentOfTheVenuesEarlierLedger() throws IOException {
+    byte[] earlierSegment = Files.readAllBytes(getSegmentPath(0));
+    venue.restart(new MemoryLog());
+    venue.completeReplay(GROUP_COUNT, listExecutions(0, GROUP_COUNT).toArray(Execution[]::new));
+    venue.sendLogon(0, GROUP_COUNT);
+    storeLedgerInMemory();
+    Files.write(getSegmentPath(0), earlierSegment);
+
+    tryRepairSegment(0);
+
+    assertLedgerIsComplete();
+  }
+
+  @Test
   void leavesTheSegmentThatTheVenueWrites() throws IOException {
     long lastSegment = Collections.max(ledger.listSegments());
     damageSegment(lastSegment, 0);
