@@ -11,12 +11,13 @@
 - **Regression of that fix:** A lift with an arbitrary high ID, such as `Long.MAX_VALUE`, made later IDs overflow. Only an ID within
   2^20 of the last one raises it, or covers a second round.
 - **Open:** A lift by time, as in `kill-switch off`, has no ID to record. Its race can still leave a partial halt, which the status and `GET` name,
-  and a repeated lift ends.
+  and a repeated lift ends. If it is made while a halt is arriving, the early shards lift that halt and the others refuse. The halt succeeds, and
+  the lift fails. Its error said only that the switch stays on. It now names the shard, and says that others may be off.
 - **Failed attempt at that:** Each shard returned the ID that it had lifted by time, and the client then sent a lift by the highest. A model that tested it
   delayed that second round after a partial halt. A later `PUT` got lower IDs at the shards that had missed that halt, and failed before its own second
   round, since other shards were down. The delayed round lifted it, and those shards traded. That is worse than a halt that stays on, so it was reverted.
 - **Rejected:** Ignoring a second round after a lift by time. Another shard can refuse that lift because the halt reached it later. The second
   round must then restore the halt everywhere, or a halt that succeeded would leave shards trading.
 - **Cost:** One of the 10,000 remembered calls for a lift by ID.
-- **Tests:** The `AdmissionTest` cases from `liftThatOvertakesTheSecondRoundOfItsHaltStaysInEffect` on, of which `liftByTimeThatOvertakesTheSecondRoundStaysInEffect`
-  is expected to fail, and `LeglockClientTest.liftByTimeSendsNoLiftByIdWhichCouldEndALaterHalt`.
+- **Tests:** The `AdmissionTest` cases from `liftThatOvertakesTheSecondRoundOfItsHaltStaysInEffect` on, of which the two `liftByTime` cases
+  are expected to fail, and `LeglockClientTest.liftByTimeSendsNoLiftByIdWhichCouldEndALaterHalt`.

@@ -373,6 +373,46 @@ class AdmissionTest {
     assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7));
   }
 
+  @Test
+  void refusedLiftSaysThatOtherShardsMayBeOff() {
+    ScriptedShard script = createHaltedShard(0);
+    script.shard.setHalted(
+        script.createRequester(),
+        new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), 0, ""));
+
+    assertThat(script.takeConfirmedReplies().toString())
+        .contains("at shard 0 the kill switch stays on", "Other shards may be off");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/halt-and-lift-leave-partial.md: each shard dates the halt by itself",
+      withExceptions = AssertionError.class)
+  void liftByTimeDuringAHaltHasOneResultAtEveryShard() {
+    ScriptedShard early = createHaltedShard(0);
+    ScriptedShard late = createHaltedShard(10);
+    long issuedNs = early.lane.getNowNs() + 1;
+
+    for (ScriptedShard script : List.of(early, late)) {
+      script.advanceTime(10);
+      script.shard.setHalted(
+          script.createRequester(),
+          new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), issuedNs, ""));
+      script.commitLog();
+    }
+
+    assertThat(early.takeConfirmedReplies().get(0))
+        .hasSameClassAs(late.takeConfirmedReplies().get(0));
+  }
+
+  private static ScriptedShard createHaltedShard(int delayMs) {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    script.advanceTime(delayMs);
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7), new Halt(1, 7));
+    return script;
+  }
+
   private static HaltRequest createHaltRequest(HaltRequest.Action action, long id) {
     return new HaltRequest(1, 0, action, new Halt(1, id), 0, "");
   }

@@ -74,7 +74,9 @@ class DrainEndToEndTest {
       cluster.runCommand("cluster up --only C1");
       cluster.runCommand("node drain C1");
       cluster.killProcesses("C1");
-      assertThat(cluster.tryCommand("cluster status").stdout()).doesNotContain("former nodes");
+      assertThat(cluster.tryCommand("cluster status").stdout())
+          .contains("SHARD")
+          .doesNotContain("former nodes");
     }
   }
 
