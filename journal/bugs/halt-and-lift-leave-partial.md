@@ -12,7 +12,7 @@
   2^20 of the last one raises it, or covers a second round.
 - **Open:** A lift by time, as in `kill-switch off`, has no ID to record. Its race can still leave a partial halt, which the status and `GET` name,
   and a repeated lift ends. If it is made while a halt is arriving, the early shards lift that halt and the others refuse. The halt succeeds, and
-  the lift fails. Its error said only that the switch stays on. It now names the shard, and says that others may be off.
+  the lift fails. Its error said only that the switch stays on. It now says that other shards may be off.
 - **Failed attempt at that:** Each shard returned the ID that it had lifted by time, and the client then sent a lift by the highest. A model that tested it
   delayed that second round after a partial halt. A later `PUT` got lower IDs at the shards that had missed that halt, and failed before its own second
   round, since other shards were down. The delayed round lifted it, and those shards traded. That is worse than a halt that stays on, so it was reverted.

@@ -381,7 +381,7 @@ class AdmissionTest {
         new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), 0, ""));
 
     assertThat(script.takeConfirmedReplies().toString())
-        .contains("at shard 0 the kill switch stays on", "Other shards may be off");
+        .contains("this shard's kill switch stays on", "Other shards may be off");
   }
 
   @Test

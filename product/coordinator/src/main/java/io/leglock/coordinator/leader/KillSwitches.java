@@ -88,8 +88,8 @@ final class KillSwitches {
         if (active != null && !active.isLiftedBy(request)) {
           requester.sendError(
               ErrorCode.CONFLICT,
-              "at shard %d the kill switch stays on, with haltId %d: it was set, or the shard's leader started, after the request was made. Other shards may be off, so turn it on or off again"
-                  .formatted(shard, active.haltId()));
+              "this shard's kill switch stays on, with haltId %d: it was set, or the shard's leader started, after the request was made. Other shards may be off, so turn it on or off again"
+                  .formatted(active.haltId()));
           return;
         }
         haltByAccount.remove(account);
