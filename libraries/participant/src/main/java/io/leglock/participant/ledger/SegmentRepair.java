@@ -180,7 +180,7 @@ public final class SegmentRepair {
     retainedEpochDays.removeAll(ledger.readDroppedEpochDays());
     if (!retainedEpochDays.isEmpty()) {
       throw new IOException(
-          "the shards have dropped tradeDate %s, which the ledger retains: restore the segment from a copy, or run `leglock ledger drop --accept-incomplete %s` for that date"
+          "the shards have dropped tradeDate %s, which the ledger retains: restore the segment from a copy that is newer than the last start on an old or empty disk, or run `leglock ledger drop --accept-incomplete %s` for that date"
               .formatted(
                   TradeDates.formatEpochDay(retainedEpochDays.get(0)), ledger.getVenueName()));
     }
