@@ -409,6 +409,42 @@ class SegmentRepairTest extends GroupScript {
   }
 
   @Test
+  void restoresExecutionsOnBothSidesOfASkip() throws IOException {
+    List<Execution> executions = new ArrayList<>(listExecutions(0, GROUP_COUNT));
+    for (long index = 0; index < GROUP_COUNT; index++) {
+      long sequence = (1L << 40) + index;
+      venue.sendLogon(0, index == 0 ? GROUP_COUNT : sequence);
+      venue.requestVote(sequence, 0, 1);
+      venue.deliver(LEADER, new Confirm(0, sequence));
+      venue.advanceMs(5);
+      executions.add(createExecution(sequence));
+    }
+    storeLedgerInMemory();
+    List<Long> segments = ledger.listSegments();
+    List<Long> damagedSegments = segments.subList(0, segments.size() - 1);
+    for (long segment : damagedSegments) {
+      damageSegment(segment, 0);
+    }
+
+    for (long segment : damagedSegments) {
+      SegmentRepair.PageSource source =
+          (request, minWatermark) ->
+              new ReplayPage(0, 0, request.position(), 1, 1, 1, 0, executions, List.of());
+      assertThat(new SegmentRepair(ledger, segment, 1).tryRepairSegment(source, 1)).isTrue();
+    }
+
+    List<Long> executedSequences = new ArrayList<>();
+    ledger.readEvents(
+        event -> {
+          if (event.event() == LockEvent.EXECUTED) {
+            executedSequences.add(event.sequence());
+          }
+        });
+    assertThat(executedSequences)
+        .containsExactlyInAnyOrderElementsOf(executions.stream().map(Execution::sequence).toList());
+  }
+
+  @Test
   void leavesTheSegmentThatTheVenueWrites() throws IOException {
     long lastSegment = Collections.max(ledger.listSegments());
     damageSegment(lastSegment, 0);

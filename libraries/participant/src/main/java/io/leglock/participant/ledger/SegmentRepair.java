@@ -14,13 +14,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +47,11 @@ public final class SegmentRepair {
   private final long[] endSequences;
   private final Map<GroupKey, LedgerEvent> unfinishedLocks = new LinkedHashMap<>();
 
-  /** For each shard, the groups of that range that need no more events, counted from its start. */
-  private final BitSet[] storedGroups;
+  /**
+   * For each shard, one bit for each group of that range that needs no more events. The words are
+   * sparse, because a range can contain a skip of 2^40 sequence numbers.
+   */
+  private final Long2LongHashMap[] storedWords;
 
   public SegmentRepair(StoredLedger ledger, long segment, int shardCount) throws IOException {
     this.ledger = ledger;
@@ -57,7 +59,8 @@ public final class SegmentRepair {
     this.segment = segment;
     startSequences = new long[shardCount];
     endSequences = new long[shardCount];
-    storedGroups = Stream.generate(BitSet::new).limit(shardCount).toArray(BitSet[]::new);
+    storedWords = new Long2LongHashMap[shardCount];
+    Arrays.setAll(storedWords, unused -> new Long2LongHashMap(0));
   }
 
   public boolean isDamaged() {
@@ -209,10 +212,11 @@ public final class SegmentRepair {
     if (sequence < startSequences[shard] || sequence >= endSequences[shard]) {
       return false;
     }
-    int index = Math.toIntExact(sequence - startSequences[shard]);
-    boolean wasStored = storedGroups[shard].get(index);
-    storedGroups[shard].set(index);
-    return !wasStored;
+    long wordIndex = sequence / Long.SIZE;
+    long bit = 1L << (sequence % Long.SIZE);
+    long word = storedWords[shard].get(wordIndex);
+    storedWords[shard].put(wordIndex, word | bit);
+    return (word & bit) == 0;
   }
 
   /** Keeps no execution in memory: after a replay onto an empty disk, the range is all history. */
