@@ -63,10 +63,14 @@ public final class TokenRotation {
     client.changeConfig(
         config -> {
           requireCurrentToken(config, directory.getAdminTokenFile());
-          config.coordinators().stream()
-              .filter(node -> !node.drained())
-              .forEach(
-                  node -> requireCurrentToken(config, directory.getServiceTokenFile(node.name())));
+          for (ProcessConfig node : config.coordinators()) {
+            if (!node.drained()) {
+              Path bundle = HostBundles.getBundlePath(directory, node.host());
+              requireCurrentToken(config, directory.getServiceTokenFile(node.name()));
+              requireCurrentToken(
+                  config, new ClusterDirectory(bundle).getServiceTokenFile(node.name()));
+            }
+          }
           return config.withTokens(
               config.tokens().stream()
                   .filter(token -> !Grant.isRetiredName(token.name()))

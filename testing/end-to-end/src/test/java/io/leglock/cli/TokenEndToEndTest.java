@@ -3,8 +3,10 @@ package io.leglock.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.operations.HostBundles;
 import io.leglock.operations.LocalCluster;
 import io.leglock.runtime.RecoveryMarkers;
+import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.control.ConfigRoutes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -86,6 +88,25 @@ class TokenEndToEndTest {
         .contains("service.token", "nothing was revoked");
     assertThat(cluster.sendUntilAnswered("C0", serviceToken, "/v1/outcomes", null).statusCode())
         .isEqualTo(200);
+
+    cluster.runCommand("token rotate");
+    cluster.runCommand("token rotate --finish");
+  }
+
+  @Test
+  void rotationDoesNotFinishWhileABundleHasAnOldToken() throws IOException {
+    cluster.runCommand(CLUSTER_UP + " --nodes 1");
+    String serviceToken = cluster.directory.readServiceToken("C0");
+    cluster.runCommand("token rotate");
+    String host = cluster.directory.readConfig().getProcess("C0").host();
+    Path file =
+        new ClusterDirectory(HostBundles.getBundlePath(cluster.directory, host))
+            .getServiceTokenFile("C0");
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, serviceToken);
+
+    assertThat(cluster.tryCommand("token rotate --finish").stderr())
+        .contains(file.toString(), "nothing was revoked");
 
     cluster.runCommand("token rotate");
     cluster.runCommand("token rotate --finish");
