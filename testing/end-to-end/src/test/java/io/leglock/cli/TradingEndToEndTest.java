@@ -41,7 +41,10 @@ class TradingEndToEndTest extends TradingFixture {
     assertThat(outcome).contains("\"status\":\"COMMITTED\"");
     assertThat(cluster.runCommand(command)).isEqualTo("{\"replayed\":true," + outcome.substring(1));
     assertThat(cluster.runCommand("status --account A0007 @arguments")).isEqualTo(outcome);
-    assertThat(cluster.tryCommand(command.replace(":10:", ":11:")).exitCode()).isEqualTo(2);
+    CliProcess.Result changed =
+        runUntilAdmitted(() -> cluster.tryCommand(command.replace(":10:", ":11:")));
+    assertThat(changed.stdout()).as(changed.stderr()).contains("\"reasonCode\":\"CONFLICT\"");
+    assertThat(changed.exitCode()).isEqualTo(2);
     assertExecutedOnce(createGroup(OWN_ACCOUNT, "@arguments"));
   }
 
