@@ -86,3 +86,14 @@ rest 35, 4 and 50 s. The skeleton committed 99.7, 99.8 and 99.8%, at a p50 of 43
 
 **On one machine, `474df9a6` is slower than `a92b405` in every pair,** by 8 to 23 ms at the median. These runs do not separate
 TCP and TLS from the [spaced writes](packet-rate.md#the-cost-on-one-machine), which were chosen for separate machines.
+
+## What the fixes of 0.4.0 cost
+
+One 32-vCPU machine ran `peak` for 30 s, alternately, with no violation. Nothing was tuned or profiled.
+
+| Build | Committed, % | p50 ms | p99 ms | Coordinator µs |
+|---|---|---|---|---|
+| `784e637b` | 98.7, 99.1, 98.1 | 57, 54, 60 | 84, 78, 93 | 55, 53, 53 |
+| `bbc65658` | 97.3, 98.6, 98.9 | 79, 70, 69 | 143, 118, 95 | 60, 60, 59 |
+
+An earlier comparison gave medians of 99.3% and 76 ms for `784e637b`, and 99.1% and 91 ms for `35e94a88`.

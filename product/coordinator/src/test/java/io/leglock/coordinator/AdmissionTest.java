@@ -373,6 +373,20 @@ class AdmissionTest {
     assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7));
   }
 
+  /** Another shard may have refused the lift, and the halt then succeeds. */
+  @Test
+  void secondRoundRestoresAHaltThatWasLiftedByTime() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.ON, HALT_CALL_ID), new Halt(1, 1));
+    assertHaltsAfterRequest(
+        script,
+        new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), Long.MAX_VALUE, ""));
+
+    assertHaltsAfterRequest(
+        script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7), new Halt(1, 7));
+  }
+
   @Test
   void refusedLiftSaysThatOtherShardsMayBeOff() {
     ScriptedShard script = createHaltedShard(0);

@@ -24,16 +24,25 @@ public final class HostBundles {
     return directory.root().resolve("hosts").resolve(host);
   }
 
+  static List<Path> listBundles(ClusterDirectory directory) {
+    Path parent = getBundlePath(directory, "");
+    if (!Files.isDirectory(parent)) {
+      return List.of();
+    }
+    try (Stream<Path> entries = Files.list(parent)) {
+      return entries.filter(Files::isDirectory).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Writes the bundle of each process's host, and rewrites those of clients and operators. */
   public static void rewriteBundles(ClusterDirectory directory, ClusterConfig config)
       throws IOException {
     Set<String> names = new TreeSet<>();
     config.listProcesses().forEach(process -> names.add(process.host()));
-    try (Stream<Path> bundles = Files.list(Files.createDirectories(getBundlePath(directory, "")))) {
-      bundles
-          .filter(Files::isDirectory)
-          .forEach(bundle -> names.add(bundle.getFileName().toString()));
-    }
+    Files.createDirectories(getBundlePath(directory, ""));
+    listBundles(directory).forEach(bundle -> names.add(bundle.getFileName().toString()));
     for (String name : names) {
       Path adminTokenFile =
           new ClusterDirectory(getBundlePath(directory, name)).getAdminTokenFile();

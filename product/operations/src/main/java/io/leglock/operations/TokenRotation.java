@@ -63,6 +63,9 @@ public final class TokenRotation {
     client.changeConfig(
         config -> {
           requireCurrentToken(config, directory.getAdminTokenFile());
+          for (Path bundle : HostBundles.listBundles(directory)) {
+            requireCurrentToken(config, new ClusterDirectory(bundle).getAdminTokenFile());
+          }
           for (ProcessConfig node : config.coordinators()) {
             if (!node.drained()) {
               Path bundle = HostBundles.getBundlePath(directory, node.host());

@@ -108,6 +108,16 @@ class TokenEndToEndTest {
     assertThat(cluster.tryCommand("token rotate --finish").stderr())
         .contains(file.toString(), "nothing was revoked");
 
+    String adminToken = cluster.directory.readAdminToken();
+    cluster.runCommand("token rotate");
+    Path operatorBundle =
+        Files.createDirectory(HostBundles.getBundlePath(cluster.directory, "operator"));
+    Path adminFile = new ClusterDirectory(operatorBundle).getAdminTokenFile();
+    Files.writeString(adminFile, adminToken);
+
+    assertThat(cluster.tryCommand("token rotate --finish").stderr())
+        .contains(adminFile.toString(), "nothing was revoked");
+
     cluster.runCommand("token rotate");
     cluster.runCommand("token rotate --finish");
   }
