@@ -207,6 +207,17 @@ class TradeDateTest {
     assertThat(readSequences(0, 20_001, TradeDates.NONE)).containsExactly(0L);
   }
 
+  @Test
+  void correctedClockDoesNotJumpToTheTimeOfOneThatWasFarAhead() {
+    for (long unixTimeMs : List.of(100_000L, 10_000L, 50_000L, 51_000L, 101_000L, 99_000L)) {
+      script.unixTimeMs = unixTimeMs;
+      abortGroup("id-" + unixTimeMs, null);
+    }
+
+    assertThat(readSequences(0, 50_001, TradeDates.NONE)).containsExactly(0L, 3L, 4L, 5L);
+    assertThat(readSequences(0, 101_000, TradeDates.NONE)).containsExactly(4L, 5L);
+  }
+
   /** The clock steps back by 999 intervals after each 1,000 groups. */
   private void abortGroupsWithClockSteps(long intervalMs) {
     for (int index = 0; index < 3_000; index++) {

@@ -82,6 +82,9 @@ public final class ShardState {
   private long batchTimeMs;
   private long maxDecidedAtMs;
 
+  /** The last {@link #maxDecidedAtMs} that an entry has shown to be far ahead. In no snapshot. */
+  private long farAheadTimeMs = CommandBatch.NO_TIME;
+
   /**
    * The most other groups that had no outcome when one began or got its outcome. A short gap counts
    * as such groups.
@@ -110,6 +113,9 @@ public final class ShardState {
 
   public void applyBatch(CommandBatch batch) {
     batchTimeMs = batch.unixTimeMs();
+    if (batchTimeMs != CommandBatch.NO_TIME && maxDecidedAtMs - batchTimeMs > MAX_CLOCK_LAG_MS) {
+      farAheadTimeMs = maxDecidedAtMs;
+    }
     prefetchRows(batch.commands());
     for (Command command : batch.commands()) {
       if (stop == null || command.appliesWhileStopped()) {
@@ -377,7 +383,9 @@ public final class ShardState {
   /** Returns the time for a new log entry, which a slow clock does not put before an outcome. */
   public long computeEntryTimeMs(long unixTimeMs) {
     // After a clock that was far ahead, the previous entry replaces the latest decision time.
-    long latestMs = maxDecidedAtMs - unixTimeMs <= MAX_CLOCK_LAG_MS ? maxDecidedAtMs : batchTimeMs;
+    boolean isFarAhead =
+        maxDecidedAtMs == farAheadTimeMs || maxDecidedAtMs - unixTimeMs > MAX_CLOCK_LAG_MS;
+    long latestMs = isFarAhead ? batchTimeMs : maxDecidedAtMs;
     return latestMs - unixTimeMs <= MAX_CLOCK_LAG_MS ? Math.max(unixTimeMs, latestMs) : unixTimeMs;
   }
 
