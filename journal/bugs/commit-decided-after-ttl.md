@@ -7,7 +7,7 @@
   That COMMIT was never proposed, so the early RELEASE is safe (S5). The spacing of entries ends before a lease does. The start
   deadline is checked on a fresh reading too.
 - **Rejected.** Stamping `decidedAt` at the last vote: the timestamp would look right, and the proposal would still be late.
-- **Failed attempt.** The abort first named no leg, since no venue is at fault. A tester noticed that the API promises one. It names the first.
+- **Failed attempt.** The abort first named no leg, since no venue is at fault. A model that tested it noticed that the API promises one. It names the first.
 - **What remains.** A pause can follow any check, so the entry can reach the disks after the TTL. The decision is its timestamp.
 - **Cost.** One clock reading for each group and each entry. A group whose last vote precedes a pause now aborts with `LEASE_EXPIRED`.
 - **Test.** `LateCommitTest`.

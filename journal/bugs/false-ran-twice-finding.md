@@ -9,3 +9,4 @@
 - **Cost:** A hash set entry for each renumbered group. `ran twice` can still be false if an earlier recovery renumbered the group and this one has another
   backup or none, or if the backup's outcome was itself rebuilt with lost legs. No input then links the two numbers.
 - **Test:** `ReusedSequenceTest.reportsNoSecondAttemptOfARenumberedGroupOfTheBackup`, `reportsARenumberedGroupOfTheBackupThatALedgerReleased`.
+  The remainder is the expected failure `reportsNoSecondAttemptOfAGroupThatAnEarlierRecoveryRenumbered`.

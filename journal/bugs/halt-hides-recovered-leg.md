@@ -16,7 +16,7 @@
 - **Same kind:** Two ledgers can have different committed groups under one number, of which even an empty disk would record only one. The later
   stored one now gets an unused number. Its ledgers are refused in the same way, as are those that have a renumbered group of the backup under its old number.
 - **Another cause:** A disk that was replaced after `trade-date drop` lacks that date. If no input shows the drop, the date returns and the same refusal is right.
-  A tester found that the message named only a rollback, so it now names both.
+  A model that tested it found that the message named only a rollback, so it now names both.
 - **A third cause:** A first recovery lacks a leg, the venue starts on an empty disk, and a repeat with a backup completes the group below that venue's watermark.
   A model that tested the operator's tools found this. The same refusal covers it, and names it.
 - **Cost:** An operator step, and a replay of the venue's whole history. The new ledger has no aborted locks, and counts as emptied. A watermark of a

@@ -9,6 +9,6 @@
 - **Rejected.** Quarantining only a state without watermarks. The intact prefix can have some, while an earlier rebuilt segment holds later executions.
 - **Gap in that fix.** The rewrite of a lost `identity` runs the migration, which reset the marker to 0. It now keeps the value.
 - **Cost.** A repaired ledger's last segment is read once more at a start.
-- **Not a bug.** A tester suspected that a repair can end before the next segment's checkpoint is durable. Each request for a page
+- **Not a bug.** A model suspected that a repair can end before the next segment's checkpoint is durable. Each request for a page
   waits in the outbox for every earlier ledger entry, so it cannot: `SegmentRepairTest.requestsNoPageBeforeTheLedgerIsDurable`.
 - **Test.** `SegmentRepairTest.neverStartsFromARebuiltSegment` and `neverStartsFromARebuiltSegmentAfterAMigration`.

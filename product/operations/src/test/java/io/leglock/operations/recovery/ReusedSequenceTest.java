@@ -3,6 +3,7 @@ package io.leglock.operations.recovery;
 import static io.leglock.operations.recovery.RecoveryFixture.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.protocol.actor.Address;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** V01 has executed {@code GROUP} as sequence 0. The nodes and V00 were then rolled back. */
 class ReusedSequenceTest {
@@ -184,6 +186,20 @@ class ReusedSequenceTest {
           .asString()
           .startsWith("lost: renumbered");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/false-ran-twice-finding.md: only the backup links the two numbers",
+      withExceptions = AssertionError.class)
+  void reportsNoSecondAttemptOfAGroupThatAnEarlierRecoveryRenumbered() throws IOException {
+    Backup backup = saveBackup();
+    cluster.appendLock(2, 0, createGroup("aborted", 2, 2), EntryType.RELEASED);
+    catchThrowable(() -> cluster.recoverShards(backup, 0));
+
+    catchThrowable(() -> cluster.recoverShards(null, 0));
+
+    assertThat(cluster.findings).noneMatch(finding -> finding.startsWith("lost: ran twice"));
   }
 
   @Test
