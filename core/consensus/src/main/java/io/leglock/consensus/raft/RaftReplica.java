@@ -504,7 +504,9 @@ final class RaftReplica implements Replica {
     if (isWaitingForPlacement()) {
       return WaitReasons.CONFIRMING_PLACEMENT;
     }
-    if (probe.isProbing()) {
+    if (probe.hasEmptiedMajority(exchange.summarizeLog())) {
+      return WaitReasons.EMPTIED_MAJORITY;
+    } else if (probe.isProbing()) {
       return WaitReasons.describeProbe(
           probe.findMissingNodes(exchange.summarizeLog(), desiredNodes));
     } else if (!core.isVoter(context.getNode())) {

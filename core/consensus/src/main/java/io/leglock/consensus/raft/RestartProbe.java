@@ -78,6 +78,23 @@ final class RestartProbe {
         .anyMatch(reply -> reply.getValue().isPastColdStart() && latest.hasVoter(reply.getKey()));
   }
 
+  /**
+   * Returns whether a majority of the voters have no log although another has served. That voter
+   * may lag, and would lead without the checks of a cold start, so this replica keeps probing.
+   */
+  boolean hasEmptiedMajority(LogSummary own) {
+    Predicate<LogSummary> hasNoLog = summary -> summary.position().equals(LogPosition.ORIGIN);
+    return isProbing()
+        && hasContinuousVoter(own)
+        && findLatest(own)
+            .committed()
+            .hasMajority(
+                voter ->
+                    voter == node
+                        ? hasNoLog.test(own)
+                        : matchesReply(voter, reply -> hasNoLog.test(reply.summary())));
+  }
+
   boolean permitsVote(VoteRequest request) {
     return floor != null
         && request.term() > seenTerm
@@ -156,6 +173,7 @@ final class RestartProbe {
   /** Sets the floor if the replies suffice. */
   void evaluateReplies(LogSummary own, List<Integer> desiredNodes) {
     if (isRecovered
+        || hasEmptiedMajority(own)
         || !findMissingNodes(own, desiredNodes).isEmpty()
         || !findUnrecoverableNodes(own, desiredNodes).isEmpty()) {
       return;

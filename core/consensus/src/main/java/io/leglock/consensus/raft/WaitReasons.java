@@ -10,6 +10,8 @@ final class WaitReasons {
   static final String CATCHING_UP = "catching up with the leader; no action is needed";
   static final String CONFIRMING_PLACEMENT =
       "confirming that the shard has not moved to another node; no action is needed";
+  static final String EMPTIED_MAJORITY =
+      "a majority of the voters have empty disks, so committed entries may be lost; restart the other voters at the same time, after which the shard compares its log with the venues";
   static final String NOT_A_VOTER =
       "not a voter; the leader adds or removes this replica as the placement says, so no action is needed while the shard has a leader";
 

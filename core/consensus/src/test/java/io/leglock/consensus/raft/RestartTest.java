@@ -89,6 +89,27 @@ class RestartTest {
   }
 
   @Test
+  void emptiedMajorityWaitsUntilTheRunningVoterRestarts() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    SimulatedNode running = cluster.getNode(nodes.get(2));
+    cluster.setLoadedShardCount(0);
+    cluster.runFor(500);
+    running.getMember(0).machine().finishColdStart();
+    nodes.subList(0, 2).forEach(node -> restartWithEmptyDisk(cluster.getNode(node)));
+    cluster.runFor(3_000);
+
+    assertThat(running.getMember(0).replica().hasLiveLeader()).isFalse();
+    assertThat(cluster.getStatus(nodes.get(0)).waitReason())
+        .contains("empty disks", "restart the other voters");
+
+    running.kill();
+    running.start();
+    cluster.runFor(3_000);
+    assertThat(cluster.getNodes()).allMatch(node -> node.getMember(0).replica().hasLiveLeader());
+  }
+
+  @Test
   void lostLogAmongEmptyDisksDoesNotStartANewShard() {
     SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
     restartWithLostLog(cluster.getNode(0));

@@ -195,9 +195,9 @@ class ReusedSequenceTest {
   void reportsNoSecondAttemptOfAGroupThatAnEarlierRecoveryRenumbered() throws IOException {
     Backup backup = saveBackup();
     cluster.appendLock(2, 0, createGroup("aborted", 2, 2), EntryType.RELEASED);
-    catchThrowable(() -> cluster.recoverShards(backup, 0));
+    var unusedRefusal = catchThrowable(() -> cluster.recoverShards(backup, 0));
 
-    catchThrowable(() -> cluster.recoverShards(null, 0));
+    var unusedResult = catchThrowable(() -> cluster.recoverShards(null, 0));
 
     assertThat(cluster.findings).noneMatch(finding -> finding.startsWith("lost: ran twice"));
   }
