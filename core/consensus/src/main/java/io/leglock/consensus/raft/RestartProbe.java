@@ -80,11 +80,11 @@ final class RestartProbe {
 
   /**
    * Returns whether a majority of the voters have no log although another has served. That voter
-   * may lag, and would lead without the checks of a cold start, so this replica keeps probing.
+   * may lag, and would lead without the checks of a cold start, so no floor is set or lowered.
    */
   boolean hasEmptiedMajority(LogSummary own) {
     Predicate<LogSummary> hasNoLog = summary -> summary.position().equals(LogPosition.ORIGIN);
-    return isProbing()
+    return !isRecovered
         && hasContinuousVoter(own)
         && findLatest(own)
             .committed()

@@ -110,6 +110,28 @@ class RestartTest {
   }
 
   @Test
+  void emptiedReplicaKeepsItsFloorIfASecondIsEmptiedBeforeItCatchesUp() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    SimulatedNode lagging = cluster.getNode(nodes.get(2));
+    lagging.getMember(0).machine().finishColdStart();
+    cluster.isolateNodes(List.of(nodes.get(2)));
+    cluster.runFor(500);
+    cluster.setLoadedShardCount(0);
+    cluster.healPartition();
+    cluster.setFilter(
+        (sender, receiver, message) -> sender == nodes.get(0) && !(message instanceof ProbeReply));
+    restartWithEmptyDisk(cluster.getNode(nodes.get(1)));
+    cluster.runFor(500);
+
+    restartWithEmptyDisk(cluster.getNode(nodes.get(0)));
+    cluster.healPartition();
+    cluster.runFor(3_000);
+
+    assertThat(lagging.getMember(0).replica().hasLiveLeader()).isFalse();
+  }
+
+  @Test
   void lostLogAmongEmptyDisksDoesNotStartANewShard() {
     SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
     restartWithLostLog(cluster.getNode(0));
