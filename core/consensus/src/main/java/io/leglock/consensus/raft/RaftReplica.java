@@ -506,7 +506,8 @@ final class RaftReplica implements Replica {
     }
     if (probe.hasEmptiedMajority(exchange.summarizeLog())) {
       return WaitReasons.EMPTIED_MAJORITY;
-    } else if (probe.isProbing()) {
+    }
+    if (probe.isProbing()) {
       return WaitReasons.describeProbe(
           probe.findMissingNodes(exchange.summarizeLog(), desiredNodes));
     } else if (!core.isVoter(context.getNode())) {
