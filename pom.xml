@@ -18,7 +18,7 @@
 
   <properties>
     <!-- The version of every module, of the archive and of `leglock -V`. -->
-    <revision>0.4.0</revision>
+    <revision>0.5.0</revision>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The parallelism of the slow test suites. ./test derives it from the core count. -->
