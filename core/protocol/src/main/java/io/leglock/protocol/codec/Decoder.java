@@ -1,9 +1,6 @@
 package io.leglock.protocol.codec;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Decoder {
   public static final int MAX_DECIMAL_DIGITS = 18;
-
-  static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] buffer;
   private int limit;
@@ -86,7 +80,11 @@ public final class Decoder {
   }
 
   public long readFixedLong() {
-    return (long) LONG_VIEW.get(buffer, skipBytes(Long.BYTES));
+    return LittleEndian.getLong(buffer, skipBytes(Long.BYTES));
+  }
+
+  public int readFixedInt() {
+    return LittleEndian.getInt(buffer, skipBytes(Integer.BYTES));
   }
 
   public boolean readBoolean() {
@@ -164,7 +162,7 @@ public final class Decoder {
   }
 
   private void requireRemaining(int byteCount) {
-    if (byteCount > limit - position) {
+    if (byteCount < 0 || byteCount > limit - position) {
       throw new MalformedDataException(
           "expected " + byteCount + " more bytes, but " + (limit - position) + " remain");
     }

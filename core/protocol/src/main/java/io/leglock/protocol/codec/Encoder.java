@@ -45,10 +45,26 @@ public final class Encoder {
   }
 
   public Encoder writeFixedLong(long value) {
-    ensureCapacity(Long.BYTES);
-    Decoder.LONG_VIEW.set(buffer, length, value);
-    length += Long.BYTES;
+    int offset = claimBytes(Long.BYTES);
+    LittleEndian.putLong(buffer, offset, value);
     return this;
+  }
+
+  public Encoder writeFixedInt(int value) {
+    int offset = claimBytes(Integer.BYTES);
+    LittleEndian.putInt(buffer, offset, value);
+    return this;
+  }
+
+  /**
+   * Appends {@code byteCount} bytes of undefined content for the caller to set, and returns their
+   * offset. Call {@link #getBuffer} afterwards, because the array may have been replaced.
+   */
+  public int claimBytes(int byteCount) {
+    ensureCapacity(byteCount);
+    int offset = length;
+    length += byteCount;
+    return offset;
   }
 
   public Encoder writeBoolean(boolean value) {
