@@ -6,7 +6,9 @@ import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageBuffer;
 import io.leglock.storage.archive.ShardArchive;
+import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,6 +30,8 @@ public final class OutcomeOutbox {
   private MessageBuffer syncingReplies = new MessageBuffer();
 
   private MessageBuffer waitingReplies = new MessageBuffer();
+  private final Queue<Runnable> syncListeners = new ArrayDeque<>();
+  private int syncingListenerCount;
   private Map<Integer, Long> syncingSizesByEpochDay = Map.of();
   private long syncStartNs;
 
@@ -55,6 +59,13 @@ public final class OutcomeOutbox {
     }
   }
 
+  /** Runs {@code listener} just before the reply that is added next is sent. */
+  public void addSyncListener(Runnable listener) {
+    if (waitingReplies.getByteCount() < MAX_WAITING_BYTES) {
+      syncListeners.add(listener);
+    }
+  }
+
   /** The replica's health times only its log, which can sync while the archive does not. */
   boolean isStalled() {
     return !syncingReplies.isEmpty() && lane.getNowNs() - syncStartNs > STALL_TIMEOUT_NS;
@@ -67,11 +78,15 @@ public final class OutcomeOutbox {
         MessageBuffer emptyBuffer = syncingReplies;
         syncingReplies = waitingReplies;
         waitingReplies = emptyBuffer;
+        syncingListenerCount = syncListeners.size();
         syncingSizesByEpochDay = archive.startSync();
         syncStartNs = lane.getNowNs();
       }
       if (!archive.isDurable(syncingSizesByEpochDay)) {
         return lane.getNowNs() + POLL_INTERVAL_NS;
+      }
+      for (; syncingListenerCount > 0; syncingListenerCount--) {
+        syncListeners.remove().run();
       }
       for (int index = 0; index < syncingReplies.getMessageCount(); index++) {
         lane.getNetwork()

@@ -125,7 +125,7 @@ class OutcomeOutboxTest {
     assertThat(script.shard.getOutcomeCount()).isEqualTo(expectedCount);
   }
 
-  private static final class QueuedExecutor implements BackgroundExecutor {
+  static final class QueuedExecutor implements BackgroundExecutor {
     private final ArrayDeque<Runnable> diskTasks = new ArrayDeque<>();
 
     @Override

@@ -7,8 +7,10 @@ import java.util.Locale;
  * The vote stages are those of the last vote, and the confirm stages those of the first execution.
  */
 public enum Stage {
-  /** From the client to the leader and back, with any retries. */
+  /** From the client to the process that answers it and back, with any retries. */
   CLIENT,
+  /** The time in the gateway, and from there to the leader and back, with any retries. */
+  GATEWAY,
   QUEUE,
   BEGIN_LOG,
   VOTE_NETWORK,
@@ -20,7 +22,9 @@ public enum Stage {
   CONFIRM_INJECTED,
   CONFIRM_ENGINE,
   CONFIRM_FSYNC,
-  OUTCOME_LOG;
+  OUTCOME_LOG,
+  /** The reply's wait for the sync of the leader's archive. */
+  ARCHIVE_SYNC;
 
   private static final int SAMPLE_MASK = 127;
 

@@ -117,7 +117,7 @@ public final class ShardLeader implements GroupListener {
             killSwitches,
             tradeDates,
             metrics);
-    this.stageTimer = new StageTimer(lane);
+    this.stageTimer = new StageTimer(lane, context.outcomeOutbox());
     this.voting = new Voting(context, log, attempts);
     this.settlement = new Settlement(context, log, attempts);
     this.recovery =

@@ -1,6 +1,7 @@
 package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.LaneContext;
+import io.leglock.coordinator.OutcomeOutbox;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.leader.Attempt.Time;
 import io.leglock.protocol.message.client.LeaderTiming;
@@ -35,11 +36,13 @@ final class StageTimer {
   private static final VenueTiming NO_TIMING = new VenueTiming(0, 0, 0, 0, 0);
 
   private final LaneContext lane;
+  private final OutcomeOutbox outbox;
   private final Map<Stage, StageHistogram> histograms = new EnumMap<>(Stage.class);
 
-  StageTimer(LaneContext lane) {
+  StageTimer(LaneContext lane, OutcomeOutbox outbox) {
     this.lane = lane;
-    for (Stage stage : EnumSet.complementOf(EnumSet.of(Stage.CLIENT))) {
+    this.outbox = outbox;
+    for (Stage stage : EnumSet.complementOf(EnumSet.of(Stage.CLIENT, Stage.GATEWAY))) {
       histograms.put(stage, new StageHistogram(lane.getMetrics(), stage));
     }
   }
@@ -84,9 +87,10 @@ final class StageTimer {
     }
   }
 
+  /** Precedes the replies of {@code attempt}, of which the first is timed. */
   void onCommitted(Attempt attempt) {
     Sample sample = attempt.findSample();
-    if (sample == null || sample.executedNs == 0) {
+    if (sample == null || sample.executedNs == 0 || attempt.listRequesters().isEmpty()) {
       return;
     }
     recordStage(Stage.QUEUE, attempt.getTimeNs(Time.ADMITTED) - attempt.getTimeNs(Time.RECEIVED));
@@ -95,12 +99,15 @@ final class StageTimer {
     recordStage(Stage.DECISION_LOG, sample.decidedNs - sample.votedNs);
     recordRoundTrip(CONFIRM_STAGES, sample.executedNs - sample.decidedNs, sample.confirmTiming);
     recordStage(Stage.OUTCOME_LOG, lane.getNowNs() - sample.executedNs);
-    for (Requester requester : attempt.listRequesters()) {
-      requester.sendReply(
-          new LeaderTiming(
-              requester.requestId(),
-              Math.max(0, lane.getNowNs() - attempt.getTimeNs(Time.RECEIVED))));
-    }
+    Requester requester = attempt.listRequesters().get(0);
+    long receivedNs = attempt.getTimeNs(Time.RECEIVED);
+    long outcomeNs = lane.getNowNs();
+    outbox.addSyncListener(
+        () -> {
+          recordStage(Stage.ARCHIVE_SYNC, lane.getNowNs() - outcomeNs);
+          requester.sendReply(
+              new LeaderTiming(requester.requestId(), Math.max(0, lane.getNowNs() - receivedNs)));
+        });
   }
 
   private void recordRoundTrip(

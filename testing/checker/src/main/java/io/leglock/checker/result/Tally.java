@@ -61,6 +61,10 @@ public final class Tally {
     return commitLatency.getValueAtPercentile(percentile) * latencyUnitMicros;
   }
 
+  public double getMeanLatencyMicros() {
+    return commitLatency.getMean() * latencyUnitMicros;
+  }
+
   void countOffer() {
     offeredCount++;
   }

@@ -236,7 +236,8 @@ final class ReportJson {
         .put("unknown", tally.getUnknownCount());
     tally.getAbortsByReason().forEach(json.putObject("abortsByReason")::put);
     tally.getRefusalsByCode().forEach(json.putObject("refusalsByCode")::put);
-    putPercentiles(json.putObject("commitLatencyMs"), tally::getLatencyMicros);
+    putPercentiles(json.putObject("commitLatencyMs"), tally::getLatencyMicros)
+        .put("mean", Math.rint(tally.getMeanLatencyMicros()) / 1e3);
   }
 
   private static ObjectNode putPercentiles(
