@@ -43,6 +43,7 @@ public final class ClientActor implements Actor {
   private final Dispatcher dispatcher;
   private final AtomicLong callCounter;
   private final OpenStatusReads statusReads = new OpenStatusReads();
+  private GatewayListener gatewayListener = GatewayListener.NONE;
 
   /**
    * Creates a client that learns the topology from one of {@code seeds}.
@@ -64,6 +65,10 @@ public final class ClientActor implements Actor {
     dispatcher =
         new Dispatcher(
             links, network, new Backoff(settings.retryBackoff().toNanos(), random), metrics);
+  }
+
+  public void setGatewayListener(GatewayListener listener) {
+    gatewayListener = listener;
   }
 
   /** Starts {@code group} within {@code startTimeoutNs}, or waits for it if its ID is known. */
@@ -109,6 +114,9 @@ public final class ClientActor implements Actor {
 
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
+    if (gatewayListener.tryConsumeMessage(sender, message, nowNs)) {
+      return;
+    }
     if (message instanceof Welcome welcome) {
       onWelcome(links.getLink(sender), welcome, nowNs);
     } else if (message instanceof LeaderNotice notice) {
@@ -135,7 +143,8 @@ public final class ClientActor implements Actor {
 
   @Override
   public long poll(long nowNs) {
-    return Math.min(dispatcher.runTimers(nowNs), links.sendDueHellos(nowNs));
+    long deadlineNs = Math.min(dispatcher.runTimers(nowNs), links.sendDueHellos(nowNs));
+    return Math.min(deadlineNs, gatewayListener.poll(nowNs));
   }
 
   /** Thread-safe, like {@link #createStatusRequest}: it uses only final, thread-safe fields. */
