@@ -143,7 +143,10 @@ public final class Participant implements Actor {
     replays = new ReplayScheduler(shards, nowNs);
     learner = new Learner(lockTable, metrics);
     restoreShards(
-        Checkpoint.readState(log, venue, topology.shards().size()), topology, incarnation, nowNs);
+        Checkpoint.readState(log, venue, topology.shards().size(), incarnation),
+        topology,
+        incarnation,
+        nowNs);
   }
 
   /**
@@ -317,6 +320,7 @@ public final class Participant implements Actor {
     }
     // The verdicts of an interrupted replay onto an empty disk can exceed the size of a record.
     boolean includesVerdicts = !storedState.isFromLastSegment() || !Checkpoint.isOversized(shards);
+    ledger.setLineage(storedState.lineage());
     // Every message waits for this record, so none reveals state that was read but never synced.
     ledger.appendCheckpoint(() -> Checkpoint.writeState(shards, ledger, includesVerdicts));
     restoredLocks.forEach(lock -> timers.startRecovery(lock, nowNs));

@@ -392,9 +392,6 @@ class SegmentRepairTest extends GroupScript {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/segment-of-earlier-ledger.md: both ledgers have the same label",
-      withExceptions = AssertionError.class)
   void rebuildsASegmentOfTheVenuesEarlierLedger() throws IOException {
     byte[] earlierSegment = Files.readAllBytes(getSegmentPath(0));
     venue.restart(new MemoryLog());
@@ -403,9 +400,110 @@ class SegmentRepairTest extends GroupScript {
     storeLedgerInMemory();
     Files.write(getSegmentPath(0), earlierSegment);
 
+    assertThatThrownBy(() -> ledger.readEvents(event -> {}))
+        .hasMessageContaining("000000000000.log belongs to another ledger");
     tryRepairSegment(0);
 
     assertLedgerIsComplete();
+  }
+
+  /**
+   * The copy of a fork's segment can be ended, or truncated as one that the venue still wrote. A
+   * fork at -1 is an empty disk.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 40, 41, 42, 120})
+  void rebuildsEverySegmentOfAForkedLedger(int forkSequence) throws IOException {
+    venue.restart(new MemoryLog());
+    venue.completeReplay(0);
+    runGroups(0, Math.max(0, forkSequence));
+    MemoryLog oldDisk = forkSequence < 0 ? new MemoryLog() : venue.log.copy();
+    runGroups(Math.max(0, forkSequence), 200);
+    storeLedgerInMemory();
+    List<byte[]> copies = new ArrayList<>();
+    for (long segment : ledger.listSegments()) {
+      copies.add(Files.readAllBytes(getSegmentPath(segment)));
+    }
+    int forkSegment = oldDisk.listSegments().size() - 1;
+    venue.restart(oldDisk);
+    venue.completeReplay(200, listExecutions(0, 200).toArray(Execution[]::new));
+    runGroups(200, GROUP_COUNT);
+    restartVenue();
+    int copyCount = Math.min(copies.size(), venue.log.listSegments().size() - 1);
+    assertThat(copyCount).isGreaterThan(forkSegment + 1);
+
+    for (int seed = 0; seed < 30; seed++) {
+      Random random = new Random(seed);
+      storeLedgerInMemory();
+      List<Long> expectedRepairs = new ArrayList<>();
+      for (int segment = 0; segment < copyCount; segment++) {
+        byte[] copy = copies.get(segment);
+        int choice = random.nextInt(3);
+        if (choice > 0) {
+          int byteCount = choice == 1 ? copy.length : random.nextInt(copy.length);
+          Files.write(getSegmentPath(segment), Arrays.copyOf(copy, byteCount));
+          if (segment >= forkSegment || byteCount < copy.length) {
+            expectedRepairs.add((long) segment);
+          }
+        }
+      }
+      assertThat(repairAllSegments()).as("seed %d", seed).isEqualTo(expectedRepairs);
+      assertLedgerIsComplete();
+      assertThat(repairAllSegments()).isEmpty();
+    }
+  }
+
+  /** A crash loop exceeds the starts that a lineage lists for one segment. */
+  @Test
+  void acceptsItsOwnSegmentsAfterRestartsDropsAndRepairs() throws IOException {
+    tradeDateBySequence = sequence -> sequence % 50 == 1 ? FIRST_DATE : null;
+    venue.settings = new ParticipantSettings(10, 1 << 20);
+    venue.restart(new MemoryLog());
+    venue.completeReplay(0);
+    for (int sequence = 0; sequence < GROUP_COUNT; sequence += 3) {
+      runGroups(sequence, sequence + 3);
+      if (sequence == 201) {
+        venue.settings = new ParticipantSettings(10, 4_000);
+      }
+      restartVenue();
+    }
+    storeLedgerInMemory();
+    assertThat(repairAllSegments()).isEmpty();
+
+    venue.droppedEpochDays = List.of(20_826);
+    LedgerRetention.dropTradeDate(ledger, FIRST_DATE, () -> {});
+    assertThat(repairAllSegments()).isEmpty();
+    damageSegment(0, (int) Files.size(getSegmentPath(0)) / 2);
+
+    assertThat(repairAllSegments()).containsExactly(0L);
+    assertLedgerIsComplete();
+  }
+
+  private void restartVenue() {
+    venue.restart(venue.log.copy());
+    venue.completeReplay(0);
+  }
+
+  private void runGroups(long startSequence, long endSequence) {
+    for (long sequence = startSequence; sequence < endSequence; sequence++) {
+      venue.sendLogon(0, sequence);
+      venue.tradeDate = tradeDateBySequence.apply(sequence);
+      assertThat(venue.requestVote(sequence, 0, 1)).isNull();
+      venue.advanceMs(5);
+      venue.deliver(
+          LEADER, isCommitted(sequence) ? new Confirm(0, sequence) : new Release(0, sequence));
+    }
+  }
+
+  /** Returns the segments that needed a repair. */
+  private List<Long> repairAllSegments() throws IOException {
+    List<Long> repairedSegments = new ArrayList<>();
+    for (long segment : ledger.listSegments()) {
+      if (tryRepairSegment(segment)) {
+        repairedSegments.add(segment);
+      }
+    }
+    return repairedSegments;
   }
 
   @Test

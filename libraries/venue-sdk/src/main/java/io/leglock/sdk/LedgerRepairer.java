@@ -39,6 +39,7 @@ final class LedgerRepairer implements AutoCloseable {
     this.log = log;
     this.engine = engine;
     this.shardCount = shardCount;
+    log.setSegmentVerifier(ledger::readRecords);
     thread.executeAfter(CHECK_INTERVAL_NS, this::checkScrubResult);
     thread.execute(this::restoreDropMarkers);
   }

@@ -20,6 +20,7 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.participant.ledger.EntryType;
+import io.leglock.participant.ledger.LedgerLineage;
 import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockTerms;
@@ -139,6 +140,7 @@ class FileFixtureTest {
             List.of(new IndexedLeg(0, LEGS.get(0)), new IndexedLeg(1, LEGS.get(1))));
     LockTerms terms = new LockTerms(order, FILLS, List.of(3, 40));
     LedgerWriter writer = new LedgerWriter(3, log, () -> TIME_MS * 1000, () -> TIME_MS * 1000 - 5);
+    writer.setLineage(LedgerLineage.LEGACY.addWriter(0x1234_5678_9abcL, 2, 300));
     for (EntryType type : EntryType.values()) {
       Runnable appender =
           switch (type) {
@@ -167,6 +169,14 @@ class FileFixtureTest {
     writer.flush();
 
     Fixtures.assertBytes("ledger", syncRecords());
+  }
+
+  @Test
+  void readsACheckpointOfLedgerVersionThree() {
+    LedgerReader reader = new LedgerReader(event -> {});
+    reader.readRecord(new Decoder(HexFormat.of().parseHex("00030301079b01820401fa0102f001034d")));
+    assertThat(reader.getDroppedEpochDays()).containsExactly(7);
+    assertThat(reader.listMarks(9)).containsExactly(new HistoryMark(77, 256));
   }
 
   @Test

@@ -44,6 +44,8 @@ public final class FileLog extends SegmentedLog {
   private final AtomicReference<@Nullable Runnable> pendingProbe = new AtomicReference<>();
   private volatile long lastSyncNs = System.nanoTime();
 
+  volatile @Nullable SegmentVerifier segmentVerifier;
+
   private int maxCallerSyncBytes = -1;
   private volatile long lastSyncDurationNs;
   private boolean isCallerSyncDue;
@@ -98,6 +100,11 @@ public final class FileLog extends SegmentedLog {
   /** Returns whether the task of {@link #enableCallerSync} has anything to sync. */
   public boolean needsCallerSync() {
     return isCallerSyncDue && hasPendingSync();
+  }
+
+  /** Makes the {@link LogScrubber} read each ended segment through {@code verifier}. */
+  public void setSegmentVerifier(SegmentVerifier verifier) {
+    segmentVerifier = verifier;
   }
 
   /** Runs {@code probe} on the writer thread, which wakes every second. One probe can wait. */

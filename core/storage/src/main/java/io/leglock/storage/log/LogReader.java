@@ -50,7 +50,7 @@ public final class LogReader {
     }
   }
 
-  CorruptLogException createCorruptionError(long segment, String problem) {
+  public CorruptLogException createCorruptionError(long segment, String problem) {
     return new CorruptLogException(source.getFileName(segment), problem, /* isMisplaced= */ false);
   }
 

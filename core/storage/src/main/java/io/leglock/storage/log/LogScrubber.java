@@ -82,8 +82,13 @@ public final class LogScrubber implements AutoCloseable {
 
     private void verifySegment(long segment, long syncedBytes) {
       try {
-        new SegmentReader(log.getSegmentDirectory(), segment, LogScrubber.this::throttleRecord)
-            .verifyPrefix(syncedBytes);
+        SegmentVerifier verifier = log.segmentVerifier;
+        if (verifier != null && syncedBytes == Long.MAX_VALUE) {
+          verifier.verifySegment(segment, LogScrubber.this::throttleRecord);
+        } else {
+          new SegmentReader(log.getSegmentDirectory(), segment, LogScrubber.this::throttleRecord)
+              .verifyPrefix(syncedBytes);
+        }
         recordResult(segment, null);
       } catch (IOException | RuntimeException e) {
         // A segment can be deleted or recycled during the read.

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log whose owner deletes no segment, such as a ledger, and the markers that say whether it is
@@ -94,6 +95,18 @@ public final class RetainedLog {
       return Math.min(firstStored, readMarker(firstSegmentMarker));
     }
     return segments.acceptsUnlabelled() && !listDateMarkers().isEmpty() ? firstStored : 0;
+  }
+
+  /** Returns null if {@code segment} is missing or empty, or is damaged up to that record. */
+  public byte @Nullable [] readFirstRecord(long segment) throws IOException {
+    List<byte[]> records = new ArrayList<>();
+    try {
+      new SegmentReader(segments, segment, record -> records.add(record.readRemainingBytes()))
+          .readFirstFrame();
+    } catch (CorruptLogException e) {
+      return null;
+    }
+    return records.isEmpty() ? null : records.get(0);
   }
 
   public LogReader createReader() {

@@ -78,6 +78,17 @@ final class SegmentReader {
     }
   }
 
+  /** Reads the records of the first frame, if that is valid. */
+  void readFirstFrame() throws IOException {
+    readHeader();
+    try (InputStream in = source.openSegment(segment, offset)) {
+      int frameBytes = readFrame(in);
+      if (frameBytes >= 0 && recordConsumer != null) {
+        SegmentFormat.readRecords(frame, FRAME_HEADER_BYTES, frameBytes, recordConsumer);
+      }
+    }
+  }
+
   private void readHeader() throws IOException {
     salt = source.validateHeader(segment);
     offset = SegmentFormat.getHeaderBytes(salt);

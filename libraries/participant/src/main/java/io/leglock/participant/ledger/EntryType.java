@@ -6,7 +6,8 @@ package io.leglock.participant.ledger;
  */
 public enum EntryType {
   /**
-   * Format version, venue and dropped trade dates. The rest of its record restates all live state.
+   * Format version, venue, dropped trade dates and {@link LedgerLineage}. The rest of its record
+   * restates all live state.
    */
   CHECKPOINT,
   /** The host and venue times of the entries that follow. */

@@ -6,15 +6,37 @@ import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.paxos.Acceptor;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the records of {@link LedgerWriter}, starting at any checkpoint. */
 public final class LedgerDecoder {
   private static final EntryType[] TYPES = EntryType.values();
+  private static final int TAG_MASK = (1 << EntryType.TAG_BITS) - 1;
+
+  private record CheckpointEntry(
+      int version, int venue, List<Integer> droppedEpochDays, LedgerLineage lineage) {
+    static CheckpointEntry decode(Decoder in) {
+      int version = in.readInt();
+      if (version < 1 || version > LedgerWriter.FORMAT_VERSION) {
+        throw new MalformedDataException(
+            "ledger format version is "
+                + version
+                + ": expected 1 to "
+                + LedgerWriter.FORMAT_VERSION);
+      }
+      return new CheckpointEntry(
+          version,
+          in.readInt(),
+          version >= 3 ? in.readIntList() : List.of(),
+          version >= 4 ? LedgerLineage.decode(in) : LedgerLineage.LEGACY);
+    }
+  }
 
   private final LedgerVisitor visitor;
   private DeltaCodec deltas = new DeltaCodec();
   private int venue = -1;
   private int version;
+  private LedgerLineage lineage = LedgerLineage.LEGACY;
 
   public LedgerDecoder(LedgerVisitor visitor) {
     this.visitor = visitor;
@@ -25,13 +47,27 @@ public final class LedgerDecoder {
     while (in.hasRemaining()) {
       int tag = in.readInt();
       int shard = tag >> EntryType.TAG_BITS;
-      EntryType type = parseType(tag & ((1 << EntryType.TAG_BITS) - 1));
+      EntryType type = parseType(tag & TAG_MASK);
       switch (type) {
         case CHECKPOINT -> readCheckpoint(in);
         case CLOCK -> deltas.readClock(in);
         default -> readGroupEntry(type, shard, deltas.readSequence(in, shard), in);
       }
     }
+  }
+
+  /** Returns the lineage of the last checkpoint read. */
+  public LedgerLineage getLineage() {
+    return lineage;
+  }
+
+  /** Returns null unless {@code record} is a checkpoint. It leaves the decoder's position. */
+  static @Nullable LedgerLineage peekLineage(Decoder record) {
+    Decoder in =
+        new Decoder(record.getBuffer(), record.getPosition(), record.getRemainingByteCount());
+    return in.hasRemaining() && TYPES[in.readInt() & TAG_MASK] == EntryType.CHECKPOINT
+        ? CheckpointEntry.decode(in).lineage()
+        : null;
   }
 
   /** Returns an event with the venue and the times of the current entry. */
@@ -66,15 +102,13 @@ public final class LedgerDecoder {
   }
 
   private void readCheckpoint(Decoder in) {
-    version = in.readInt();
-    if (version < 1 || version > LedgerWriter.FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "ledger format version is " + version + ": expected 1 to " + LedgerWriter.FORMAT_VERSION);
-    }
-    venue = in.readInt();
+    CheckpointEntry entry = CheckpointEntry.decode(in);
+    version = entry.version();
+    venue = entry.venue();
+    lineage = entry.lineage();
     deltas = new DeltaCodec();
     visitor.onCheckpoint(venue);
-    visitor.onDroppedDates(version >= 3 ? in.readIntList() : List.of());
+    visitor.onDroppedDates(entry.droppedEpochDays());
   }
 
   private void readGroupEntry(EntryType type, int shard, long sequence, Decoder in) {

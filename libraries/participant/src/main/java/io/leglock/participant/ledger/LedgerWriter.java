@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  * durable together. {@link LedgerDecoder} reads them.
  */
 public final class LedgerWriter {
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   /** Entries this close together share one CLOCK entry. */
   private static final long CLOCK_RESOLUTION_NS = 50_000;
@@ -33,6 +33,7 @@ public final class LedgerWriter {
   private DeltaCodec deltas = new DeltaCodec();
   private long nextClockNs = Long.MIN_VALUE;
   private long checkpointBytes;
+  private LedgerLineage lineage = LedgerLineage.LEGACY;
 
   public LedgerWriter(
       int venue, DurableLog log, LongSupplier hostMicros, LongSupplier venueMicros) {
@@ -40,6 +41,11 @@ public final class LedgerWriter {
     this.log = log;
     this.hostMicros = hostMicros;
     this.venueMicros = venueMicros;
+  }
+
+  /** Sets the lineage of the checkpoints that follow. */
+  public void setLineage(LedgerLineage lineage) {
+    this.lineage = lineage;
   }
 
   /** Timestamps the entries that follow. It is not called within a checkpoint. */
@@ -105,19 +111,19 @@ public final class LedgerWriter {
 
   /** Writes the entries of {@code stateWriter} as one record, so a crash keeps all or none. */
   public void appendCheckpoint(Runnable stateWriter) {
-    appendCheckpoint(List.of(), stateWriter);
+    appendCheckpointEntry(List.of());
+    stateWriter.run();
+    checkpointBytes = batch.getLength();
+    endRecord();
   }
 
-  /** For a segment that lacks the events of {@code droppedEpochDays}, or follows such a one. */
-  void appendCheckpoint(List<Integer> droppedEpochDays, Runnable stateWriter) {
+  /** Starts a record, in a ledger that lacks the events of {@code droppedEpochDays}. */
+  void appendCheckpointEntry(List<Integer> droppedEpochDays) {
     endRecord();
     deltas = new DeltaCodec();
     nextClockNs = Long.MIN_VALUE;
     writeTag(EntryType.CHECKPOINT, 0);
-    batch.writeInt(FORMAT_VERSION).writeInt(venue).writeIntList(droppedEpochDays);
-    stateWriter.run();
-    checkpointBytes = batch.getLength();
-    endRecord();
+    batch.writeInt(FORMAT_VERSION).writeInt(venue).writeIntList(droppedEpochDays).write(lineage);
   }
 
   /** Returns whether entries are pending for a segment that already has {@code segmentBytes}. */

@@ -37,7 +37,10 @@ final class SegmentFilter implements LedgerVisitor {
     output = new RecordBuffer(recordConsumer);
   }
 
-  /** Keeps the record's boundary, since a whole segment can exceed the size of a frame. */
+  /**
+   * Keeps the record's boundary, since a whole segment can exceed the size of a frame. It splits no
+   * record, since {@link LedgerLineage} has an upper bound on each writer's record indexes.
+   */
   void readRecord(Decoder in) {
     decoder.readRecord(in);
     getWriter().endRecord();
@@ -61,7 +64,8 @@ final class SegmentFilter implements LedgerVisitor {
     if (writer == null) {
       writer = new LedgerWriter(venue, output.log, decoder::getHostMicros, decoder::getVenueMicros);
     }
-    writer.appendCheckpoint(List.copyOf(droppedEpochDays), () -> {});
+    writer.setLineage(decoder.getLineage());
+    writer.appendCheckpointEntry(List.copyOf(droppedEpochDays));
   }
 
   @Override

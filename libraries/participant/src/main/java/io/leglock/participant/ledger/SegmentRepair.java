@@ -88,7 +88,8 @@ public final class SegmentRepair {
         }
       }
       SegmentRewriter rewriter = log.createRewriter(segment);
-      if (readRecords(segment, record -> {}) || !tryFindLostRange(rewriter)) {
+      LedgerLineage lineage = LineageReader.readExpectedLineage(log, segment);
+      if (lineage == null || readRecords(segment, record -> {}) || !tryFindLostRange(rewriter)) {
         return false;
       }
       // A page shows that the shard's watermark has passed the lost range.
@@ -96,7 +97,7 @@ public final class SegmentRepair {
         fetchPage(source, shard, hostMicros, ReplayRequest.FIRST_PAGE);
       }
       markStoredGroups();
-      appendLostEvents(source, rewriter, hostMicros);
+      appendLostEvents(source, rewriter, lineage, hostMicros);
       log.replaceDamagedSegment(segment, rewriter);
       return true;
     }
@@ -220,12 +221,14 @@ public final class SegmentRepair {
   }
 
   /** Keeps no execution in memory: after a replay onto an empty disk, the range is all history. */
-  private void appendLostEvents(PageSource source, SegmentRewriter rewriter, long hostMicros)
+  private void appendLostEvents(
+      PageSource source, SegmentRewriter rewriter, LedgerLineage lineage, long hostMicros)
       throws IOException {
     RecordBuffer records = new RecordBuffer(rewriter::addRecord);
     LedgerWriter writer =
         new LedgerWriter(ledger.venue(), records.log, () -> hostMicros, () -> hostMicros);
-    writer.appendCheckpoint(List.copyOf(ledger.readDroppedEpochDays()), () -> {});
+    writer.setLineage(lineage);
+    writer.appendCheckpointEntry(List.copyOf(ledger.readDroppedEpochDays()));
     for (int shard = 0; shard < startSequences.length; shard++) {
       fetchExecutions(
           source,
@@ -287,10 +290,12 @@ public final class SegmentRepair {
   /** Passes the records that precede any damage, and returns whether there is none. */
   private boolean readRecords(long segmentNumber, Consumer<Decoder> recordConsumer) {
     try {
-      log.createReader().readSegment(segmentNumber, recordConsumer);
+      new LineageReader(log, segmentNumber).readRecords(recordConsumer);
       return true;
     } catch (CorruptLogException e) {
       return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -1,12 +1,12 @@
 package io.leglock.participant.ledger;
 
+import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.log.CorruptLogException;
-import io.leglock.storage.log.LogReader;
 import io.leglock.storage.log.RetainedLog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -99,11 +99,15 @@ public record StoredLedger(Path directory, String clusterId, int venue) {
   }
 
   public void readSegment(long segment, LedgerReader reader) throws IOException {
-    LogReader log = openLog().createReader();
+    readRecords(segment, reader::readRecord);
+  }
+
+  /** Throws if {@code segment} is damaged, or belongs to another ledger of the venue. */
+  public void readRecords(long segment, Consumer<Decoder> recordConsumer) throws IOException {
     runRead(
         () -> {
-          log.readSegment(segment, reader::readRecord);
-          return reader;
+          new LineageReader(openLog(), segment).readRecords(recordConsumer);
+          return segment;
         });
   }
 

@@ -2,6 +2,7 @@ package io.leglock.participant.lock;
 
 import io.leglock.participant.ledger.EntryType;
 import io.leglock.participant.ledger.LedgerDecoder;
+import io.leglock.participant.ledger.LedgerLineage;
 import io.leglock.participant.ledger.LedgerVisitor;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockEvent;
@@ -42,13 +43,20 @@ public final class Checkpoint implements LedgerVisitor {
       FinishedGroups finishedGroups,
       RecentExecutions recentExecutions) {}
 
-  /** {@code isFromLastSegment} is false if the last segment has no checkpoint yet. */
-  public record StoredState(List<StoredGroups> shards, boolean isFromLastSegment) {}
+  /**
+   * What a process starts from.
+   *
+   * @param isFromLastSegment false if the last segment has no checkpoint yet
+   * @param lineage for the checkpoints of the process that read this state
+   */
+  public record StoredState(
+      List<StoredGroups> shards, boolean isFromLastSegment, LedgerLineage lineage) {}
 
   private final int venue;
   private final StoredGroups[] shards;
   private final IntHashSet shardsWithWatermark = new IntHashSet();
   private int checkpointCount;
+  private long recordCount;
 
   private Checkpoint(int venue, int shardCount) {
     this.venue = venue;
@@ -100,22 +108,40 @@ public final class Checkpoint implements LedgerVisitor {
     }
   }
 
-  /** Returns the state at the end of {@code log}. */
-  public static StoredState readState(DurableLog log, int venue, int shardCount) {
+  /** Returns the state at the end of {@code log}, which {@code writerId} is about to continue. */
+  public static StoredState readState(DurableLog log, int venue, int shardCount, long writerId) {
     Checkpoint checkpoint = new Checkpoint(venue, shardCount);
     List<Long> segments = log.listSegments();
     // A crash can leave a new segment empty, before its checkpoint is durable.
     int index = segments.size();
+    LedgerDecoder decoder = new LedgerDecoder(checkpoint);
     while (index > 0 && checkpoint.checkpointCount == 0) {
-      log.readSegment(segments.get(--index), new LedgerDecoder(checkpoint)::readRecord);
+      log.readSegment(
+          segments.get(--index),
+          record -> {
+            decoder.readRecord(record);
+            checkpoint.recordCount++;
+          });
     }
     // A drop moves the watermarks to the last record, whose loss reads as a torn tail.
     if (checkpoint.checkpointCount > 0 && checkpoint.shardsWithWatermark.isEmpty()) {
       throw log.createCorruptionError(
           segments.get(index), "has no watermark, so a replay would repeat earlier executions");
     }
+    if (checkpoint.checkpointCount == 0) {
+      return new StoredState(
+          List.of(checkpoint.shards), false, new LedgerLineage(writerId, List.of()));
+    }
+    boolean isFromLastSegment = index == segments.size() - 1;
     return new StoredState(
-        List.of(checkpoint.shards), checkpoint.checkpointCount > 0 && index == segments.size() - 1);
+        List.of(checkpoint.shards),
+        isFromLastSegment,
+        decoder
+            .getLineage()
+            .addWriter(
+                writerId,
+                segments.get(segments.size() - 1),
+                isFromLastSegment ? checkpoint.recordCount : 0));
   }
 
   @Override
