@@ -134,7 +134,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
 
   /** Returns an actor for another thread that passes its events to this host's actor. */
   public Actor createProxy() {
-    return new ActorProxy(this, actor, metrics);
+    return new ActorProxy(this, actor, metrics, router.metrics);
   }
 
   /**
@@ -194,6 +194,22 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   @Override
   public void identifyClient(Address client, String tokenName) {
     router.identifyClient(client, tokenName);
+  }
+
+  @Override
+  public Address getAddress(Endpoint endpoint) {
+    return router.directory.getAddress(endpoint);
+  }
+
+  @Override
+  public void closeConnection(Address peer) {
+    // As a task, so that the actor is not called back from within its own call.
+    execute(() -> router.closeConnections(peer));
+  }
+
+  @Override
+  public long getBacklogBytes(Address receiver) {
+    return router.getBacklogBytes(receiver);
   }
 
   @Override

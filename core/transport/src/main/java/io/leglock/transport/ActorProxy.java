@@ -2,6 +2,7 @@ package io.leglock.transport;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageBuffer;
 import io.leglock.protocol.message.MessageReader;
@@ -12,13 +13,20 @@ import java.util.concurrent.Executor;
 final class ActorProxy implements Actor {
   private final Executor executor;
   private final Actor target;
+  private final LinkMetrics linkMetrics;
   private final Mailbox mailbox;
   private final MessageReader reader = new MessageReader();
 
-  ActorProxy(Executor executor, Actor target, Metrics metrics) {
+  ActorProxy(Executor executor, Actor target, Metrics metrics, LinkMetrics linkMetrics) {
+    this.linkMetrics = linkMetrics;
     this.executor = executor;
     this.target = target;
     this.mailbox = new Mailbox(executor, this::deliverBatch, metrics);
+  }
+
+  @Override
+  public boolean acceptsEncodedMessages() {
+    return true;
   }
 
   @Override
@@ -42,7 +50,15 @@ final class ActorProxy implements Actor {
     long nowNs = ActorHost.getNowNs();
     target.onInputDelay(nowNs - sentNs, nowNs);
     for (int index = 0; index < batch.getMessageCount(); index++) {
-      target.onMessage(batch.getPeer(index), batch.readMessage(index, reader), nowNs);
+      Message message;
+      try {
+        message = batch.readMessage(index, reader);
+      } catch (MalformedDataException e) {
+        // The thread that has the connection checked only the header.
+        linkMetrics.reportDroppedMessage(batch.getPeer(index), String.valueOf(e.getMessage()));
+        continue;
+      }
+      target.onMessage(batch.getPeer(index), message, nowNs);
     }
   }
 }

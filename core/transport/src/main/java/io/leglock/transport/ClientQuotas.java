@@ -163,13 +163,7 @@ public final class ClientQuotas {
 
     /** Returns the bytes that wait in the process for a full socket. */
     public long getUnsentBytes() {
-      if (!channel.isActive()) {
-        return 0;
-      }
-      return channel.isWritable()
-          ? Math.max(
-              0, channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable())
-          : channel.config().getWriteBufferLowWaterMark() + channel.bytesBeforeWritable();
+      return Sockets.getUnsentBytes(channel);
     }
 
     String getTokenName() {

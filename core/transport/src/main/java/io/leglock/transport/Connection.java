@@ -41,6 +41,7 @@ final class Connection extends ByteToMessageDecoder {
   /** The rest of a client's frame that took too long to handle at once. */
   private byte @Nullable [] deferredMessages;
 
+  private int version;
   private long lastPartialInputNs;
   private boolean isInputDeferred;
   private boolean isUserTimeoutSuspended;
@@ -188,6 +189,10 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void closeWithError(LinkError error, String detail) {
+    closeWithError(error, detail, ErrorFrame.of(error, detail));
+  }
+
+  private void closeWithError(LinkError error, String detail, ErrorFrame frame) {
     if (isClosed) {
       return;
     }
@@ -196,9 +201,11 @@ final class Connection extends ByteToMessageDecoder {
         channel.remoteAddress() + (peerAddress == null ? "" : " (" + peerAddress + ")");
     router.metrics.reportError(error, peerName, detail);
     if (error != LinkError.REJECTED_BY_PEER && error != LinkError.TLS_FAILURE) {
-      writeControlFrame(
-          FrameKind.ERROR,
-          out -> out.writeString("%s: %.250s".formatted(error.getLabel(), detail)));
+      writeControlFrame(FrameKind.ERROR, frame);
+    }
+    if (dialedAddress != null && peerAddress == null) {
+      router.actor.onConnectionRefused(
+          dialedAddress, frame.reason(), frame.text(), ActorHost.getNowNs());
     }
     releaseChannel(error != LinkError.HANDSHAKE_TIMEOUT);
   }
@@ -274,11 +281,12 @@ final class Connection extends ByteToMessageDecoder {
   private void handleFrame(FrameKind kind, Decoder payload) {
     if (kind == FrameKind.MESSAGES && peerAddress != null) {
       activity.onMessagesReceived();
-      router.deliverMessages(peerAddress, payload);
+      router.deliverMessages(peerAddress, version, payload);
     } else if (kind == FrameKind.HANDSHAKE && peerAddress == null) {
       completeHandshake(Handshake.decode(payload));
     } else if (kind == FrameKind.ERROR) {
-      closeWithError(LinkError.REJECTED_BY_PEER, payload.readString());
+      ErrorFrame error = ErrorFrame.decode(payload);
+      closeWithError(LinkError.REJECTED_BY_PEER, error.text(), error);
     } else if (kind != FrameKind.HEARTBEAT || peerAddress == null) {
       throw new MalformedDataException(
           "unexpected "
@@ -295,6 +303,7 @@ final class Connection extends ByteToMessageDecoder {
       return; // TLS can deliver buffered input after the socket has closed.
     }
     peerAddress = address;
+    version = VersionRange.SUPPORTED.negotiateVersion(handshake.versions());
     if (usage != null && !isClientConnection()) {
       usage.stopCounting();
       usage = null;

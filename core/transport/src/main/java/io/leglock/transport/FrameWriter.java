@@ -3,7 +3,7 @@ package io.leglock.transport;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.Message;
-import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.MessageFraming;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.zip.CRC32C;
@@ -38,7 +38,7 @@ final class FrameWriter {
     if (payloads.getLength() >= nextFrameOffset) {
       startFrame(FrameKind.MESSAGES);
     }
-    MessageType.encodeMessage(message, payloads);
+    MessageFraming.writeMessage(message, payloads);
   }
 
   int getByteCount() {

@@ -2,6 +2,7 @@ package io.leglock.transport;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.ConnectionRefusal;
 import io.leglock.protocol.message.Message;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,18 @@ final class GuardedActor implements Actor {
     } catch (Throwable e) {
       recordFailure(e);
     }
+  }
+
+  @Override
+  public boolean acceptsEncodedMessages() {
+    return delegate != null && delegate.acceptsEncodedMessages();
+  }
+
+  @Override
+  public void onConnectionRefused(
+      Address peer, ConnectionRefusal reason, String detail, long nowNs) {
+    runTask(
+        () -> Objects.requireNonNull(delegate).onConnectionRefused(peer, reason, detail, nowNs));
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record HostSettings(
     String clusterId,
+    LinkRole role,
     Address self,
     @Nullable Topology topology,
     List<Endpoint> seeds,
@@ -31,39 +32,52 @@ public record HostSettings(
           "expected a non-empty clusterId and an address in the topology, but got \"%s\" and %s"
               .formatted(clusterId, self));
     }
-    return new HostSettings(
-        clusterId, self, topology, List.of(), null, null, null, /* usesUnixSockets= */ false, null);
+    return create(clusterId, LinkRole.of(self.role()), self, topology, List.of());
   }
 
-  /** Returns the settings of a client, which has no listener. */
+  /** Returns the settings of a trader's client, whose connections end on gateway threads. */
   public static HostSettings forClient(List<Endpoint> seeds) {
-    if (seeds.isEmpty()) {
+    return create("", LinkRole.CLIENT, Address.ofClient(0), null, seeds);
+  }
+
+  /**
+   * Returns the settings of a gateway thread, whose connections end on lanes.
+   *
+   * @param gatewayIndex that of a gateway process. A node's embedded gateway may pass any.
+   */
+  public static HostSettings forGateway(String clusterId, int gatewayIndex, List<Endpoint> seeds) {
+    return create(clusterId, LinkRole.GATEWAY, Address.ofClient(gatewayIndex), null, seeds);
+  }
+
+  /** Returns the settings of a tool that has an admin token and connects to lanes. */
+  public static HostSettings forOperator(List<Endpoint> seeds) {
+    return forGateway("", 0, seeds);
+  }
+
+  private static HostSettings create(
+      String clusterId,
+      LinkRole role,
+      Address self,
+      @Nullable Topology topology,
+      List<Endpoint> seeds) {
+    if (topology == null && seeds.isEmpty()) {
       throw new IllegalArgumentException("seeds is empty: expected a coordinator endpoint");
     }
     return new HostSettings(
-        "",
-        Address.ofClient(0),
-        null,
+        clusterId,
+        role,
+        self,
+        topology,
         List.copyOf(seeds),
         null,
         null,
         null,
-
         /* usesUnixSockets= */ false,
         null);
   }
 
   public HostSettings withBindHost(@Nullable String newBindHost) {
-    return new HostSettings(
-        clusterId,
-        self,
-        topology,
-        seeds,
-        newBindHost,
-        tls,
-        linkFaults,
-        usesUnixSockets,
-        recoveryFence);
+    return withOptions(newBindHost, tls, linkFaults, usesUnixSockets, recoveryFence);
   }
 
   /**
@@ -73,38 +87,37 @@ public record HostSettings(
    * it has no effect, so that the links are those between machines.
    */
   public HostSettings withUnixSockets() {
-    return new HostSettings(
-        clusterId, self, topology, seeds, bindHost, tls, linkFaults, tls == null, recoveryFence);
+    return withOptions(bindHost, tls, linkFaults, tls == null, recoveryFence);
   }
 
   public HostSettings withTls(@Nullable TlsSettings newTls) {
-    return new HostSettings(
-        clusterId,
-        self,
-        topology,
-        seeds,
-        bindHost,
-        newTls,
-        linkFaults,
-        usesUnixSockets,
-        recoveryFence);
+    return withOptions(bindHost, newTls, linkFaults, usesUnixSockets, recoveryFence);
   }
 
   public HostSettings withRecoveryFence(@Nullable RecoveryFence newFence) {
-    return new HostSettings(
-        clusterId, self, topology, seeds, bindHost, tls, linkFaults, usesUnixSockets, newFence);
+    return withOptions(bindHost, tls, linkFaults, usesUnixSockets, newFence);
   }
 
   public HostSettings withLinkFaults(@Nullable LinkFaults newLinkFaults) {
+    return withOptions(bindHost, tls, newLinkFaults, usesUnixSockets, recoveryFence);
+  }
+
+  private HostSettings withOptions(
+      @Nullable String newBindHost,
+      @Nullable TlsSettings newTls,
+      @Nullable LinkFaults newLinkFaults,
+      boolean newUsesUnixSockets,
+      @Nullable RecoveryFence newFence) {
     return new HostSettings(
         clusterId,
+        role,
         self,
         topology,
         seeds,
-        bindHost,
-        tls,
+        newBindHost,
+        newTls,
         newLinkFaults,
-        usesUnixSockets,
-        recoveryFence);
+        newUsesUnixSockets,
+        newFence);
   }
 }

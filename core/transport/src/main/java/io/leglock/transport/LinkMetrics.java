@@ -33,11 +33,20 @@ final class LinkMetrics {
     writeCount = metrics.getCounter("link_writes");
     droppedMessageCount = metrics.getCounter("link_dropped_messages");
     connectionCount = metrics.getGauge("link_connections");
-    metrics.getGauge("wire_version").set(Handshake.VERSION);
+    metrics.getGauge("wire_version").set(VersionRange.SUPPORTED.max());
     List.of(LinkError.values()).forEach(this::getErrorCounter);
   }
 
   void reportError(LinkError error, String peerName, String detail) {
+    countError(error, "closed the connection to", peerName, detail);
+  }
+
+  void reportDroppedMessage(Address sender, String detail) {
+    countError(LinkError.MALFORMED_FRAME, "dropped a message from", sender.toString(), detail);
+  }
+
+  private synchronized void countError(
+      LinkError error, String action, String peerName, String detail) {
     long count = getErrorCounter(error).incrementAndGet();
     long nowNs = ActorHost.getNowNs();
     if (nowNs >= nextLogNs.getOrDefault(error, 0L)) {
@@ -47,7 +56,7 @@ final class LinkMetrics {
           "%s: %s: %.300s"
               .formatted(peerName, error.getLabel(), detail)
               .replaceAll("\\P{Print}", "?");
-      LOG.warn("{} closed the connection to {} (occurrence {})", self, description, count);
+      LOG.warn("{} {} {} (occurrence {})", self, action, description, count);
     }
   }
 

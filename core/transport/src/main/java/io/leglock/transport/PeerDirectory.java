@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,12 @@ final class PeerDirectory {
   private static final int FIRST_SEED_INDEX = 1_000_000;
 
   private final Address self;
-  private final List<Endpoint> seeds;
+  private final LinkRole role;
+  private final int seedCount;
+
+  /** The seeds, and then the endpoints that {@link #getAddress} has added. */
+  private final CopyOnWriteArrayList<Endpoint> seeds;
+
   private final @Nullable RecoveryFence fence;
   private volatile @Nullable Topology topology;
   private volatile String clusterId;
@@ -27,7 +33,9 @@ final class PeerDirectory {
 
   PeerDirectory(HostSettings settings) {
     self = settings.self();
-    seeds = settings.seeds();
+    role = settings.role();
+    seeds = new CopyOnWriteArrayList<>(settings.seeds());
+    seedCount = seeds.size();
     fence = settings.recoveryFence();
     topology = settings.topology();
     clusterId = settings.clusterId();
@@ -43,9 +51,14 @@ final class PeerDirectory {
   }
 
   List<Address> getSeedAddresses() {
-    return IntStream.range(0, seeds.size())
+    return IntStream.range(0, seedCount)
         .mapToObj(index -> Address.ofCoordinator(FIRST_SEED_INDEX + index, 0))
         .toList();
+  }
+
+  Address getAddress(Endpoint endpoint) {
+    seeds.addIfAbsent(endpoint);
+    return Address.ofCoordinator(FIRST_SEED_INDEX + seeds.indexOf(endpoint), 0);
   }
 
   void setTopology(Topology newTopology) {
@@ -90,7 +103,8 @@ final class PeerDirectory {
 
   Handshake createHandshake() {
     return new Handshake(
-        self.role() == Role.CLIENT ? "" : clusterId,
+        role == LinkRole.CLIENT ? "" : clusterId,
+        role,
         self,
         fence == null ? RecoveryFence.Times.NONE : fence.getTimes());
   }
@@ -102,7 +116,7 @@ final class PeerDirectory {
    * @throws LinkException if the sender is not a legitimate peer
    */
   Address identifyPeer(Handshake handshake, @Nullable Address dialedAddress, Channel channel) {
-    Address claimed = handshake.sender();
+    Address claimed = handshake.getSender();
     if (claimed.role() == Role.CLIENT) {
       if (dialedAddress != null || self.role() != Role.COORDINATOR) {
         throw new LinkException(

@@ -7,7 +7,9 @@ import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageFraming;
 import io.leglock.protocol.message.MessageReader;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.netty.channel.EventLoop;
@@ -50,6 +52,7 @@ final class Router {
   final ClientBudget clientBudget = new ClientBudget();
   final FrameReader frameReader = new FrameReader();
 
+  private final MessageFraming framing = new MessageFraming();
   private final MessageReader messageReader = new MessageReader();
   private final LinkTimeouts timeouts;
   private final @Nullable LinkFaults faults;
@@ -177,6 +180,31 @@ final class Router {
     return peer == null ? null : peer.getActiveConnection();
   }
 
+  void closeConnections(Address address) {
+    Peer peer = peers.get(address);
+    if (peer == null) {
+      return;
+    }
+    Connection connection;
+    while ((connection = peer.getActiveConnection()) != null) {
+      if (peer.output.getByteCount() > 0) {
+        connection.writeMessages(peer.output);
+      }
+      connection.close();
+    }
+    peer.output.clear();
+  }
+
+  long getBacklogBytes(Address address) {
+    Peer peer = peers.get(address);
+    if (peer == null) {
+      return 0;
+    }
+    Connection connection = peer.getActiveConnection();
+    return peer.output.getByteCount()
+        + (connection == null ? 0 : Sockets.getUnsentBytes(connection.channel));
+  }
+
   void identifyClient(Address client, String tokenName) {
     Connection connection = findActiveConnection(client);
     if (connection != null) {
@@ -188,18 +216,28 @@ final class Router {
    * A frame can hold thousands of costly requests, so it leaves a client's excess in {@code
    * payload}.
    */
-  void deliverMessages(Address sender, Decoder payload) {
+  void deliverMessages(Address sender, int version, Decoder payload) {
     if (faults != null && faults.isInboundBlocked(sender)) {
       payload.readRemainingBytes();
       return;
     }
     long nowNs = ActorHost.getNowNs();
     boolean isMember = directory.isMember(sender);
+    boolean isForwarded =
+        sender.role() != Role.CLIENT && getReceiver(sender).acceptsEncodedMessages();
     boolean hasBudget = true;
     while (hasBudget && payload.hasRemaining()) {
-      Message message = messageReader.readMessage(payload);
-      if (message instanceof ConfigMessage configMessage) {
-        configReceiver.accept(sender, configMessage);
+      Message message =
+          isForwarded
+              ? framing.readEncodedMessage(payload)
+              : framing.readMessage(payload, messageReader);
+      MessageType type = message.getType();
+      if (type.getFirstVersion() > version) {
+        throw new LinkException(
+            LinkError.FORBIDDEN_MESSAGE, type + " is not a message of wire version " + version);
+      }
+      if (type == MessageType.CONFIG_MESSAGE) {
+        configReceiver.accept(sender, (ConfigMessage) message.toRecord());
         continue;
       }
       if (!isMember) {
@@ -267,11 +305,13 @@ final class Router {
     if (shardMessage != null) {
       int lane = shardMessage.shard() % directory.getLaneCount();
       actor.onMessage(Address.ofCoordinator(sender.index(), lane), message, nowNs);
-    } else if (venueDispatcher != null && sender.role() == Role.VENUE) {
-      venueDispatcher.onMessage(sender, message, nowNs);
     } else {
-      actor.onMessage(sender, message, nowNs);
+      getReceiver(sender).onMessage(sender, message, nowNs);
     }
+  }
+
+  private Actor getReceiver(Address sender) {
+    return venueDispatcher != null && sender.role() == Role.VENUE ? venueDispatcher : actor;
   }
 
   /** A venue has one connection to each coordinator node, under the address of its first lane. */

@@ -141,6 +141,17 @@ final class Sockets {
     return isPaused;
   }
 
+  /** Returns the bytes that wait in the process for a full socket. */
+  static long getUnsentBytes(Channel channel) {
+    if (!channel.isActive()) {
+      return 0;
+    }
+    return channel.isWritable()
+        ? Math.max(
+            0, channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable())
+        : channel.config().getWriteBufferLowWaterMark() + channel.bytesBeforeWritable();
+  }
+
   private static void setTimeouts(ChannelConfig config, int userTimeoutMs, int keepaliveSeconds) {
     if (HAS_USER_TIMEOUT) {
       config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, userTimeoutMs);

@@ -40,6 +40,11 @@ public final class VenueSockets implements AutoCloseable {
     private final List<Actor> proxies = lanes.stream().map(ActorHost::createProxy).toList();
 
     @Override
+    public boolean acceptsEncodedMessages() {
+      return true;
+    }
+
+    @Override
     public void onMessage(Address sender, Message message, long nowNs) {
       ShardMessage shardMessage = message.asShardMessage();
       if (shardMessage != null) {

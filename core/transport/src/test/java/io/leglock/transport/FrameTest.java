@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.message.Message;
-import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.MessageFraming;
+import io.leglock.protocol.message.MessageReader;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.commit.Confirm;
 import io.netty.buffer.ByteBuf;
@@ -38,11 +39,13 @@ class FrameTest {
     List<Message> decoded = new ArrayList<>();
     while (stream.readerIndex() < streamLength) {
       stream.writerIndex(Math.min(streamLength, stream.writerIndex() + 1 + random.nextInt(99)));
-      Decoder payload = reader.readFrame(stream, FrameWriter.TARGET_FRAME_BYTES + 16);
+      Decoder payload =
+          reader.readFrame(
+              stream, FrameWriter.TARGET_FRAME_BYTES + 16 + MessageFraming.HEADER_BYTES);
       if (payload != null) {
         assertThat(FrameKind.decode(payload)).isEqualTo(FrameKind.MESSAGES);
         while (payload.hasRemaining()) {
-          decoded.add(MessageType.decodeMessage(payload));
+          decoded.add(new MessageFraming().readMessage(payload, MessageReader.RECORDS));
         }
       }
     }

@@ -47,7 +47,9 @@ class LocalUserTest {
   }
 
   private String exchangeHandshakes(int userId, String family, Address sender) throws IOException {
-    Handshake handshake = new Handshake(TestHosts.CLUSTER_ID, sender, RecoveryFence.Times.NONE);
+    Handshake handshake =
+        new Handshake(
+            TestHosts.CLUSTER_ID, LinkRole.of(sender.role()), sender, RecoveryFence.Times.NONE);
     Process peer =
         new ProcessBuilder(
                 "python3",

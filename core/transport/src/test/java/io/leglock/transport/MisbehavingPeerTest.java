@@ -10,7 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.codec.Encodable;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageFraming;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
@@ -48,15 +51,18 @@ class MisbehavingPeerTest {
     RecordingActor venue = hosts.startNode(V00);
     Map<String, Encodable> handshakesByError =
         Map.of(
-            "wire version is 1: expected 6", out -> out.writeInt(1),
-            "clusterId is \"other\"", new Handshake("other", C0, RecoveryFence.Times.NONE),
+            "the connecting side speaks wire version 6, and the listening side version 7: upgrade Leglock on the connecting side",
+            out -> out.writeInt(6).writeString(""),
+            "speaks wire versions 8 to 9, and the listening side version 7: upgrade Leglock on the listening side",
+            new VersionRange(8, 9),
+            "clusterId is \"other\"",
+            RawPeer.createHandshake("other", C0),
             "address is V07",
-                new Handshake(TestHosts.CLUSTER_ID, Address.ofVenue(7), RecoveryFence.Times.NONE),
+            RawPeer.createHandshake(TestHosts.CLUSTER_ID, Address.ofVenue(7)),
             "address is C0/1",
-                new Handshake(
-                    TestHosts.CLUSTER_ID, Address.ofCoordinator(0, 1), RecoveryFence.Times.NONE),
+            RawPeer.createHandshake(TestHosts.CLUSTER_ID, Address.ofCoordinator(0, 1)),
             "a client can connect only to a coordinator",
-                new Handshake("", CLIENT, RecoveryFence.Times.NONE));
+            RawPeer.createHandshake("", CLIENT));
     for (Map.Entry<String, Encodable> entry : handshakesByError.entrySet()) {
       try (RawPeer peer = RawPeer.connectTo(hosts.getEndpoint(V00))) {
         peer.writeBytes(RawPeer.encodeFrame(FrameKind.HANDSHAKE, entry.getValue()));
@@ -75,12 +81,21 @@ class MisbehavingPeerTest {
     RecordingActor coordinator = hosts.startNode(C0);
     Map<String, byte[]> framesByError =
         Map.of(
-            "frame length 32769 exceeds 32768", ByteBuffer.allocate(8).putInt(32_769).array(),
-            "frame length 4294967295 exceeds", ByteBuffer.allocate(8).putInt(-1).array(),
-            "frame checksum", ByteBuffer.allocate(9).putInt(1).array(),
-            "expected 1 more bytes", new byte[8],
+            "frame length 32769 exceeds 32768",
+            ByteBuffer.allocate(8).putInt(32_769).array(),
+            "frame length 4294967295 exceeds",
+            ByteBuffer.allocate(8).putInt(-1).array(),
+            "frame checksum",
+            ByteBuffer.allocate(9).putInt(1).array(),
+            "expected 1 more bytes",
+            new byte[8],
             "unknown MessageType code 999",
-                RawPeer.encodeFrame(FrameKind.MESSAGES, out -> out.writeInt(999)));
+            RawPeer.encodeFrame(
+                FrameKind.MESSAGES, out -> out.writeFixedInt(2).writeFixedInt(-1).writeInt(999)),
+            "HELLO has 1 bytes after its last field",
+            encodeRawMessage(MessageType.HELLO, -1, new Encoder().write(HELLO).writeInt(0)),
+            "HELLO has shard -1, but its header has 3",
+            encodeRawMessage(MessageType.HELLO, 3, new Encoder().write(HELLO)));
     for (Map.Entry<String, byte[]> entry : framesByError.entrySet()) {
       try (RawPeer client = RawPeer.connectAs(CLIENT, hosts.getEndpoint(C0))) {
         client.writeBytes(entry.getValue());
@@ -183,7 +198,7 @@ class MisbehavingPeerTest {
             FrameKind.MESSAGES,
             out ->
                 IntStream.range(0, messagesPerFrame)
-                    .forEach(unused -> MessageType.encodeMessage(HELLO, out)));
+                    .forEach(unused -> MessageFraming.writeMessage(HELLO, out)));
     AtomicInteger totalCount = new AtomicInteger();
     AtomicInteger maxBatchSize = new AtomicInteger();
     RecordingActor coordinator =
@@ -257,7 +272,7 @@ class MisbehavingPeerTest {
           .writeBytes(
               RawPeer.encodeFrame(
                   FrameKind.MESSAGES,
-                  out -> queries.forEach(query -> MessageType.encodeMessage(query, out))));
+                  out -> queries.forEach(query -> MessageFraming.writeMessage(query, out))));
     }
     inputWritten.complete(null);
     List<Message> firstMessages = new ArrayList<>();
@@ -268,6 +283,12 @@ class MisbehavingPeerTest {
     for (RawPeer client : clients) {
       client.close();
     }
+  }
+
+  private static byte[] encodeRawMessage(MessageType type, int shard, Encoder fields) {
+    return RawPeer.encodeFrame(
+        FrameKind.MESSAGES,
+        out -> MessageFraming.writeMessage(new EncodedMessage().wrap(type, shard, fields), out));
   }
 
   private void assertOnlyLegitimateMessageArrives(RecordingActor receiver, Address address)

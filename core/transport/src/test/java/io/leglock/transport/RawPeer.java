@@ -6,7 +6,8 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.Message;
-import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.MessageFraming;
+import io.leglock.protocol.message.MessageReader;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -45,11 +46,12 @@ final class RawPeer implements AutoCloseable {
         .array();
   }
 
+  static Handshake createHandshake(String clusterId, Address self) {
+    return new Handshake(clusterId, LinkRole.of(self.role()), self, RecoveryFence.Times.NONE);
+  }
+
   void exchangeHandshakes(Address self) throws IOException {
-    writeBytes(
-        encodeFrame(
-            FrameKind.HANDSHAKE,
-            new Handshake(TestHosts.CLUSTER_ID, self, RecoveryFence.Times.NONE)));
+    writeBytes(encodeFrame(FrameKind.HANDSHAKE, createHandshake(TestHosts.CLUSTER_ID, self)));
     readUntilFrame(FrameKind.HANDSHAKE);
   }
 
@@ -58,11 +60,12 @@ final class RawPeer implements AutoCloseable {
   }
 
   void writeMessage(Message message) throws IOException {
-    writeBytes(encodeFrame(FrameKind.MESSAGES, out -> MessageType.encodeMessage(message, out)));
+    writeBytes(encodeFrame(FrameKind.MESSAGES, out -> MessageFraming.writeMessage(message, out)));
   }
 
   Message readMessage() throws IOException {
-    return MessageType.decodeMessage(readUntilFrame(FrameKind.MESSAGES));
+    return new MessageFraming()
+        .readMessage(readUntilFrame(FrameKind.MESSAGES), MessageReader.RECORDS);
   }
 
   String readError() throws IOException {

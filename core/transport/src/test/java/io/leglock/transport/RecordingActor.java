@@ -2,6 +2,7 @@ package io.leglock.transport;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.ConnectionRefusal;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.concurrent.BlockingQueue;
@@ -11,8 +12,11 @@ import java.util.concurrent.LinkedBlockingQueue;
 class RecordingActor implements Actor {
   record Delivery(Address sender, Message message) {}
 
+  record Refusal(ConnectionRefusal reason, String detail) {}
+
   final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
   final BlockingQueue<Address> disconnects = new LinkedBlockingQueue<>();
+  final BlockingQueue<Refusal> refusals = new LinkedBlockingQueue<>();
   final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
   final Metrics metrics = new Metrics();
   ActorHost host;
@@ -25,6 +29,12 @@ class RecordingActor implements Actor {
   @Override
   public void onDisconnect(Address peer, long nowNs) {
     disconnects.add(peer);
+  }
+
+  @Override
+  public void onConnectionRefused(
+      Address peer, ConnectionRefusal reason, String detail, long nowNs) {
+    refusals.add(new Refusal(reason, detail));
   }
 
   @Override

@@ -45,7 +45,9 @@ class RecoveryFenceTest {
 
   private Address identifyPeer(Address peer, Times peerTimes) {
     return directory.identifyPeer(
-        new Handshake(TestHosts.CLUSTER_ID, peer, peerTimes), null, new EmbeddedChannel());
+        new Handshake(TestHosts.CLUSTER_ID, LinkRole.of(peer.role()), peer, peerTimes),
+        null,
+        new EmbeddedChannel());
   }
 
   private static final class MemoryFence implements RecoveryFence {

@@ -14,6 +14,7 @@ import org.junit.platform.commons.support.ReflectionSupport;
 enum ValueFormat {
   MESSAGE("protocol.message.MessageType", "decodeMessage", null),
   HANDSHAKE("transport.Handshake", "decode", null),
+  ERROR_FRAME("transport.ErrorFrame", "decode", null),
   RAFT_MESSAGE("consensus.raft.Envelope", "decode", "encodePayload"),
   SHARD_ENTRY("coordinator.state.CommandBatch", "decode", null),
   SHARD_COMMAND("coordinator.state.Command", "decode", null),

@@ -1,8 +1,8 @@
 package io.leglock.transport;
 
 import io.leglock.formats.Fixtures;
-import io.leglock.protocol.message.commit.Confirm;
-import io.leglock.protocol.message.commit.Release;
+import io.leglock.protocol.message.commit.Forgotten;
+import io.leglock.protocol.message.commit.Inquiry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -13,8 +13,8 @@ class FrameFixtureTest {
   @Test
   void writesAFrameOfTwoMessages() throws IOException {
     FrameWriter writer = new FrameWriter();
-    writer.appendMessage(new Confirm(9, 300));
-    writer.appendMessage(new Release(9, 301));
+    writer.appendMessage(new Inquiry(9, 300));
+    writer.appendMessage(new Forgotten(9, 301));
     ByteBuf frame = writer.drainFrames(UnpooledByteBufAllocator.DEFAULT);
     byte[] bytes = ByteBufUtil.getBytes(frame);
     frame.release();

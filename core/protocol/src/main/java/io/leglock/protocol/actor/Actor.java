@@ -19,6 +19,18 @@ public interface Actor {
 
   void onMessage(Address sender, Message message, long nowNs);
 
+  /**
+   * Returns whether this actor only forwards the messages of nodes and venues, and so may receive
+   * them as {@code EncodedMessage}. The result never changes.
+   */
+  default boolean acceptsEncodedMessages() {
+    return false;
+  }
+
+  /** Hints why a dial of {@code peer} failed its handshake. {@link #onDisconnect} follows. */
+  default void onConnectionRefused(
+      Address peer, ConnectionRefusal reason, String detail, long nowNs) {}
+
   /** Hints that the connection to {@code peer} closed or could not be opened. */
   void onDisconnect(Address peer, long nowNs);
 

@@ -1,5 +1,6 @@
 package io.leglock.protocol.actor;
 
+import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.message.Message;
 
 /** An actor's outbound link. Messages may be lost, delayed, duplicated and reordered. */
@@ -14,4 +15,17 @@ public interface Network {
 
   /** Charges what the connection of {@code client} costs to the token {@code tokenName}. */
   default void identifyClient(Address client, String tokenName) {}
+
+  /** Returns the address under which a client dials {@code endpoint}. It never changes. */
+  default Address getAddress(Endpoint endpoint) {
+    throw new UnsupportedOperationException(getClass().getName() + " cannot dial " + endpoint);
+  }
+
+  /** Sends what is queued for {@code peer}, and closes its connection. A disconnection follows. */
+  default void closeConnection(Address peer) {}
+
+  /** Returns how many bytes for {@code receiver} have not yet been written to its socket. */
+  default long getBacklogBytes(Address receiver) {
+    return 0;
+  }
 }

@@ -3,8 +3,8 @@ package io.leglock.protocol.actor;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageFraming;
 import io.leglock.protocol.message.MessageReader;
-import io.leglock.protocol.message.MessageType;
 import java.util.Arrays;
 
 /**
@@ -13,12 +13,13 @@ import java.util.Arrays;
  */
 public final class WireDelivery {
   private final Encoder bytes = new Encoder();
+  private final MessageFraming framing = new MessageFraming();
   private final MessageReader reader = new MessageReader();
 
   public void deliverMessage(Actor receiver, Address sender, Message message, long nowNs) {
-    MessageType.encodeMessage(message, bytes.clear());
+    MessageFraming.writeMessage(message, bytes.clear());
     Decoder in = new Decoder(bytes.getBuffer(), 0, bytes.getLength());
-    receiver.onMessage(sender, reader.readMessage(in), nowNs);
+    receiver.onMessage(sender, framing.readMessage(in, reader), nowNs);
     Arrays.fill(bytes.getBuffer(), 0, bytes.getLength(), (byte) 0xFF);
   }
 }

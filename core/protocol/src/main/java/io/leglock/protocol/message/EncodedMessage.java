@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable message whose fields are already encoded. A sender passes it to a network; an actor
- * never receives one.
+ * receives one only if it accepts encoded messages.
  */
 public final class EncodedMessage implements ShardMessage {
   /** The shard of a message that is not a {@link ShardMessage}. */

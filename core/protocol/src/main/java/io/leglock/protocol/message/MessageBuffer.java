@@ -17,10 +17,9 @@ public final class MessageBuffer {
   private static final int MAX_RETAINED_BYTES = 256 * 1024;
 
   private final Decoder decoder = new Decoder(new byte[0]);
-  private final EncodedMessage encodedMessage = new EncodedMessage();
+  private final MessageFraming framing = new MessageFraming();
   private Encoder bytes = new Encoder();
   private Address[] peers = new Address[INITIAL_CAPACITY];
-  private int[] shards = new int[INITIAL_CAPACITY];
   private int[] offsets = new int[INITIAL_CAPACITY + 1];
   private int messageCount;
 
@@ -28,10 +27,8 @@ public final class MessageBuffer {
     if (messageCount == peers.length) {
       setCapacity(messageCount * 2);
     }
-    ShardMessage shardMessage = message.asShardMessage();
-    MessageType.encodeMessage(message, bytes);
+    MessageFraming.writeMessage(message, bytes);
     peers[messageCount] = peer;
-    shards[messageCount] = shardMessage == null ? EncodedMessage.NO_SHARD : shardMessage.shard();
     offsets[++messageCount] = bytes.getLength();
   }
 
@@ -53,15 +50,12 @@ public final class MessageBuffer {
 
   /** Decodes a message for an actor. */
   public Message readMessage(int index, MessageReader reader) {
-    return reader.readMessage(seekMessage(index));
+    return framing.readMessage(seekMessage(index), reader);
   }
 
   /** Returns a message for a network or another buffer, without decoding its fields. */
   public EncodedMessage getEncodedMessage(int index) {
-    MessageType type = MessageType.decode(seekMessage(index));
-    int offset = decoder.getPosition();
-    return encodedMessage.wrap(
-        type, shards[index], bytes.getBuffer(), offset, offsets[index + 1] - offset);
+    return framing.readEncodedMessage(seekMessage(index));
   }
 
   public void clear() {
@@ -79,7 +73,6 @@ public final class MessageBuffer {
 
   private void setCapacity(int capacity) {
     peers = Arrays.copyOf(peers, capacity);
-    shards = Arrays.copyOf(shards, capacity);
     offsets = Arrays.copyOf(offsets, capacity + 1);
   }
 }

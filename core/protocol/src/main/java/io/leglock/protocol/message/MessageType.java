@@ -52,71 +52,95 @@ import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.protocol.message.session.VenueTiming;
+import org.jspecify.annotations.Nullable;
 
-/** Every message and its decoder. The ordinal is the wire code, so new types go at the end. */
+/**
+ * Every message: its wire code, the wire version that introduced it, and its decoder. A released
+ * code keeps its fields and is never reused, so a changed message is a new type.
+ */
 public enum MessageType {
-  RESERVE(Reserve::decode),
-  VOTE(Vote::decode),
-  CONFIRM(Confirm::decode),
-  RELEASE(Release::decode),
-  EXECUTION(Execution::decode),
-  INQUIRY(Inquiry::decode),
-  PREPARE(Prepare::decode),
-  ACCEPT(Accept::decode),
-  BALLOT_REPLY(BallotReply::decode),
-  RESOLVED(Resolved::decode),
-  FORGOTTEN(Forgotten::decode),
-  THROTTLED(Throttled::decode),
-  LOGON(Logon::decode),
-  LOGON_REPLY(LogonReply::decode),
-  REPLAY_REQUEST(ReplayRequest::decode),
-  REPLAY_PAGE(ReplayPage::decode),
-  CONSENSUS_MESSAGE(ConsensusMessage::decode),
-  ARCHIVE_REQUEST(ArchiveRequest::decode),
-  ARCHIVE_PAGE(ArchivePage::decode),
-  HELLO(Hello::decode),
-  WELCOME(Welcome::decode),
-  SUBMIT(Submit::decode),
-  SUBMIT_REPLY(SubmitReply::decode),
-  STATUS_QUERY(StatusQuery::decode),
-  STATUS_REPLY(StatusReply::decode),
-  FEED_QUERY(FeedQuery::decode),
-  FEED_PAGE(FeedPage::decode),
-  HALT_REQUEST(HaltRequest::decode),
-  HALT_REPLY(HaltReply::decode),
-  REDIRECT(Redirect::decode),
-  REJECTION(Rejection::decode),
-  LEADER_NOTICE(LeaderNotice::decode),
-  SESSION_MESSAGE(SessionMessage::decode),
-  RELAY(Relay::decode),
-  PEER_HEARTBEAT(PeerHeartbeat::decode),
-  RATE_PERMIT_REQUEST(RatePermitRequest::decode),
-  RATE_PERMIT_REPLY(RatePermitReply::decode),
-  CONFIG_MESSAGE(ConfigMessage::decode),
-  INTENT_REQUEST(IntentRequest::decode),
-  INTENT_REPORT(IntentReport::decode),
-  VENUE_TIMING(VenueTiming::decode),
-  LEADER_TIMING(LeaderTiming::decode),
-  TRADE_DATE_REQUEST(TradeDateRequest::decode),
-  TRADE_DATE_REPLY(TradeDateReply::decode),
-  MARKET_TABLE_QUERY(MarketTableQuery::decode),
-  MARKET_TABLE_REPLY(MarketTableReply::decode),
-  RECOVERY_REQUEST(RecoveryRequest::decode),
-  RECOVERY_REPLY(RecoveryReply::decode),
-  WAIVER_REQUEST(WaiverRequest::decode),
-  WAIVER_REPLY(WaiverReply::decode);
+  RESERVE(0, 7, Reserve::decode),
+  VOTE(1, 7, Vote::decode),
+  CONFIRM(2, 7, Confirm::decode),
+  RELEASE(3, 7, Release::decode),
+  EXECUTION(4, 7, Execution::decode),
+  INQUIRY(5, 7, Inquiry::decode),
+  PREPARE(6, 7, Prepare::decode),
+  ACCEPT(7, 7, Accept::decode),
+  BALLOT_REPLY(8, 7, BallotReply::decode),
+  RESOLVED(9, 7, Resolved::decode),
+  FORGOTTEN(10, 7, Forgotten::decode),
+  THROTTLED(11, 7, Throttled::decode),
+  LOGON(12, 7, Logon::decode),
+  LOGON_REPLY(13, 7, LogonReply::decode),
+  REPLAY_REQUEST(14, 7, ReplayRequest::decode),
+  REPLAY_PAGE(15, 7, ReplayPage::decode),
+  CONSENSUS_MESSAGE(16, 7, ConsensusMessage::decode),
+  ARCHIVE_REQUEST(17, 7, ArchiveRequest::decode),
+  ARCHIVE_PAGE(18, 7, ArchivePage::decode),
+  HELLO(19, 7, Hello::decode),
+  WELCOME(20, 7, Welcome::decode),
+  SUBMIT(21, 7, Submit::decode),
+  SUBMIT_REPLY(22, 7, SubmitReply::decode),
+  STATUS_QUERY(23, 7, StatusQuery::decode),
+  STATUS_REPLY(24, 7, StatusReply::decode),
+  FEED_QUERY(25, 7, FeedQuery::decode),
+  FEED_PAGE(26, 7, FeedPage::decode),
+  HALT_REQUEST(27, 7, HaltRequest::decode),
+  HALT_REPLY(28, 7, HaltReply::decode),
+  REDIRECT(29, 7, Redirect::decode),
+  REJECTION(30, 7, Rejection::decode),
+  LEADER_NOTICE(31, 7, LeaderNotice::decode),
+  SESSION_MESSAGE(32, 7, SessionMessage::decode),
+  RELAY(33, 7, Relay::decode),
+  PEER_HEARTBEAT(34, 7, PeerHeartbeat::decode),
+  RATE_PERMIT_REQUEST(35, 7, RatePermitRequest::decode),
+  RATE_PERMIT_REPLY(36, 7, RatePermitReply::decode),
+  CONFIG_MESSAGE(37, 7, ConfigMessage::decode),
+  INTENT_REQUEST(38, 7, IntentRequest::decode),
+  INTENT_REPORT(39, 7, IntentReport::decode),
+  VENUE_TIMING(40, 7, VenueTiming::decode),
+  LEADER_TIMING(41, 7, LeaderTiming::decode),
+  TRADE_DATE_REQUEST(42, 7, TradeDateRequest::decode),
+  TRADE_DATE_REPLY(43, 7, TradeDateReply::decode),
+  MARKET_TABLE_QUERY(44, 7, MarketTableQuery::decode),
+  MARKET_TABLE_REPLY(45, 7, MarketTableReply::decode),
+  RECOVERY_REQUEST(46, 7, RecoveryRequest::decode),
+  RECOVERY_REPLY(47, 7, RecoveryReply::decode),
+  WAIVER_REQUEST(48, 7, WaiverRequest::decode),
+  WAIVER_REPLY(49, 7, WaiverReply::decode);
 
-  private static final MessageType[] VALUES = values();
+  private static final @Nullable MessageType[] TYPES_BY_CODE = new MessageType[256];
+
+  static {
+    for (MessageType type : values()) {
+      if (TYPES_BY_CODE[type.code] != null) {
+        throw new IllegalStateException(type + " has the code of " + TYPES_BY_CODE[type.code]);
+      }
+      TYPES_BY_CODE[type.code] = type;
+    }
+  }
+
+  private final int code;
+  private final int firstVersion;
 
   @SuppressWarnings("ImmutableEnumChecker") // Each decoder is a static method.
   private final MessageDecoder decoder;
 
-  MessageType(MessageDecoder decoder) {
+  MessageType(int code, int firstVersion, MessageDecoder decoder) {
+    this.code = code;
+    this.firstVersion = firstVersion;
     this.decoder = decoder;
   }
 
+  /** Returns the lowest wire version of a connection that may carry this type. */
+  public int getFirstVersion() {
+    return firstVersion;
+  }
+
+  /** Writes the code and the fields. {@link MessageFraming} adds the length. */
   public static void encodeMessage(Message message, Encoder out) {
-    out.writeEnum(message.getType()).write(message);
+    out.writeInt(message.getType().code).write(message);
   }
 
   /** Returns an immutable record. {@link MessageReader} decodes for actors. */
@@ -125,7 +149,12 @@ public enum MessageType {
   }
 
   static MessageType decode(Decoder in) {
-    return in.readEnum(VALUES);
+    int code = in.readInt();
+    MessageType type = code < TYPES_BY_CODE.length ? TYPES_BY_CODE[code] : null;
+    if (type == null) {
+      throw new MalformedDataException("unknown MessageType code " + code);
+    }
+    return type;
   }
 
   Message decodeRecord(Decoder in) {
