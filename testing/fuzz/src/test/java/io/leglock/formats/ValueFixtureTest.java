@@ -12,7 +12,12 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageBuffer;
 import io.leglock.protocol.message.MessageReader;
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.commit.InstructionView;
 import io.leglock.protocol.message.commit.ReserveView;
+import io.leglock.protocol.message.commit.ReserveWriter;
+import io.leglock.protocol.message.commit.ResolvedView;
+import io.leglock.protocol.message.commit.VoteView;
+import io.leglock.protocol.message.session.SessionMessageView;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
@@ -32,6 +37,14 @@ import org.junit.platform.commons.support.ReflectionSupport;
 /** Fixes the bytes of every message and command, and the code of every encoded enum constant. */
 class ValueFixtureTest {
   private static final String PACKAGE_PREFIX = "io.leglock.";
+
+  private static final Set<Class<?>> VIEW_TYPES =
+      Set.of(
+          ReserveView.class,
+          VoteView.class,
+          InstructionView.class,
+          ResolvedView.class,
+          SessionMessageView.class);
 
   /** The classes of all the values that {@link #describeValue} has visited. */
   private final Set<Class<?>> visitedTypes = new HashSet<>();
@@ -77,7 +90,8 @@ class ValueFixtureTest {
         .filteredOn(type -> !type.getSimpleName().equals("FormatVersion"))
 
         // These only carry the bytes of other messages, and have no format of their own.
-        .filteredOn(type -> type != EncodedMessage.class && type != ReserveView.class)
+        .filteredOn(type -> type != EncodedMessage.class && type != ReserveWriter.class)
+        .filteredOn(type -> !VIEW_TYPES.contains(type))
         .as("types without a line in values.txt")
         .isEmpty();
   }

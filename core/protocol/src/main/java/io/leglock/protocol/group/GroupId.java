@@ -66,6 +66,15 @@ public final class GroupId implements Encodable, Comparable<GroupId> {
     this.text = text;
   }
 
+  static GroupId ofUuid(int account, int epochDay, long highBits, long lowBits) {
+    return new GroupId(account, epochDay, true, highBits, lowBits, null);
+  }
+
+  /** Keeps {@code text} as text, even if it is a UUID; see {@link #isTextEncodedUuid}. */
+  static GroupId ofText(int account, int epochDay, String text) {
+    return new GroupId(account, epochDay, false, 0, 0, text);
+  }
+
   /** Returns this ID within {@code tradeDate}, or without a date if that is null. */
   public GroupId withTradeDate(@Nullable LocalDate tradeDate) {
     return new GroupId(account, TradeDates.toEpochDay(tradeDate), isUuid, highBits, lowBits, text);
@@ -84,8 +93,16 @@ public final class GroupId implements Encodable, Comparable<GroupId> {
     return account;
   }
 
-  boolean isUuid() {
+  public boolean isUuid() {
     return isUuid;
+  }
+
+  long getHighBits() {
+    return highBits;
+  }
+
+  long getLowBits() {
+    return lowBits;
   }
 
   /**
@@ -168,8 +185,8 @@ public final class GroupId implements Encodable, Comparable<GroupId> {
     int flags = in.readInt();
     int epochDay = (flags & TRADE_DATE_FLAG) == 0 ? TradeDates.NONE : TradeDates.decodeEpochDay(in);
     return (flags & UUID_FLAG) != 0
-        ? new GroupId(account, epochDay, true, in.readFixedLong(), in.readFixedLong(), null)
-        : new GroupId(account, epochDay, false, 0, 0, in.readString());
+        ? ofUuid(account, epochDay, in.readFixedLong(), in.readFixedLong())
+        : ofText(account, epochDay, in.readString());
   }
 
   @Override

@@ -47,6 +47,10 @@ public record Leg(int venue, int symbol, Side side, long quantity, long limitTic
 
   /** Returns whether {@code priceTicks} is a valid price at the limit or better. */
   boolean acceptsPrice(long priceTicks) {
+    return acceptsPrice(side, limitTicks, priceTicks);
+  }
+
+  static boolean acceptsPrice(Side side, long limitTicks, long priceTicks) {
     return side == Side.BUY
         ? priceTicks <= limitTicks && priceTicks >= -Units.MAX_TICKS
         : priceTicks >= limitTicks && priceTicks <= Units.MAX_TICKS;
@@ -72,8 +76,15 @@ public record Leg(int venue, int symbol, Side side, long quantity, long limitTic
 
   public static Leg ofCodes(
       int venue, int symbolCode, int sideBit, long quantity, long limitTicks) {
-    Side side = SIDES[(symbolCode & SHORT_SALE_FLAG) == 0 ? sideBit : sideBit + 2];
-    return new Leg(venue, symbolCode & ~SHORT_SALE_FLAG, side, quantity, limitTicks);
+    return new Leg(venue, toSymbol(symbolCode), toSide(symbolCode, sideBit), quantity, limitTicks);
+  }
+
+  static int toSymbol(int symbolCode) {
+    return symbolCode & ~SHORT_SALE_FLAG;
+  }
+
+  static Side toSide(int symbolCode, int sideBit) {
+    return SIDES[(symbolCode & SHORT_SALE_FLAG) == 0 ? sideBit : sideBit + 2];
   }
 
   @Override

@@ -54,7 +54,10 @@ public final class TradeDates {
 
   /** Reads {@link #NONE} or the epoch day of a valid trade date. */
   public static int decodeEpochDay(Decoder in) {
-    int epochDay = in.readInt();
+    return requireEpochDay(in.readInt());
+  }
+
+  static int requireEpochDay(int epochDay) {
     if (epochDay != NONE && (epochDay < MIN_EPOCH_DAY || epochDay > MAX_EPOCH_DAY)) {
       throw new MalformedDataException("epoch day " + epochDay + " is not a valid trade date");
     }

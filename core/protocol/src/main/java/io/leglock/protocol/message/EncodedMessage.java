@@ -2,6 +2,7 @@ package io.leglock.protocol.message;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.message.commit.GroupKeyLayout;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +48,7 @@ public final class EncodedMessage implements ShardMessage {
    * shard.
    */
   public long readSequence() {
-    Decoder in = new Decoder(buffer, offset, length);
-    in.readInt();
-    return in.readLong();
+    return GroupKeyLayout.getSequence(buffer, offset);
   }
 
   @Override

@@ -17,10 +17,10 @@ public record Confirm(int shard, long sequence) implements GroupMessage {
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeLong(sequence);
+    GroupKeyLayout.writeHeader(out, GroupKeyLayout.BYTES, shard, sequence);
   }
 
   public static Confirm decode(Decoder in) {
-    return new Confirm(in.readInt(), in.readLong());
+    return (Confirm) new InstructionView().wrap(MessageType.CONFIRM, in).toRecord();
   }
 }

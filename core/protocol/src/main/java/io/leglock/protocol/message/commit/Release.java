@@ -14,10 +14,10 @@ public record Release(int shard, long sequence) implements GroupMessage {
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeLong(sequence);
+    GroupKeyLayout.writeHeader(out, GroupKeyLayout.BYTES, shard, sequence);
   }
 
   public static Release decode(Decoder in) {
-    return new Release(in.readInt(), in.readLong());
+    return (Release) new InstructionView().wrap(MessageType.RELEASE, in).toRecord();
   }
 }

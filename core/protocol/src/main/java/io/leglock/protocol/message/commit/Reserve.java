@@ -2,6 +2,9 @@ package io.leglock.protocol.message.commit;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.IdLayout;
+import io.leglock.protocol.group.IndexedLeg;
+import io.leglock.protocol.group.LegLayout;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.message.MessageType;
 import java.util.List;
@@ -33,13 +36,23 @@ public record Reserve(
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard)
-        .writeLong(sequence)
-        .write(order)
-        .writeInt(ttlMs)
-        .writeLong(sentMs)
-        .writeInt(leaseLeftMs)
-        .writeIntList(venues);
+    ReserveView.writeHeader(
+        out, shard, sequence, ttlMs, sentMs, leaseLeftMs, computeLegMask(), venues.size());
+    IdLayout.writeId(out, order.id());
+    order.legs().forEach(leg -> LegLayout.writeLeg(out, leg.leg()));
+    venues.forEach(venue -> ReserveView.writeVenue(out, venue));
+  }
+
+  private int computeLegMask() {
+    int legMask = 0;
+    for (IndexedLeg leg : order.legs()) {
+      if (leg.index() < 0 || leg.index() >= Short.SIZE || legMask >>> leg.index() != 0) {
+        throw new IllegalArgumentException(
+            "the leg indexes of " + order + " must ascend from 0 to " + (Short.SIZE - 1));
+      }
+      legMask |= 1 << leg.index();
+    }
+    return legMask;
   }
 
   public static Reserve decode(Decoder in) {

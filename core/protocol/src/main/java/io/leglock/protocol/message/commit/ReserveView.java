@@ -2,97 +2,113 @@ package io.leglock.protocol.message.commit;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
-import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.codec.LittleEndian;
+import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.group.IdLayout;
 import io.leglock.protocol.group.IndexedLeg;
-import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.LegLayout;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parser of {@link Reserve}, valid until the bytes that it wraps change. A thread that only
- * forwards the message never builds its order.
+ * Reads a {@link Reserve} in place, and is valid until the bytes that it wraps change.
+ *
+ * <pre>
+ * {@link GroupKeyLayout}  ttlMs:i32  sentMs:i64  leaseLeftMs:i32  legMask:u16  venueCount:u16
+ * {@link IdLayout}
+ * a {@link LegLayout} for each bit of legMask, which is the leg's index in its group
+ * venue:u16 for each participant
+ * </pre>
  */
 public final class ReserveView implements GroupMessage {
-  private static final GroupId NO_ID = new GroupId(0, "");
-  private static final int LEG_INDEX = 0;
-  private static final int VENUE = 1;
-  private static final int CODES = 2;
-  private static final int QUANTITY = 3;
-  private static final int LIMIT_TICKS = 4;
-  private static final int FIELDS_PER_LEG = 5;
+  private static final int TTL_MS = GroupKeyLayout.BYTES;
+  private static final int SENT_MS = 16;
+  private static final int LEASE_LEFT_MS = 24;
+  private static final int LEG_MASK = 28;
+  private static final int VENUE_COUNT = 30;
+  private static final int HEADER_BYTES = 32;
 
-  private final IntArrayList venues = new IntArrayList();
   private byte[] buffer = new byte[0];
   private int offset;
-  private int length;
-  private int shard;
-  private long sequence;
-  private GroupId id = NO_ID;
-  private int legCount;
-  private long[] legFields = new long[Group.MAX_LEG_COUNT * FIELDS_PER_LEG];
+  private int legsOffset;
+  private int venuesOffset;
+  private int endOffset;
   private @Nullable VenueOrder order;
-  private int ttlMs;
-  private long sentMs;
-  private int leaseLeftMs;
   private boolean ownsBytes;
 
   /** Returns {@code reserve} if it is a view, and otherwise a copy. Its type must be RESERVE. */
   public static ReserveView of(Message reserve) {
-    return reserve instanceof ReserveView view ? view : copyOf(reserve);
+    return reserve instanceof ReserveView view
+        ? view
+        : ofOwnedBytes(new Encoder().write(reserve).toByteArray());
   }
 
   /** Returns a view with its own copy of the bytes, which the caller may retain. */
   public ReserveView toOwningView() {
-    return ownsBytes ? this : copyOf(this);
-  }
-
-  private static ReserveView copyOf(Message reserve) {
-    ReserveView copy =
-        new ReserveView().wrap(new Decoder(new Encoder().write(reserve).toByteArray()));
-    copy.ownsBytes = true;
+    if (ownsBytes) {
+      return this;
+    }
+    ReserveView copy = ofOwnedBytes(Arrays.copyOfRange(buffer, offset, endOffset));
+    copy.order = order;
     return copy;
   }
 
-  /** Consumes and validates the next RESERVE body of {@code in}, so that no accessor throws. */
-  public ReserveView wrap(Decoder in) {
-    buffer = in.getBuffer();
-    offset = in.getPosition();
-    shard = in.readInt();
-    sequence = in.readLong();
-    readOrder(in);
-    ttlMs = in.readInt();
-    sentMs = in.readLong();
-    leaseLeftMs = in.readInt();
-    venues.clear();
-    for (int remainingCount = in.readInt(); remainingCount > 0; remainingCount--) {
-      venues.addInt(in.readInt());
-    }
-    length = in.getPosition() - offset;
-    return this;
+  private static ReserveView ofOwnedBytes(byte[] bytes) {
+    ReserveView view = new ReserveView().wrap(new Decoder(bytes));
+    view.ownsBytes = true;
+    return view;
   }
 
-  private void readOrder(Decoder in) {
+  /** Writes the fields that precede the ID. */
+  static void writeHeader(
+      Encoder out,
+      int shard,
+      long sequence,
+      int ttlMs,
+      long sentMs,
+      int leaseLeftMs,
+      int legMask,
+      int venueCount) {
+    int offset = GroupKeyLayout.writeHeader(out, HEADER_BYTES, shard, sequence);
+    byte[] buffer = out.getBuffer();
+    LittleEndian.putInt(buffer, offset + TTL_MS, ttlMs);
+    LittleEndian.putLong(buffer, offset + SENT_MS, sentMs);
+    LittleEndian.putInt(buffer, offset + LEASE_LEFT_MS, leaseLeftMs);
+    LittleEndian.putShort(buffer, offset + LEG_MASK, legMask);
+    LittleEndian.putShort(buffer, offset + VENUE_COUNT, venueCount);
+  }
+
+  /** A cluster has far fewer than 65,536 venues. */
+  static void writeVenue(Encoder out, int venue) {
+    int offset = out.claimBytes(Short.BYTES);
+    LittleEndian.putShort(out.getBuffer(), offset, venue);
+  }
+
+  /** Consumes and validates the fields of a RESERVE, so that no accessor throws. */
+  public ReserveView wrap(Decoder in) {
     order = null;
-    id = GroupId.decode(in);
-    legCount = in.readInt();
-    for (int index = 0; index < legCount; index++) {
-      int start = index * FIELDS_PER_LEG;
-      if (start == legFields.length) {
-        legFields = Arrays.copyOf(legFields, 2 * start);
-      }
-      legFields[start + LEG_INDEX] = in.readInt();
-      legFields[start + VENUE] = in.readInt();
-      legFields[start + CODES] = in.readInt();
-      legFields[start + QUANTITY] = in.readLong();
-      legFields[start + LIMIT_TICKS] = in.readLong();
+    ownsBytes = false;
+    buffer = in.getBuffer();
+    offset = GroupKeyLayout.skipHeader(in, HEADER_BYTES);
+    GroupKeyLayout.requireNonNegative("ttlMs", getTtlMs());
+    GroupKeyLayout.requireNonNegative("leaseLeftMs", getLeaseLeftMs());
+    if (getLegMask() == 0) {
+      throw new MalformedDataException("legMask is 0: expected at least one leg");
     }
+    IdLayout.skipId(in);
+    legsOffset = in.skipBytes(getLegCount() * LegLayout.BYTES);
+    venuesOffset = in.skipBytes(getVenueCount() * Short.BYTES);
+    endOffset = in.getPosition();
+    for (int legOffset = legsOffset; legOffset < venuesOffset; legOffset += LegLayout.BYTES) {
+      GroupKeyLayout.requireNonNegative("venue", LegLayout.getVenue(buffer, legOffset));
+      GroupKeyLayout.requireNonNegative("symbol", LegLayout.getSymbol(buffer, legOffset));
+    }
+    return this;
   }
 
   @Override
@@ -102,68 +118,91 @@ public final class ReserveView implements GroupMessage {
 
   @Override
   public int shard() {
-    return shard;
+    return GroupKeyLayout.getShard(buffer, offset);
   }
 
   @Override
   public long sequence() {
-    return sequence;
+    return GroupKeyLayout.getSequence(buffer, offset);
+  }
+
+  public int getTtlMs() {
+    return LittleEndian.getInt(buffer, offset + TTL_MS);
+  }
+
+  public long getSentMs() {
+    return LittleEndian.getLong(buffer, offset + SENT_MS);
+  }
+
+  public int getLeaseLeftMs() {
+    return LittleEndian.getInt(buffer, offset + LEASE_LEFT_MS);
+  }
+
+  /** Returns the array that the offsets of this view refer to. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  public int getIdOffset() {
+    return offset + HEADER_BYTES;
+  }
+
+  public int getLegsOffset() {
+    return legsOffset;
+  }
+
+  /** Returns a bit for each of the group's leg indexes that the receiver trades. */
+  public int getLegMask() {
+    return LittleEndian.getUnsignedShort(buffer, offset + LEG_MASK);
+  }
+
+  public int getLegCount() {
+    return Integer.bitCount(getLegMask());
+  }
+
+  public int getVenueCount() {
+    return LittleEndian.getUnsignedShort(buffer, offset + VENUE_COUNT);
+  }
+
+  /** Returns the participant at {@code index}, which is below {@link #getVenueCount}. */
+  public int getVenue(int index) {
+    return LittleEndian.getUnsignedShort(buffer, venuesOffset + index * Short.BYTES);
+  }
+
+  public List<Integer> getVenues() {
+    Integer[] venues = new Integer[getVenueCount()];
+    Arrays.setAll(venues, this::getVenue);
+    return List.of(venues);
   }
 
   /** Returns an immutable order, which may outlive this view. */
   public VenueOrder getOrder() {
     if (order == null) {
-      List<IndexedLeg> legs = new ArrayList<>(legCount);
-      for (int index = 0; index < legCount; index++) {
-        legs.add(createLeg(index * FIELDS_PER_LEG));
+      List<IndexedLeg> legs = new ArrayList<>(getLegCount());
+      for (int mask = getLegMask(); mask != 0; mask &= mask - 1) {
+        legs.add(
+            new IndexedLeg(
+                Integer.numberOfTrailingZeros(mask),
+                LegLayout.toLeg(buffer, legsOffset + legs.size() * LegLayout.BYTES)));
       }
-      order = new VenueOrder(id, legs);
+      order = new VenueOrder(IdLayout.toId(buffer, getIdOffset()), legs);
     }
     return order;
-  }
-
-  public int getTtlMs() {
-    return ttlMs;
-  }
-
-  public long getSentMs() {
-    return sentMs;
-  }
-
-  public int getLeaseLeftMs() {
-    return leaseLeftMs;
-  }
-
-  /** Returns every participant, in a list that is valid only as long as this view. */
-  public List<Integer> getVenues() {
-    return venues;
   }
 
   @Override
   public Reserve toRecord() {
     return new Reserve(
-        shard, sequence, getOrder(), ttlMs, sentMs, leaseLeftMs, List.copyOf(venues));
+        shard(), sequence(), getOrder(), getTtlMs(), getSentMs(), getLeaseLeftMs(), getVenues());
   }
 
   @Override
   public void encode(Encoder out) {
-    out.writeRaw(buffer, offset, length);
+    out.writeRaw(buffer, offset, endOffset - offset);
   }
 
   @Override
   public String toString() {
     return toRecord().toString();
-  }
-
-  private IndexedLeg createLeg(int start) {
-    int codes = (int) legFields[start + CODES];
-    return new IndexedLeg(
-        (int) legFields[start + LEG_INDEX],
-        Leg.ofCodes(
-            (int) legFields[start + VENUE],
-            codes >> 1,
-            codes & 1,
-            legFields[start + QUANTITY],
-            legFields[start + LIMIT_TICKS]));
   }
 }

@@ -22,10 +22,10 @@ public record Resolved(int shard, long sequence, Verdict verdict, long epoch)
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeLong(sequence).write(verdict).writeLong(epoch);
+    new ResolvedView().set(shard, sequence, verdict, epoch).encode(out);
   }
 
   public static Resolved decode(Decoder in) {
-    return new Resolved(in.readInt(), in.readLong(), Verdict.decode(in), in.readLong());
+    return new ResolvedView().wrap(in).toRecord();
   }
 }

@@ -4,6 +4,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FillLayout;
 import io.leglock.protocol.message.MessageType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,19 +29,15 @@ public record Vote(
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard)
-        .writeLong(sequence)
-        .writeNullable(refusal)
-        .writeList(fills)
-        .writeInt(inputDelayMs);
+    Encoder fillBytes = new Encoder();
+    FillLayout.writeFills(fillBytes, fills);
+    new VoteView()
+        .set(shard, sequence, refusal, inputDelayMs)
+        .setFills(fillBytes.getBuffer(), 0, fills.size())
+        .encode(out);
   }
 
   public static Vote decode(Decoder in) {
-    return new Vote(
-        in.readInt(),
-        in.readLong(),
-        in.readNullable(AbortReason::decode),
-        in.readList(Fill::decode),
-        in.readInt());
+    return new VoteView().wrap(in).toRecord();
   }
 }

@@ -21,7 +21,7 @@ public record SessionMessage(int term, int session, GroupMessage body) implement
 
   @Override
   public void encode(Encoder out) {
-    MessageType.encodeMessage(body, out.writeInt(term).writeInt(session));
+    new SessionMessageView().set(term, session, body).encode(out);
   }
 
   @Override
@@ -34,13 +34,7 @@ public record SessionMessage(int term, int session, GroupMessage body) implement
   }
 
   public static SessionMessage decode(Decoder in, MessageReader reader) {
-    int term = in.readInt();
-    int session = in.readInt();
-    ShardMessage decoded = reader.readBody(MessageType.SESSION_MESSAGE, in);
-    GroupMessage body = decoded.asGroupMessage();
-    if (body == null) {
-      throw MessageType.SESSION_MESSAGE.createBodyError(decoded.getType());
-    }
-    return new SessionMessage(term, session, body);
+    SessionMessageView view = new SessionMessageView().wrap(in, reader);
+    return new SessionMessage(view.term(), view.session(), view.body());
   }
 }

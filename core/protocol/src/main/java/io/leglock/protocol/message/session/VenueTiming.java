@@ -5,9 +5,8 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
+import io.leglock.protocol.message.commit.GroupKeyLayout;
 import io.leglock.protocol.message.commit.GroupMessage;
-import io.leglock.protocol.message.commit.Resolved;
-import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.metrics.Stage;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,7 @@ public record VenueTiming(int shard, long sequence, long injectedNs, long engine
     GroupMessage answer = message.asGroupMessage();
     return answer != null
             && Stage.isSampled(answer.sequence())
-            && (answer instanceof Vote || answer instanceof Resolved)
+            && (answer.getType() == MessageType.VOTE || answer.getType() == MessageType.RESOLVED)
         ? answer
         : null;
   }
@@ -37,12 +36,17 @@ public record VenueTiming(int shard, long sequence, long injectedNs, long engine
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(shard).writeLong(sequence);
+    GroupKeyLayout.writeHeader(out, GroupKeyLayout.BYTES, shard, sequence);
     out.writeLong(injectedNs).writeLong(engineNs).writeLong(fsyncNs);
   }
 
   public static VenueTiming decode(Decoder in) {
+    int offset = GroupKeyLayout.skipHeader(in, GroupKeyLayout.BYTES);
     return new VenueTiming(
-        in.readInt(), in.readLong(), in.readLong(), in.readLong(), in.readLong());
+        GroupKeyLayout.getShard(in.getBuffer(), offset),
+        GroupKeyLayout.getSequence(in.getBuffer(), offset),
+        in.readLong(),
+        in.readLong(),
+        in.readLong());
   }
 }
