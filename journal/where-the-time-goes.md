@@ -1,0 +1,68 @@
+# Where the time goes
+
+One table for each big change, newest last. The main job is 150,000 groups/s from 3,000 separate clients, while nodes fail.
+
+## 635c7052, before the gateways and the batch path
+
+**The question for separate machines.** On one machine, 3,000 clients of this release need 54,000 connections and more threads than
+cores, so the load generator hides the cluster. With the clients on their own hosts, is the limit CPU, a slow host or waiting?
+
+**Hosts.** AMD EPYC virtual machines on an overlay network whose tunnels use the hosts' own cores. Three coordinators, the hot venue
+and six hosts of quiet venues have 8 cores each. Twelve client hosts and the skeleton's four gateways have 4. These are all six runs,
+in order, with TLS and fsync. The skeleton has no TLS, faults or audit, and ran with `leaseFromLock`.
+
+| Run | Committed | p50 / p99, ms | Audit |
+|---|---|---|---|
+| Skeleton, 3,000 clients through gateways | 99.1% | 67 / 111 | |
+| `peak-faults`, two clients, 30 s | 90.1% | 93 / 271 | Passed |
+| **`peak-faults`, 3,000 clients, 20 s** | **1.6%** | **993 / 2,603** | **Failed:** 263 resubmissions of begun IDs were refused (P2) |
+| Skeleton, two clients | 99.3% | 49 / 76 | |
+| `peak`, two clients, 20 s | 94.3% | 69 / 101 | Passed |
+| Skeleton, 3,000 clients through gateways | 99.6% | 62 / 106 | |
+
+**The limit** of a stage is its injected delay, one idle round trip for each exchange, and 0.5 ms for each sync. The round trip was 1.4, 2.4 and
+1.8 ms in the three runs, and the column uses 1.8. A cell is the mean and the slowest 1% of committed groups, in ms.
+
+| Stage | Limit | `peak`, two clients | `peak-faults`, two clients | 3,000 clients |
+|---|---|---|---|---|
+| Late sending in the client | 0 | 0.2 / 1 | 0.3 / 2 | 297 / 2,220 |
+| Client to leader and back | 1.8 | 4.9 / 10 | 7.5 / 30 | 548 / over 1,000 |
+| Admission queue | 0 | 0.1 / 0.1 | 4.6 / 108 | 8.7 / 282 |
+| BEGIN entry | 2.3 | 4.7 / 9 | 7.4 / 24 | 120 / 681 |
+| Votes: network and batching | 1.8 | 7.9 / 23 | 11.4 / 30 | 16.1 / 35 |
+| Votes: injected delay | 15.3 | 15.3 / 36 | 14.7 / 34 | 13.5 / 33 |
+| Votes: engine; sync | 0; 0.5 | 1.4 / 12; 1.2 / 10 | 1.9 / 15; 1.2 / 7 | 0.9 / 8; 1.2 / 7 |
+| DECISION entry | 2.3 | 4.5 / 9 | 6.9 / 23 | 100 / 247 |
+| First execution: network and batching | 1.8 | 6.5 / 12 | 9.3 / 28 | 14.1 / 40 |
+| First execution: injected delay | 7.7 | 7.7 / 20 | 7.8 / 20 | 8.1 / 25 |
+| First execution: engine; sync | 0; 0.5 | 0.6 / 2; 0.7 / 3 | 0.7 / 3; 0.8 / 3 | 0.5 / 3; 0.8 / 3 |
+| OUTCOME entry | 2.3 | 4.5 / 9 | 6.9 / 23 | 114 / 849 |
+| In no stage: p50 less the stages' means | 0 | about 9 | about 11 | Hidden by the tail |
+| **Whole group: p50 / p99** | **36** | **69 / 101** | **93 / 271** | **993 / 2,603** |
+
+**What the machines did,** in cores, from `/proc/stat` and each JVM's counters over the measured period. "Network" is the busy time outside
+the JVMs: the tunnels and their interrupts. A range covers the hosts of that role.
+
+| Hosts | Computing | Sending: JVM's kernel; network | On disk | Stolen | Waiting | Segments sent a second |
+|---|---|---|---|---|---|---|
+| Two clients, `peak`: coordinators | 1.4 to 1.6 | 0.6; 1.5 to 1.7 | 1.1 to 1.2 | 0.1 to 0.2 | 2.6 to 2.8 | 63,000 |
+| Hot venue | 1.0 | 0.1; 0.4 | 0.4 | 0 | 5.9 | 11,000 |
+| Quiet venues | 0.8 to 1.6 | 0.2 to 0.5; 0.6 to 1.1 | 0.8 to 1.8 | 0.1 to **2.5** | 1.6 to 4.9 | 17,000 to 20,000 |
+| Clients, of 4 cores | 0.4 | 0.1; 0.3 | 0 | 0.1 | 3.0 | 11,000 |
+| 3,000 clients: coordinators | 1.4 to 2.0 | 0.8 to 0.9; 1.5 to 2.4 | 0.8 to 0.9 | 0 to 2.2 | 1.2 to 1.9 | 87,000 to 160,000 |
+| Hot venue | 0.3 | 0.3; 0.5 | 0.4 | 0.2 | 6.3 | 10,000 |
+| Quiet venues | 0.6 to 1.7 | 0.1 to 0.4; up to 1.1 | 0.4 to 1.1 | 0 to 1.5 | 3.1 to 6.6 | 11,000 to 13,000 |
+| Clients, of 4 cores | 1.5 to 1.9 | 0.8 to 0.9; 0.7 to 1.0 | 0 | 0.4 | **0.1 to 0.3** | 27,000 to 61,000 |
+
+**Why the last were last.**
+
+- **With 3,000 clients, more work, which the product causes itself.** Each client connects to all 18 lanes. The nodes closed 99,000 connections
+  at their limit, and the clients dialed again, with a TLS handshake each time. That filled the client hosts and the lanes: a log entry took
+  100 to 120 ms, and the shards held 24 elections. The scheduled crash and long pause came only after the load had ended. The venues were nearly idle.
+- **With two clients, waiting.** No machine was full. Of the 33 ms above the limit, 11 are the exchanges with venues, 9 the archive's sync before a reply,
+  7 the log entries and 3 the client's exchange. Each of those has a timer or a queue that the product sets.
+- **The aborts of `peak` came from one slower machine.** Second by second, the share of failed groups follows the steal of one host of quiet venues
+  (correlation 0.97, against at most 0.37 for any other host). In `peak-faults` no host explains it (at most 0.45).
+
+**What follows,** in this order: gateways, so that no lane has work for each client; no self-imposed wait; less work for each group on the
+leader and the hot venue, which twice the peak needs; and a lease that tolerates a slow host.
