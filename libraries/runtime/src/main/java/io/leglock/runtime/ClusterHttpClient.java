@@ -39,7 +39,9 @@ public final class ClusterHttpClient {
   private final ClusterConfig config;
   private final Supplier<String> coordinatorToken;
 
-  /** {@code coordinatorToken} is called only for a coordinator's paths under {@code /v1}. */
+  /**
+   * {@code coordinatorToken} is called only for a node's or a gateway's paths under {@code /v1}.
+   */
   public ClusterHttpClient(
       ClusterDirectory directory, ClusterConfig config, Supplier<String> coordinatorToken) {
     this.client = new ProcessHttpClient(config.usesTls() ? directory.getAuthorityFiles() : null);
@@ -103,9 +105,9 @@ public final class ClusterHttpClient {
       throws IOException {
     String baseUrl = config.getHttpUrl(process);
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(baseUrl + path));
-    if (process.isCoordinator() && path.startsWith("/v1/")) {
+    if (!process.isVenue() && path.startsWith("/v1/")) {
       request.header("Authorization", "Bearer " + coordinatorToken.get());
-    } else if (!process.isCoordinator() && path.startsWith("/v1/")) {
+    } else if (path.startsWith("/v1/")) {
       String token =
           body == null
               ? directory.findStatusToken(process.name())

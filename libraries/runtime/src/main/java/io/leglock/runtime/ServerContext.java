@@ -243,7 +243,7 @@ public final class ServerContext implements AutoCloseable {
     return new NodeInfo(
         self.name(),
         metrics,
-        self.isCoordinator() ? configStore : createVenuePolicy(),
+        self.isVenue() ? createVenuePolicy() : configStore,
         monitor,
         this::listMembers,
         () -> monitor.findWaitReason().or(waitReason),

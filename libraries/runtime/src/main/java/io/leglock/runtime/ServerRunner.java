@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one coordinator node or venue as the JVM's only job.
+ * Runs one coordinator node, venue or gateway as the JVM's only job.
  *
  * <pre>
  * running -> stopped      SIGTERM or SIGINT: hands leaderships away, then closes
@@ -49,7 +49,10 @@ public final class ServerRunner {
   private ServerRunner(Path configFile, String name, String role, Server.Factory factory) {
     this.factory = factory;
     directory = ClusterDirectory.ofConfigFile(configFile);
-    configStore = ConfigStore.open(directory, name);
+    configStore =
+        role.equals("gateway")
+            ? ConfigStore.openForGateway(directory)
+            : ConfigStore.open(directory, name);
     self = configStore.getConfig().getProcess(name).requireRole(role);
   }
 

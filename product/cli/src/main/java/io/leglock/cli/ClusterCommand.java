@@ -1,6 +1,7 @@
 package io.leglock.cli;
 
 import io.leglock.operations.ClassArchive;
+import io.leglock.operations.ClusterSpec;
 import io.leglock.operations.ConfigClient;
 import io.leglock.operations.CpuAffinity;
 import io.leglock.operations.Host;
@@ -50,12 +51,10 @@ final class ClusterCommand {
           int basePort)
       throws IOException {
     List<Host> hosts = HostList.readFile(hostFile);
-    int hostCount =
-        (int) hosts.stream().filter(host -> host.roles().contains(Host.Role.COORDINATOR)).count();
-
+    int hostCount = countHosts(hosts, Host.Role.COORDINATOR);
+    ClusterSpec spec = size.createSpecForHosts(hostCount, countHosts(hosts, Host.Role.GATEWAY));
     ClusterDirectory directory = cluster.getDirectory();
-    ClusterConfig config =
-        Provisioner.provisionHosts(directory, size.createSpecForHosts(hostCount), hosts, basePort);
+    ClusterConfig config = Provisioner.provisionHosts(directory, spec, hosts, basePort);
     hosts.forEach(host -> HostBundles.writeBundle(directory, config, host));
     if (hostCount < config.shards().get(0).nodes().size()) {
       System.err.println(
@@ -232,8 +231,17 @@ final class ClusterCommand {
         config.getHttpUrl(node), cluster.getDirectory().getAdminTokenFile());
   }
 
+  private static int countHosts(List<Host> hosts, Host.Role role) {
+    return (int) hosts.stream().filter(host -> host.roles().contains(role)).count();
+  }
+
   private static String describeSize(ClusterConfig config) {
-    return "%d coordinator nodes, %d shards and %d venues"
-        .formatted(config.listSeeds().size(), config.shards().size(), config.venues().size());
+    int gatewayCount = config.toTopology().gateways().size();
+    return "%d coordinator nodes, %s%d shards and %d venues"
+        .formatted(
+            config.listSeeds().size(),
+            gatewayCount == 0 ? "" : gatewayCount + " gateways, ",
+            config.shards().size(),
+            config.venues().size());
   }
 }

@@ -31,6 +31,13 @@ final class ClusterSizeOptions {
   private @Nullable Integer nodeCount;
 
   @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description =
+          "Gateway processes (default: 0, or one per gateway host). Each node embeds one too.")
+  private @Nullable Integer gatewayCount;
+
+  @Option(
       names = "--shards",
       paramLabel = "N",
       description =
@@ -56,7 +63,7 @@ final class ClusterSizeOptions {
       description = "Use TLS on every link (default: unless all hosts are loopback).")
   private @Nullable Boolean tls;
 
-  @Option(names = "--fix", description = "Run a FIX gateway on each coordinator node.")
+  @Option(names = "--fix", description = "Serve FIX on each coordinator node and gateway.")
   private @Nullable Boolean fix;
 
   @Option(
@@ -81,15 +88,20 @@ final class ClusterSizeOptions {
   }
 
   /** Defaults to the layout that commits most at peak; see journal/packet-rate.md. */
-  ClusterSpec createSpecForHosts(int coordinatorHostCount) {
+  ClusterSpec createSpecForHosts(int coordinatorHostCount, int gatewayHostCount) {
     int defaultNodeCount = Math.max(ClusterSpec.DEFAULT_NODE_COUNT, coordinatorHostCount);
-    return applyOptions(
-        new ClusterSpec()
-            .setNodeCount(defaultNodeCount)
-            .setLaneCount(HOST_LANE_COUNT)
-            .setShardCount(
-                Math.max(HOST_LANE_COUNT, Objects.requireNonNullElse(nodeCount, defaultNodeCount))),
-        coordinatorHostCount);
+    ClusterSpec spec =
+        applyOptions(
+            new ClusterSpec()
+                .setNodeCount(defaultNodeCount)
+                .setLaneCount(HOST_LANE_COUNT)
+                .setShardCount(
+                    Math.max(
+                        HOST_LANE_COUNT, Objects.requireNonNullElse(nodeCount, defaultNodeCount))),
+            coordinatorHostCount);
+    return gatewayCount == null
+        ? spec.setGatewayCount(Math.max(spec.getGatewayCount(), gatewayHostCount))
+        : spec;
   }
 
   private ClusterSpec applyOptions(ClusterSpec defaults, int minNodeCount) {
@@ -101,6 +113,7 @@ final class ClusterSizeOptions {
     }
     Optional.ofNullable(venueCount).ifPresent(spec::setVenueCount);
     Optional.ofNullable(nodeCount).ifPresent(spec::setNodeCount);
+    Optional.ofNullable(gatewayCount).ifPresent(spec::setGatewayCount);
     Optional.ofNullable(shardCount).ifPresent(spec::setShardCount);
     Optional.ofNullable(replicaCount).ifPresent(spec::setReplicaCount);
     Optional.ofNullable(laneCount).ifPresent(spec::setLaneCount);
@@ -147,6 +160,7 @@ final class ClusterSizeOptions {
           "The existing cluster keeps its markets: `leglock markets apply` changes them.");
     }
     requireEqual("--nodes", nodeCount, config.coordinators().size());
+    requireEqual("--gateways", gatewayCount, config.gateways().size());
     requireEqual("--shards", shardCount, config.shards().size());
     requireEqual("--replicas", replicaCount, config.shards().get(0).nodes().size());
     requireEqual("--lanes", laneCount, config.laneCount());

@@ -48,7 +48,7 @@ record ClusterStatus(
   /**
    * One process.
    *
-   * @param venue the name under which a venue trades, or null for a coordinator node
+   * @param venue the name under which a venue trades, or null for any other process
    * @param pid null unless {@code cluster up} started it on this machine and it runs
    */
   record ProcessStatus(
@@ -191,7 +191,7 @@ record ClusterStatus(
   }
 
   private static String formatAddresses(ProcessStatus process) {
-    if (!process.role().equals("coordinator")) {
+    if (process.role().equals("venue")) {
       return process.httpUrl()
           + (process.name().equals(process.venue()) ? "" : "  " + process.venue());
     }
@@ -213,7 +213,7 @@ record ClusterStatus(
     return new ProcessStatus(
         process.name(),
         process.getRole(),
-        process.isCoordinator() ? null : cluster.getConfig().getDisplayName(process),
+        process.isVenue() ? cluster.getConfig().getDisplayName(process) : null,
         pid.isPresent() ? pid.getAsLong() : null,
         cluster.getConfig().getHttpUrl(process),
         cluster.getDataDirectory(process.name()).toString(),

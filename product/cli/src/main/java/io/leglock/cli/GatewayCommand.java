@@ -39,7 +39,7 @@ final class GatewayCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "no port is set: expected --http-port, --fix-port or both");
     }
-    GatewayServer.runServer(cluster.getDirectory().configFile(), node, httpPort, fixPort);
+    GatewayServer.runBesideNode(cluster.getDirectory().configFile(), node, httpPort, fixPort);
     return 0;
   }
 }

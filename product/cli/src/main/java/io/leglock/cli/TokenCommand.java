@@ -5,6 +5,7 @@ import io.leglock.operations.TokenRotation;
 import io.leglock.operations.Tokens;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.TokenConfig;
 import java.io.IOException;
 import java.util.List;
@@ -53,11 +54,7 @@ final class TokenCommand {
   void listTokens(@Mixin OperatorOptions options) {
     for (TokenConfig token : options.createConfigClient().fetchOrReadConfig().tokens()) {
       System.out.println(
-          String.join(
-              "\t",
-              token.name(),
-              token.admin() ? "admin" : "trader",
-              String.join(",", token.accounts())));
+          String.join("\t", token.name(), describeRole(token), String.join(",", token.accounts())));
     }
   }
 
@@ -90,6 +87,13 @@ final class TokenCommand {
     }
   }
 
+  private static String describeRole(TokenConfig token) {
+    if (token.gateway()) {
+      return "gateway";
+    }
+    return token.admin() ? "admin" : "trader";
+  }
+
   private static ClusterConfig removeToken(ClusterConfig config, String name) {
     List<TokenConfig> remaining =
         config.tokens().stream().filter(token -> !token.name().equals(name)).toList();
@@ -98,10 +102,12 @@ final class TokenCommand {
           "token \"" + name + "\" is unknown: see `leglock token list`");
     }
 
-    if (config.coordinators().stream()
-        .anyMatch(node -> !node.drained() && Tokens.getServiceTokenName(node).equals(name))) {
-      throw new IllegalArgumentException(
-          "token \"" + name + "\" is in use by the gateways of its node: drain the node first");
+    for (ProcessConfig process : config.listServingProcesses()) {
+      if (Tokens.getServiceTokenName(process).equals(name)) {
+        throw new IllegalArgumentException(
+            "token \"%s\" is in use by %s: drain the %s first"
+                .formatted(name, process.name(), process.isGateway() ? "gateway" : "node"));
+      }
     }
     return config.withTokens(remaining);
   }

@@ -53,9 +53,10 @@ final class WaiveCommand implements Runnable {
 
   private static int parseVenue(ClusterConfig config, String name) {
     ProcessConfig process = config.getProcess(name.strip());
-    if (process.isCoordinator()) {
+    if (!process.isVenue()) {
       throw new IllegalArgumentException(
-          "VENUE \"%s\" is a coordinator node: expected a venue, such as V00".formatted(name));
+          "VENUE \"%s\" is a %s: expected a venue, such as V00"
+              .formatted(name, process.isGateway() ? "gateway" : "coordinator node"));
     }
     return process.getIndex();
   }

@@ -170,7 +170,7 @@ final class ClientConnections {
       }
     } else if (request instanceof MarketTableQuery query) {
       sendMarketTable(requester, grant, query);
-    } else if (!grant.admin()) {
+    } else if (!grant.admin() && !isForwardedHalt(grant, request)) {
       requester.sendError(
           ErrorCode.FORBIDDEN, "token \"" + grant.name() + "\" is not an admin token");
     } else if (request instanceof RecoveryRequest recovery) {
@@ -200,10 +200,21 @@ final class ClientConnections {
     }
   }
 
+  /** A gateway may read the kill switches, and change one under the name of an admin token. */
+  private boolean isForwardedHalt(Grant grant, ClientRequest request) {
+    if (!grant.gateway() || !(request instanceof HaltRequest halt)) {
+      return false;
+    }
+    Grant author = lane.policy.findGrantByName(halt.author());
+    return halt.action() == HaltRequest.Action.READ
+        || halt.action() == HaltRequest.Action.READ_HISTORY
+        || (author != null && author.admin());
+  }
+
   /** An expired policy may list a revoked token, so the reply holds no outcome. */
   private void redirectSubmission(Requester requester, Grant grant, GroupId id) {
     LeaderMetrics.countNoQuorum(lane.getMetrics());
-    boolean hasOutcome = grant.allowsAccount(id.account()) && hasOutcome(id);
+    boolean hasOutcome = grant.mayRead(id.account()) && hasOutcome(id);
     requester.sendReply(new Redirect(requester.requestId(), computeShard(id), -1, hasOutcome));
   }
 
@@ -216,11 +227,21 @@ final class ClientConnections {
     return id.computeShard(lane.topology.shards().size());
   }
 
-  /** A gateway's token is an admin token, and names the token of the gateway's caller. */
-  private static void submitGroup(
-      ShardReplica shard, Requester requester, Grant grant, Submit submit) {
+  /** A gateway names the token of its caller. */
+  private void submitGroup(ShardReplica shard, Requester requester, Grant grant, Submit submit) {
     String tokenName = submit.submitter().tokenName();
-    if (tokenName.isEmpty()) {
+    if (grant.gateway()) {
+      Grant caller = lane.policy.findGrantByName(tokenName);
+      GroupId id = submit.group().id();
+      if (caller == null) {
+        // The gateway may have a new token before this node, so it tries again.
+        redirectSubmission(requester, grant, id);
+      } else if (caller.allowsAccount(id.account())) {
+        shard.submitGroup(requester, submit);
+      } else {
+        sendAccountError(requester, caller, id);
+      }
+    } else if (tokenName.isEmpty()) {
       shard.submitGroup(requester, submit.withTokenName(grant.name()));
     } else if (grant.admin()) {
       requireInRange("the length of tokenName", tokenName.length(), 1, Submitter.MAX_NAME_LENGTH);
@@ -243,7 +264,7 @@ final class ClientConnections {
     } else {
       boolean needsMask =
           table.equals(markets.getAccounts())
-              && !grant.admin()
+              && !grant.mayForward()
               && !grant.accounts().contains(AccountRange.ALL);
       requester.sendReply(
           new MarketTableReply(
@@ -253,16 +274,20 @@ final class ClientConnections {
   }
 
   private @Nullable ShardReplica findShardOrReply(Requester requester, Grant grant, GroupId id) {
-    if (!grant.allowsAccount(id.account()) && !isPolicyExpired()) {
-      requester.sendError(
-          ErrorCode.FORBIDDEN,
-          "token \""
-              + grant.name()
-              + "\" does not cover account "
-              + lane.policy.markets().formatAccount(id.account()));
+    if (!grant.mayRead(id.account()) && !isPolicyExpired()) {
+      sendAccountError(requester, grant, id);
       return null;
     }
     return findShardOrReply(requester, computeShard(id));
+  }
+
+  private void sendAccountError(Requester requester, Grant grant, GroupId id) {
+    requester.sendError(
+        ErrorCode.FORBIDDEN,
+        "token \""
+            + grant.name()
+            + "\" does not cover account "
+            + lane.policy.markets().formatAccount(id.account()));
   }
 
   private @Nullable ShardReplica findReplicaOrRedirect(Requester requester, int index) {

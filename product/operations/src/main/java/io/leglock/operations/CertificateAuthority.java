@@ -45,9 +45,9 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /**
- * A cluster's own CAs: one for coordinator nodes and one for venues. A process's certificate has
- * the process name as its common name, which the binary protocol checks, and its host as the
- * alternative name, which HTTPS clients check.
+ * A cluster's own CAs: one for coordinator nodes and gateways, and one for venues. A process's
+ * certificate has the process name as its common name, which the binary protocol checks, and its
+ * host as the alternative name, which HTTPS clients check.
  */
 final class CertificateAuthority {
   private static final Duration CA_LIFETIME = Duration.ofDays(3_650);
@@ -93,8 +93,8 @@ final class CertificateAuthority {
 
   /** Writes a new key and certificate for {@code process}, replacing any earlier ones. */
   static void issueCertificate(ClusterDirectory directory, ProcessConfig process) {
-    Path caFile = directory.getAuthorityFiles().getCaFile(process.isCoordinator());
-    Path caKeyFile = directory.getCaKeyFile(process.isCoordinator());
+    Path caFile = directory.getAuthorityFiles().getCaFile(!process.isVenue());
+    Path caKeyFile = directory.getCaKeyFile(!process.isVenue());
     try {
       X509CertificateHolder issuer = readPem(caFile, X509CertificateHolder.class);
       PrivateKey issuerKey = readKey(caKeyFile);

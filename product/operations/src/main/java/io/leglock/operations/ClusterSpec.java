@@ -19,12 +19,14 @@ public final class ClusterSpec {
 
   int venueCount = 4;
   int nodeCount = DEFAULT_NODE_COUNT;
+  int gatewayCount;
   int laneCount = 2;
   int lockTtlMs = 50;
   int symbolCount = 1_000;
   int accountCount = 3_000;
   boolean faultControl;
   boolean fix;
+  boolean hasAccountTokens;
   @Nullable Boolean tls;
   @Nullable String secret;
   @Nullable Markets markets;
@@ -41,6 +43,19 @@ public final class ClusterSpec {
   public ClusterSpec setNodeCount(int count) {
     requireRange("node count", count, 1, ClusterConfig.MAX_PROCESS_COUNT);
     nodeCount = count;
+    return this;
+  }
+
+  /** With none, which is the default, clients use the gateways that the nodes embed. */
+  public ClusterSpec setGatewayCount(int count) {
+    requireRange("gateway count", count, 0, ClusterConfig.MAX_PROCESS_COUNT);
+    gatewayCount = count;
+    return this;
+  }
+
+  /** Sets whether each numbered account gets a token, which has the name of the account. */
+  public ClusterSpec setAccountTokens(boolean enabled) {
+    hasAccountTokens = enabled;
     return this;
   }
 
@@ -93,7 +108,7 @@ public final class ClusterSpec {
     return this;
   }
 
-  /** Sets whether each coordinator node runs a FIX gateway. */
+  /** Sets whether each coordinator node and gateway serves FIX. */
   public ClusterSpec setFix(boolean enabled) {
     fix = enabled;
     return this;
@@ -129,6 +144,10 @@ public final class ClusterSpec {
 
   public int getNodeCount() {
     return nodeCount;
+  }
+
+  public int getGatewayCount() {
+    return gatewayCount;
   }
 
   int getReplicaCount() {

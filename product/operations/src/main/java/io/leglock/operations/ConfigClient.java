@@ -321,7 +321,7 @@ public final class ConfigClient {
             // A new venue is retired until it has been started.
             .filter(
                 process ->
-                    process.isCoordinator()
+                    !process.isVenue()
                         || config.toCatalog().manifest().getVenue(process.getIndex()).status()
                             != TradingStatus.RETIRED)
             .map(ProcessConfig::name)

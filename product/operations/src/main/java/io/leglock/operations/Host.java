@@ -19,6 +19,7 @@ public record Host(String name, @Nullable String zone, Set<Role> roles, int venu
   public enum Role {
     COORDINATOR,
     VENUE,
+    GATEWAY,
     /** Gets the config and the CA certificate. */
     CLIENT,
     /** Gets the admin token too. */

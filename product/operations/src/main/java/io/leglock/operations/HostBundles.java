@@ -61,7 +61,11 @@ public final class HostBundles {
             List.of(directory.getCaFile(), directory.getAuthorityFiles().venueCaFile()));
 
     if (isOperator) {
-      Collections.addAll(files, directory.getAdminTokenFile(), directory.getAuditTokenFile());
+      Collections.addAll(
+          files,
+          directory.getAdminTokenFile(),
+          directory.getAuditTokenFile(),
+          directory.getAccountTokensFile());
     }
 
     boolean isTrusted =
@@ -78,7 +82,10 @@ public final class HostBundles {
     if (isOperator) {
       config.venues().forEach(venue -> files.add(directory.getVenueTokenFile(venue.name())));
     }
-    if (isTrusted && !isOperator) {
+    // The operator page of a node or a gateway reads the venues' status.
+    if (!isOperator
+        && (isTrusted
+            || config.gateways().stream().anyMatch(gateway -> gateway.host().equals(host)))) {
       writeStatusTokens(directory, config, new ClusterDirectory(getBundlePath(directory, host)));
     }
     for (ProcessConfig process : config.listProcesses()) {

@@ -186,7 +186,7 @@ public final class JvmOptions {
   }
 
   static List<String> listProcessOptions(ProcessConfig process) {
-    boolean isBusyVenue = !process.isCoordinator() && process.getVenueConfig().highLoad();
+    boolean isBusyVenue = process.isVenue() && process.getVenueConfig().highLoad();
     return listOptions(process.getRole(), isBusyVenue ? BUSY_VENUE : QUIET_VENUE);
   }
 
@@ -208,7 +208,7 @@ public final class JvmOptions {
       return List.of("-XX:TieredStopAtLevel=1");
     }
     if (coreCount <= 4) {
-      return process.isCoordinator() ? CHEAP_COMPILATION : EARLY_COMPILATION;
+      return process.isVenue() ? EARLY_COMPILATION : CHEAP_COMPILATION;
     }
     return List.of();
   }

@@ -241,8 +241,9 @@ public final class LocalCluster implements AutoCloseable {
     stopAll(listNames());
   }
 
-  /** Stops the coordinator nodes of {@code names} first, so that venues can finish open groups. */
+  /** Stops the gateways, then the nodes, then the venues, so that each finishes its open groups. */
   public void stopAll(Collection<String> names) {
+    terminateAll(names.stream().filter(name -> config.getProcess(name).isGateway()).toList());
     terminateAll(names.stream().filter(name -> config.getProcess(name).isCoordinator()).toList());
     terminateAll(names);
   }

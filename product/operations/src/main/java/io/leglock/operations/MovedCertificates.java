@@ -21,7 +21,7 @@ public final class MovedCertificates {
     for (ProcessConfig process : config.listProcesses()) {
       if (config.usesTls()
           && !process.drained()
-          && Files.exists(directory.getCaKeyFile(process.isCoordinator()))
+          && Files.exists(directory.getCaKeyFile(!process.isVenue()))
           && Files.exists(directory.getCertificateFile(process.name()))
           && !CertificateAuthority.certifiesHost(directory, process)) {
         CertificateAuthority.issueCertificate(directory, process);

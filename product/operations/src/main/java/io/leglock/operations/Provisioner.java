@@ -4,6 +4,7 @@ import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Manifest;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.config.TokenConfig;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes the config and the credentials of a new cluster. */
 public final class Provisioner {
@@ -28,7 +30,8 @@ public final class Provisioner {
 
   /** Provisions a cluster on free loopback ports. */
   public static ClusterConfig provisionLocal(ClusterDirectory directory, ClusterSpec spec) {
-    int portCount = spec.nodeCount * (spec.laneCount + 2) + spec.venueCount * 2;
+    int portCount =
+        spec.nodeCount * (spec.laneCount + 2) + spec.venueCount * 2 + spec.gatewayCount * 3;
     return provisionHosts(
         directory, spec, List.of(Host.LOOPBACK), PortAllocator.findFreePorts(portCount, Set.of()));
   }
@@ -45,21 +48,33 @@ public final class Provisioner {
     PortAllocator ports = new PortAllocator(basePort);
     List<ProcessConfig> nodes = new ArrayList<>();
     for (Host host : assignEvenly(hosts, Host.Role.COORDINATOR, spec.nodeCount)) {
-      nodes.add(createNode(nodes.size(), host, ports, spec.laneCount, spec.fix));
+      String name = NameFormat.COORDINATOR.format(nodes.size());
+      nodes.add(createServer(name, host, ports, spec.laneCount, spec.fix));
     }
     List<ProcessConfig> venues = new ArrayList<>();
     for (Host host : assignVenues(hosts, spec.venueCount)) {
       venues.add(createVenue(venues.size(), host, ports, spec.getVenueConfig(venues.size())));
+    }
+    List<ProcessConfig> gateways = new ArrayList<>();
+    for (Host host : assignEvenly(hosts, selectGatewayRole(hosts), spec.gatewayCount)) {
+      gateways.add(
+          createServer(NameFormat.GATEWAY.format(gateways.size()), host, ports, 1, spec.fix));
     }
     List<ShardConfig> shards =
         PlacementPlanner.planNewCluster(
             nodes, spec.laneCount, spec.getShardCount(), spec.getReplicaCount());
     List<TokenConfig> tokens = new ArrayList<>();
     tokens.add(Tokens.issueAdminToken("admin", directory.getAdminTokenFile(), spec::createToken));
-    nodes.forEach(node -> tokens.add(Tokens.issueServiceToken(directory, node, spec::createToken)));
+    Stream.concat(nodes.stream(), gateways.stream())
+        .forEach(
+            process -> tokens.add(Tokens.issueServiceToken(directory, process, spec::createToken)));
+    if (spec.hasAccountTokens) {
+      tokens.addAll(Tokens.issueAccountTokens(directory, spec.accountCount, spec::createToken));
+    }
     ClusterConfig config =
         new ClusterConfig(
             ClusterConfig.FORMAT_VERSION,
+            ClusterVersions.SUPPORTED.max(),
             spec.createClusterId(),
             ClusterConfig.FIRST_REVISION,
             spec.laneCount,
@@ -70,6 +85,7 @@ public final class Provisioner {
             spec.tls,
             nodes,
             venues,
+            gateways,
             shards,
             tokens,
             List.of(),
@@ -154,18 +170,39 @@ public final class Provisioner {
 
   /** Writes the credentials of a new node, and returns the revision that includes it. */
   static ClusterConfig provisionNode(ClusterDirectory directory, ClusterConfig config, Host host) {
-
     List<ProcessConfig> nodes = new ArrayList<>(config.coordinators());
-    PortAllocator ports = new PortAllocator(findNextPort(config, host, config.laneCount() + 2));
-    ProcessConfig node =
-        createNode(nodes.size(), host, ports, config.laneCount(), nodes.get(0).fixPort() != 0);
+    String name = NameFormat.COORDINATOR.format(nodes.size());
+    ProcessConfig node = createAdditionalServer(config, name, host, config.laneCount());
     nodes.add(node);
+    return issueCredentials(directory, config, node).withPlacement(nodes, config.shards());
+  }
+
+  /** Like {@link #provisionNode}, for a gateway. */
+  static ClusterConfig provisionGateway(
+      ClusterDirectory directory, ClusterConfig config, Host host) {
+    List<ProcessConfig> gateways = new ArrayList<>(config.gateways());
+    String name = NameFormat.GATEWAY.format(gateways.size());
+    ProcessConfig gateway = createAdditionalServer(config, name, host, 1);
+    gateways.add(gateway);
+    return issueCredentials(directory, config, gateway).withGateways(gateways);
+  }
+
+  private static ProcessConfig createAdditionalServer(
+      ClusterConfig config, String name, Host host, int binaryPortCount) {
+    PortAllocator ports = new PortAllocator(findNextPort(config, host, binaryPortCount + 2));
+    return createServer(
+        name, host, ports, binaryPortCount, config.coordinators().get(0).fixPort() != 0);
+  }
+
+  /** Returns {@code config} with the service token of {@code process}. */
+  private static ClusterConfig issueCredentials(
+      ClusterDirectory directory, ClusterConfig config, ProcessConfig process) {
     if (config.usesTls()) {
-      CertificateAuthority.issueCertificate(directory, node);
+      CertificateAuthority.issueCertificate(directory, process);
     }
     List<TokenConfig> tokens = new ArrayList<>(config.tokens());
-    tokens.add(Tokens.issueServiceToken(directory, node, name -> Tokens.generateToken()));
-    return config.withTokens(tokens).withPlacement(nodes, config.shards());
+    tokens.add(Tokens.issueServiceToken(directory, process, name -> Tokens.generateToken()));
+    return config.withTokens(tokens);
   }
 
   /** Returns the revision with {@code markets}, and writes the credentials of their new venues. */
@@ -216,12 +253,13 @@ public final class Provisioner {
     return assignedPorts.isEmpty() ? config.coordinators().get(0).port() : assignedPorts.last() + 1;
   }
 
-  private static ProcessConfig createNode(
-      int node, Host host, PortAllocator ports, int laneCount, boolean fix) {
+  /** Returns a node or a gateway. */
+  private static ProcessConfig createServer(
+      String name, Host host, PortAllocator ports, int binaryPortCount, boolean fix) {
     return new ProcessConfig(
-        NameFormat.COORDINATOR.format(node),
+        name,
         host.name(),
-        ports.allocatePorts(host.name(), laneCount),
+        ports.allocatePorts(host.name(), binaryPortCount),
         ports.allocatePorts(host.name(), 1),
         fix ? ports.allocatePorts(host.name(), 1) : 0,
         host.zone(),
@@ -237,6 +275,13 @@ public final class Provisioner {
     String name = NameFormat.VENUE.format(venue);
     return new ProcessConfig(
         name, host.name(), port, port + 1, 0, host.zone(), false, null, overrides);
+  }
+
+  /** In a list with no gateway host, the gateways share the coordinator hosts. */
+  private static Host.Role selectGatewayRole(List<Host> hosts) {
+    return hosts.stream().anyMatch(host -> host.roles().contains(Host.Role.GATEWAY))
+        ? Host.Role.GATEWAY
+        : Host.Role.COORDINATOR;
   }
 
   /** Hosts with a fixed venue count get the lowest venue indexes, in list order. */

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The operating-system process of one coordinator node or venue, across its restarts. */
+/** The operating-system process of one coordinator node, venue or gateway, across its restarts. */
 public final class ServerProcess {
   /** A test tool, so this module cannot refer to the class. */
   private static final String SIMULATOR_MAIN_CLASS = "io.leglock.venue.VenueServer";
@@ -89,10 +89,10 @@ public final class ServerProcess {
   private List<String> createCommand(boolean isOwned) {
     String variable = "LEGLOCK_" + config.name() + "_COMMAND";
     String venueCommand = System.getenv(variable);
-    if (!config.isCoordinator() && venueCommand != null && !venueCommand.isBlank()) {
+    if (config.isVenue() && venueCommand != null && !venueCommand.isBlank()) {
       return List.of("sh", "-fc", "exec " + venueCommand + " \"$@\"", "sh");
     }
-    if (!config.isCoordinator() && !isSimulatorInstalled()) {
+    if (config.isVenue() && !isSimulatorInstalled()) {
       throw new ClusterException(
           ("cannot start %s: %s is not set, and the simulator in lib/testing is not installed."
                   + " Set the variable to the venue's command, or select other processes with --only")
@@ -106,7 +106,7 @@ public final class ServerProcess {
       // Covers a parent that dies before the watchdog has this PID.
       command.add("-D" + ServerRunner.OWNER_PID_PROPERTY + "=" + ProcessHandle.current().pid());
     }
-    command.add(config.isCoordinator() ? ServerMain.class.getName() : SIMULATOR_MAIN_CLASS);
+    command.add(config.isVenue() ? SIMULATOR_MAIN_CLASS : ServerMain.class.getName());
     return command;
   }
 
@@ -213,12 +213,11 @@ public final class ServerProcess {
     }
   }
 
-  /** A coordinator node gets none of the JAR files in lib/testing. */
+  /** Only a venue gets the JAR files in lib/testing. */
   private String getAbsoluteClassPath() {
     return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
         .map(entry -> Path.of(entry).toAbsolutePath())
-        .filter(
-            entry -> !config.isCoordinator() || !entry.resolveSibling("").endsWith("lib/testing"))
+        .filter(entry -> config.isVenue() || !entry.resolveSibling("").endsWith("lib/testing"))
         .map(Path::toString)
         .collect(Collectors.joining(File.pathSeparator));
   }

@@ -21,7 +21,11 @@ public final class TokenRotation {
   private final ClusterDirectory directory;
   private final ConfigClient client;
 
-  private record NewToken(String name, Path file, String secret) {}
+  private record NewToken(TokenConfig entry, Path file, String secret) {
+    String name() {
+      return entry.name();
+    }
+  }
 
   public TokenRotation(ClusterDirectory directory, ConfigClient client) {
     this.directory = directory;
@@ -33,15 +37,19 @@ public final class TokenRotation {
    */
   public void issueTokens() throws IOException {
     List<NewToken> tokens = new ArrayList<>();
-    tokens.add(new NewToken("admin", directory.getAdminTokenFile(), Tokens.generateToken()));
-    for (ProcessConfig node : client.fetchConfig().coordinators()) {
-      if (!node.drained()) {
-        tokens.add(
-            new NewToken(
-                Tokens.getServiceTokenName(node),
-                directory.getServiceTokenFile(node.name()),
-                Tokens.generateToken()));
-      }
+    String adminSecret = Tokens.generateToken();
+    tokens.add(
+        new NewToken(
+            Tokens.createAdminEntry("admin", adminSecret),
+            directory.getAdminTokenFile(),
+            adminSecret));
+    for (ProcessConfig process : client.fetchConfig().listServingProcesses()) {
+      String secret = Tokens.generateToken();
+      tokens.add(
+          new NewToken(
+              Tokens.createServiceEntry(process, secret),
+              directory.getServiceTokenFile(process.name()),
+              secret));
     }
     Map<String, String> namesByReplacedHash = new HashMap<>();
     for (NewToken token : tokens) {
@@ -66,13 +74,11 @@ public final class TokenRotation {
           for (Path bundle : HostBundles.listBundles(directory)) {
             requireCurrentToken(config, new ClusterDirectory(bundle).getAdminTokenFile());
           }
-          for (ProcessConfig node : config.coordinators()) {
-            if (!node.drained()) {
-              Path bundle = HostBundles.getBundlePath(directory, node.host());
-              requireCurrentToken(config, directory.getServiceTokenFile(node.name()));
-              requireCurrentToken(
-                  config, new ClusterDirectory(bundle).getServiceTokenFile(node.name()));
-            }
+          for (ProcessConfig process : config.listServingProcesses()) {
+            Path bundle = HostBundles.getBundlePath(directory, process.host());
+            requireCurrentToken(config, directory.getServiceTokenFile(process.name()));
+            requireCurrentToken(
+                config, new ClusterDirectory(bundle).getServiceTokenFile(process.name()));
           }
           return config.withTokens(
               config.tokens().stream()
@@ -115,9 +121,9 @@ public final class TokenRotation {
       } else if (namesByReplacedHash.containsKey(entry.sha256()) && !Grant.isRetiredName(name)) {
         name = namesByReplacedHash.get(entry.sha256()) + Grant.FILE_SUFFIX + suffix;
       }
-      entries.add(new TokenConfig(name, entry.sha256(), entry.accounts(), entry.admin()));
+      entries.add(entry.withName(name));
     }
-    newTokens.forEach(token -> entries.add(Tokens.createAdminEntry(token.name(), token.secret())));
+    newTokens.forEach(token -> entries.add(token.entry()));
     return config.withTokens(entries);
   }
 }

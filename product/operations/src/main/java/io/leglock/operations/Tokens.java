@@ -2,6 +2,7 @@ package io.leglock.operations;
 
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.group.NameFormat;
 import io.leglock.runtime.config.AccountRanges;
 import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
@@ -11,6 +12,7 @@ import io.leglock.runtime.config.TokenConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -48,25 +50,54 @@ public final class Tokens {
   }
 
   static TokenConfig issueServiceToken(
-      ClusterDirectory directory, ProcessConfig node, UnaryOperator<String> createToken) {
-    return issueAdminToken(
-        getServiceTokenName(node), directory.getServiceTokenFile(node.name()), createToken);
+      ClusterDirectory directory, ProcessConfig process, UnaryOperator<String> createToken) {
+    String token = createToken.apply(getServiceTokenName(process));
+    AtomicFiles.writeSecret(directory.getServiceTokenFile(process.name()), token + "\n");
+    return createServiceEntry(process, token);
+  }
+
+  /** The commands on a node's host use its token, so that is an admin token. A gateway's is not. */
+  static TokenConfig createServiceEntry(ProcessConfig process, String token) {
+    String name = getServiceTokenName(process);
+    return process.isGateway()
+        ? new TokenConfig(
+            name, AccessPolicy.hashToken(token), List.of(), /* admin= */ false, /* gateway= */ true)
+        : createAdminEntry(name, token);
+  }
+
+  /** Writes one token for each numbered account to one file, and returns their config entries. */
+  static List<TokenConfig> issueAccountTokens(
+      ClusterDirectory directory, int accountCount, UnaryOperator<String> createToken) {
+    List<TokenConfig> entries = new ArrayList<>();
+    StringBuilder lines = new StringBuilder();
+    for (int account = 0; account < accountCount; account++) {
+      String name = NameFormat.ACCOUNT.format(account);
+      String token = createToken.apply(name);
+      entries.add(
+          new TokenConfig(name, AccessPolicy.hashToken(token), List.of(name), /* admin= */ false));
+      lines.append(token).append('\n');
+    }
+    AtomicFiles.writeSecret(directory.getAccountTokensFile(), lines.toString());
+    return entries;
   }
 
   /** Returns {@code config} without the current and retired service tokens of its drained nodes. */
   static ClusterConfig revokeDrainedTokens(ClusterConfig config) {
+    return revokeServiceTokens(
+        config, config.coordinators().stream().filter(ProcessConfig::drained).toList());
+  }
+
+  /** Returns {@code config} without the current and retired service tokens of {@code processes}. */
+  static ClusterConfig revokeServiceTokens(ClusterConfig config, List<ProcessConfig> processes) {
     Set<String> names =
-        config.coordinators().stream()
-            .filter(ProcessConfig::drained)
-            .map(Tokens::getServiceTokenName)
-            .collect(Collectors.toSet());
+        processes.stream().map(Tokens::getServiceTokenName).collect(Collectors.toSet());
     return config.withTokens(
         config.tokens().stream()
             .filter(token -> !names.contains(Grant.getOriginalName(token.name())))
             .toList());
   }
 
-  public static String getServiceTokenName(ProcessConfig node) {
-    return Grant.SERVICE_NAME_PREFIX + node.name();
+  public static String getServiceTokenName(ProcessConfig process) {
+    return Grant.SERVICE_NAME_PREFIX + process.name();
   }
 }

@@ -106,6 +106,7 @@ class PlacementPlannerTest {
     ProcessConfig venue = new ProcessConfig("V00", "venue", 1, 2, 0, null, false, null, Map.of());
     return new ClusterConfig(
         1,
+        null,
         "test",
         1,
         2,
@@ -116,6 +117,7 @@ class PlacementPlannerTest {
         null,
         nodes,
         List.of(venue),
+        List.of(),
         PlacementPlanner.planNewCluster(nodes, 2, shardCount, 3),
         List.of(),
         List.of(),

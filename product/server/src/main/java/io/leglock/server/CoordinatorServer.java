@@ -15,7 +15,6 @@ import io.leglock.runtime.Server;
 import io.leglock.runtime.ServerContext;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ShardConfig;
-import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.http.NodeInfo;
 import io.leglock.server.warmup.FollowerWarmUp;
 import io.leglock.storage.archive.ArchiveStore;
@@ -191,12 +190,6 @@ final class CoordinatorServer implements Server {
   @Override
   public void extendLease(long expiryNs) {
     lanes.forEach(lane -> lane.runOnActor(actor -> actor.setPolicyExpiry(expiryNs)));
-  }
-
-  @Override
-  public void injectVenueFault(FaultRequest request) {
-    throw new IllegalArgumentException(
-        "clockStepMs and venueSettings apply to venues, not to " + context.self.name());
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.leglock.gateway.fix.FixSettings;
 import io.leglock.gateway.http.HttpGateway;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.Server;
 import io.leglock.runtime.ServerContext;
 import io.leglock.runtime.ServerRunner;
 import io.leglock.runtime.config.ClusterConfig;
@@ -13,79 +14,127 @@ import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.control.ConfigStore;
 import io.leglock.runtime.http.HttpSettings;
+import io.leglock.runtime.http.NodeInfo;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the gateways as a process of their own, which shares no garbage collector with the shards.
+ * Assembles a gateway process, which shares no garbage collector with the shards. It stores no
+ * state: it follows the config under a lease, and forwards its clients' requests to the leaders.
  */
-public final class GatewayServer {
+public final class GatewayServer implements Server {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayServer.class);
 
   private static final String TOKEN_HINT =
       "no node answers a gateway whose service.token is revoked";
 
-  private GatewayServer() {}
+  private final ServerContext context;
+  private final ActorHost configHost;
+  private final NodeInfo nodeInfo;
+  private volatile boolean stopping;
+
+  /** Starts polling the nodes for the config. */
+  private GatewayServer(ServerContext context) {
+    this.context = context;
+    ClusterConfig config = context.configStore.getConfig();
+    HostSettings settings =
+        HostSettings.forClient(config.listSeeds()).withTls(context.directory.findClientTls(config));
+    configHost =
+        context.addResource(new ActorHost(settings, new Metrics(), ServerRunner::haltProcess));
+    nodeInfo = context.registerServer(this, Map.of());
+    context
+        .createConfigService(configHost, configHost)
+        .startFollower(settings.self(), context.readServiceToken());
+    LOG.info("waiting for the config from {}; {}", config.listSeeds(), TOKEN_HINT);
+  }
+
+  /** Starts a gateway of the config. It listens at once, so hosts can start in any order. */
+  static Server start(ServerContext context) throws IOException {
+    GatewayServer server = new GatewayServer(context);
+    server.openTextPorts(context.self.httpPort(), context.self.fixPort());
+    return server;
+  }
 
   /**
    * Serves each port that is not 0 with the host and credentials of node {@code name}, until the
-   * JVM ends.
+   * JVM ends. Such a gateway is not in the config, so it has no Java clients.
    */
-  public static void runServer(Path configFile, String name, int httpPort, int fixPort)
+  public static void runBesideNode(Path configFile, String name, int httpPort, int fixPort)
       throws IOException, InterruptedException {
     ClusterDirectory directory = ClusterDirectory.ofConfigFile(configFile);
-    ConfigStore configStore = ConfigStore.openInMemory(directory);
+    ConfigStore configStore = ConfigStore.openForGateway(directory);
     ProcessConfig node = configStore.getConfig().getProcess(name).requireRole("coordinator");
     ServerRunner.installHaltHandlers();
     try (ServerContext context =
         new ServerContext(directory, configStore, node, ServerRunner::haltProcess)) {
-      followConfig(context);
-      if (fixPort != 0) {
-        startFix(context, fixPort, LocalOutcomes.NONE);
+      GatewayServer server = new GatewayServer(context);
+      while (!configStore.hasLease()) {
+        Thread.sleep(10);
       }
-      if (httpPort != 0) {
-        startHttp(context, httpPort);
-      }
+      server.openTextPorts(httpPort, fixPort);
       Thread.currentThread().join();
     }
   }
 
-  /** Polls the nodes as a client, and returns once the gateway has their tokens. */
-  private static void followConfig(ServerContext context) throws InterruptedException {
-    ClusterConfig config = context.configStore.getConfig();
-    HostSettings settings =
-        HostSettings.forClient(config.listSeeds()).withTls(context.directory.findClientTls(config));
-    ActorHost host =
-        context.addResource(new ActorHost(settings, new Metrics(), ServerRunner::haltProcess));
-    context.configStore.setListener(changed -> host.updateTopology(changed.toTopology()));
-    context
-        .createConfigService(host, host)
-        .startFollower(settings.self(), context.readServiceToken());
-    LOG.info("waiting for the config from {}; {}", config.listSeeds(), TOKEN_HINT);
-    while (!context.configStore.hasLease()) {
-      Thread.sleep(10);
-    }
+  @Override
+  public void applyConfig(ClusterConfig config) {
+    configHost.updateTopology(config.toTopology());
   }
 
-  private static void startHttp(ServerContext context, int port) throws IOException {
-    HttpSettings settings = context.createHttpSettings(port);
-    context.addResource(
-        HttpGateway.startCoordinator(
-            settings,
-            context.createNodeInfo(
-                () ->
-                    context.configStore.findWaitReason().map(reason -> reason + "; " + TOKEN_HINT),
-                Map.of()),
-            context.connectClient(),
-            LocalOutcomes.NONE,
-            List::of));
-    LOG.info("the HTTP gateway listens on {}", settings.listen());
+  @Override
+  public Optional<String> findWaitReason() {
+    if (stopping) {
+      return Optional.of("the gateway is shutting down");
+    }
+    return findMembershipError()
+        .or(() -> context.configStore.findWaitReason().map(reason -> reason + "; " + TOKEN_HINT));
+  }
+
+  /** A gateway starts with its host's file, which may be older than the committed config. */
+  private Optional<String> findMembershipError() {
+    ProcessConfig self = context.self;
+    if (!self.isGateway()) {
+      return Optional.empty();
+    }
+    List<ProcessConfig> gateways = context.configStore.getConfig().gateways();
+    if (self.getIndex() >= gateways.size()) {
+      return Optional.of("the committed config has no gateway " + self.name() + ": stop it");
+    }
+    ProcessConfig committed = gateways.get(self.getIndex());
+    if (committed.drained()) {
+      return Optional.of("the gateway is drained");
+    }
+    return committed.getEndpoint().equals(self.getEndpoint())
+        ? Optional.empty()
+        : Optional.of(
+            "the config has the endpoint %s, but the gateway listens on %s: restart it"
+                .formatted(committed.getEndpoint(), self.getEndpoint()));
+  }
+
+  @Override
+  public void prepareShutdown() {
+    stopping = true;
+  }
+
+  /** Opens the HTTP port last, since {@code cluster up} waits for it. */
+  private void openTextPorts(int httpPort, int fixPort) throws IOException {
+    if (fixPort != 0) {
+      startFix(context, fixPort, LocalOutcomes.NONE);
+    }
+    if (httpPort != 0) {
+      HttpSettings settings = context.createHttpSettings(httpPort);
+      context.addResource(
+          HttpGateway.startCoordinator(
+              settings, nodeInfo, context.connectClient(), LocalOutcomes.NONE, List::of));
+      LOG.info("the HTTP gateway listens on {}", settings.listen());
+    }
   }
 
   /** The gateway has its own client, so that FIX and HTTP share no in-flight limit. */

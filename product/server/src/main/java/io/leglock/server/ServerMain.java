@@ -1,16 +1,21 @@
 package io.leglock.server;
 
 import io.leglock.runtime.ServerRunner;
+import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.server.warmup.CoordinatorWarmUp;
 import java.nio.file.Path;
 
-/** Runs one coordinator node as the JVM's only job. */
+/** Runs one coordinator node or gateway as the JVM's only job. */
 public final class ServerMain {
   private ServerMain() {}
 
   /** Takes the config file and the process name. */
   public static void main(String[] arguments) {
-    runServer(Path.of(arguments[0]), arguments[1]);
+    if (ProcessConfig.getRoleOf(arguments[1]).equals("gateway")) {
+      runGateway(Path.of(arguments[0]), arguments[1]);
+    } else {
+      runServer(Path.of(arguments[0]), arguments[1]);
+    }
   }
 
   /** Returns after a signal has stopped the node. A failure halts the JVM. */
@@ -22,5 +27,10 @@ public final class ServerMain {
         "coordinator",
         CoordinatorWarmUp::warmUpCoordinator,
         CoordinatorServer::start);
+  }
+
+  /** Like {@link #runServer}, for a gateway. */
+  public static void runGateway(Path configFile, String name) {
+    ServerRunner.runServer(configFile, name, "gateway", () -> true, GatewayServer::start);
   }
 }

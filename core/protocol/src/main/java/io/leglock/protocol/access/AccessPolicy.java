@@ -3,6 +3,8 @@ package io.leglock.protocol.access;
 import io.leglock.protocol.codec.Sha256;
 import io.leglock.protocol.market.Markets;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,15 +12,35 @@ import org.jspecify.annotations.Nullable;
 /**
  * The tokens, pre-trade limits and markets of a cluster. It holds only the SHA-256 hash of each
  * token.
+ *
+ * @param grantsByName an index of {@code grantsByTokenHash}, which the other constructors build
  */
 public record AccessPolicy(
-    Map<String, Grant> grantsByTokenHash, List<AccountLimits> limits, Markets markets) {
+    Map<String, Grant> grantsByTokenHash,
+    Map<String, Grant> grantsByName,
+    List<AccountLimits> limits,
+    Markets markets) {
+  public AccessPolicy(
+      Map<String, Grant> grantsByTokenHash, List<AccountLimits> limits, Markets markets) {
+    this(grantsByTokenHash, indexByName(grantsByTokenHash), limits, markets);
+  }
+
   public AccessPolicy(Map<String, Grant> grantsByTokenHash, List<AccountLimits> limits) {
     this(grantsByTokenHash, limits, Markets.NUMBERED);
   }
 
   public @Nullable Grant findGrant(String token) {
     return grantsByTokenHash.get(hashToken(token));
+  }
+
+  public @Nullable Grant findGrantByName(String name) {
+    return grantsByName.get(name);
+  }
+
+  /** Returns whether {@code token} is that of an admin or of a gateway. */
+  public boolean mayForward(String token) {
+    Grant grant = findGrant(token);
+    return grant != null && grant.mayForward();
   }
 
   public boolean isAdmin(String token) {
@@ -38,5 +60,12 @@ public record AccessPolicy(
 
   public static String hashToken(String token) {
     return Sha256.computeHex(token.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Names such as A0000 to A9999 have close hash codes, which make Map.copyOf probe linearly. */
+  private static Map<String, Grant> indexByName(Map<String, Grant> grantsByTokenHash) {
+    Map<String, Grant> grants = new HashMap<>();
+    grantsByTokenHash.values().forEach(grant -> grants.put(grant.name(), grant));
+    return Collections.unmodifiableMap(grants);
   }
 }

@@ -9,9 +9,11 @@ import java.util.regex.Pattern;
  *
  * @param name identifies the holder in errors and logs
  * @param admin whether the holder may use the kill switch and read cluster-wide state
+ * @param gateway whether the holder is a gateway process. It reads for every account, but trades
+ *     and halts only under the name of a token that it has checked.
  */
-public record Grant(String name, List<AccountRange> accounts, boolean admin) {
-  /** Starts the name of each token with which the gateways of a node act for their callers. */
+public record Grant(String name, List<AccountRange> accounts, boolean admin, boolean gateway) {
+  /** Starts the name of each token with which a node or a gateway acts for its callers. */
   public static final String SERVICE_NAME_PREFIX = "service-";
 
   /** Follows the name of a token that a rotation has replaced, and precedes the revision. */
@@ -21,7 +23,11 @@ public record Grant(String name, List<AccountRange> accounts, boolean admin) {
   public static final String FILE_SUFFIX = "-file";
 
   private static final Pattern RETIRED_NAME =
-      Pattern.compile("(admin|service-C\\d+)(" + FILE_SUFFIX + ")?" + RETIRED_SUFFIX + "\\d+");
+      Pattern.compile("(admin|service-[CG]\\d+)(" + FILE_SUFFIX + ")?" + RETIRED_SUFFIX + "\\d+");
+
+  public Grant(String name, List<AccountRange> accounts, boolean admin) {
+    this(name, accounts, admin, /* gateway= */ false);
+  }
 
   public static boolean isRetiredName(String name) {
     return RETIRED_NAME.matcher(name).matches();
@@ -42,6 +48,16 @@ public record Grant(String name, List<AccountRange> accounts, boolean admin) {
       return name;
     }
     return name.startsWith(SERVICE_NAME_PREFIX) ? claimedName : name + " for " + claimedName;
+  }
+
+  /** Returns whether the holder may send requests under the name of another token. */
+  public boolean mayForward() {
+    return admin || gateway;
+  }
+
+  /** Returns whether the holder may read the name and the outcomes of {@code account}. */
+  public boolean mayRead(int account) {
+    return gateway || allowsAccount(account);
   }
 
   public boolean allowsAccount(int account) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version grows with each change of nodes or placement
  * @param laneCount the event loops of each coordinator node
+ * @param gateways the gateway processes that are in service, in no fixed position
  */
 public record Topology(
     long version,
@@ -20,8 +21,20 @@ public record Topology(
     int laneCount,
     List<Endpoint> coordinators,
     List<Endpoint> venues,
-    List<ShardPlacement> shards)
+    List<ShardPlacement> shards,
+    List<Endpoint> gateways)
     implements Encodable {
+  /** Creates the layout of a cluster with only the gateways that its nodes embed. */
+  public Topology(
+      long version,
+      Catalog catalog,
+      int laneCount,
+      List<Endpoint> coordinators,
+      List<Endpoint> venues,
+      List<ShardPlacement> shards) {
+    this(version, catalog, laneCount, coordinators, venues, shards, List.of());
+  }
+
   public int getLane(int shard) {
     return shard % laneCount;
   }
@@ -52,7 +65,8 @@ public record Topology(
         .writeInt(laneCount)
         .writeList(coordinators)
         .writeList(venues)
-        .writeList(shards);
+        .writeList(shards)
+        .writeList(gateways);
   }
 
   public static Topology decode(Decoder in) {
@@ -62,6 +76,7 @@ public record Topology(
         in.readInt(),
         in.readList(Endpoint::decode),
         in.readList(Endpoint::decode),
-        in.readList(ShardPlacement::decode));
+        in.readList(ShardPlacement::decode),
+        in.readList(Endpoint::decode));
   }
 }

@@ -7,7 +7,8 @@ public enum NameFormat {
   VENUE('V', 2),
   SYMBOL('S', 4),
   ACCOUNT('A', 4),
-  COORDINATOR('C', 1);
+  COORDINATOR('C', 1),
+  GATEWAY('G', 1);
 
   private final char prefix;
   private final int minDigitCount;

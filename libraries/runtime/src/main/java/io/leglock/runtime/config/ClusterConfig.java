@@ -4,6 +4,7 @@ import static io.leglock.protocol.validation.FieldChecks.requireDistinct;
 import static io.leglock.protocol.validation.FieldChecks.requirePresent;
 import static io.leglock.protocol.validation.FieldChecks.requireRange;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contents of {@code cluster.yaml}, which is the same on every host and holds no secret.
  *
+ * <p>A revision's hash covers its YAML, so a field that an earlier release lacked is omitted while
+ * it has its default value.
+ *
+ * @param clusterVersion see {@link ClusterVersions}; absent in a config of a release before 0.5.0
  * @param clusterId stamps the data directories, so that no other cluster opens them
  * @param revision grows with each change, so that an old copy never replaces a newer one
  * @param faultControl whether processes accept injected faults from the holder of an admin token
@@ -33,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterConfig(
     int formatVersion,
+    @Nullable Integer clusterVersion,
     String clusterId,
     long revision,
     int laneCount,
@@ -43,6 +50,7 @@ public record ClusterConfig(
     @Nullable Boolean tls,
     List<ProcessConfig> coordinators,
     List<ProcessConfig> venues,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ProcessConfig> gateways,
     List<ShardConfig> shards,
     List<TokenConfig> tokens,
     List<LimitConfig> limits,
@@ -60,20 +68,23 @@ public record ClusterConfig(
       throw new IllegalArgumentException(
           "formatVersion " + formatVersion + " is unsupported: expected " + FORMAT_VERSION);
     }
+    ClusterVersions.SUPPORTED.requireSupported(clusterVersion);
     requirePresent("clusterId", clusterId);
     requirePresent("coordinators", coordinators);
     requirePresent("venues", venues);
     requirePresent("shards", shards);
     requirePresent("tokens", tokens);
+    gateways = Objects.requireNonNullElse(gateways, List.of());
     limits = Objects.requireNonNullElse(limits, List.of());
     requireRange("revision", revision, FIRST_REVISION, Long.MAX_VALUE);
     requireRange("laneCount", laneCount, 1, MAX_LANE_COUNT);
     requireRange("lockTtlMs", lockTtlMs, Reserve.MIN_TTL_MS, Reserve.MAX_TTL_MS);
     requireRange("symbolCount", symbolCount, markets == null ? 1 : 0, 1_000_000);
     requireRange("accountCount", accountCount, markets == null ? 1 : 0, MAX_ACCOUNT_COUNT);
-    validateNames("coordinators", coordinators, NameFormat.COORDINATOR);
-    validateNames("venues", venues, NameFormat.VENUE);
-    validatePorts(concatenate(coordinators, venues), laneCount);
+    validateNames("coordinators", coordinators, NameFormat.COORDINATOR, 1);
+    validateNames("venues", venues, NameFormat.VENUE, 1);
+    validateNames("gateways", gateways, NameFormat.GATEWAY, 0);
+    validatePorts(concatenate(concatenate(coordinators, venues), gateways), laneCount);
     validateShards(shards, coordinators);
     venues.forEach(venue -> validateSessionCount(venue, shards.size()));
     if (markets == null) {
@@ -88,9 +99,16 @@ public record ClusterConfig(
     requireDistinct("token sha256", tokens.stream().map(TokenConfig::sha256).toList());
   }
 
-  /** Returns the coordinator nodes, then the venues. */
+  /** Returns the coordinator nodes, then the venues, then the gateways. */
   public List<ProcessConfig> listProcesses() {
-    return concatenate(coordinators, venues);
+    return concatenate(concatenate(coordinators, venues), gateways);
+  }
+
+  /** Returns the nodes and gateways that are not drained. Each has a service token. */
+  public List<ProcessConfig> listServingProcesses() {
+    return concatenate(coordinators, gateways).stream()
+        .filter(process -> !process.drained())
+        .toList();
   }
 
   public ProcessConfig getProcess(String name) {
@@ -100,24 +118,31 @@ public record ClusterConfig(
       }
     }
     throw new IllegalArgumentException(
-        "process \"%s\" is unknown: expected C0 to %s, or V00 to %s"
+        "process \"%s\" is unknown: expected C0 to %s, or V00 to %s%s"
             .formatted(
                 name,
                 NameFormat.COORDINATOR.format(coordinators.size() - 1),
-                NameFormat.VENUE.format(venues.size() - 1)));
+                NameFormat.VENUE.format(venues.size() - 1),
+                gateways.isEmpty()
+                    ? ""
+                    : ", or G0 to " + NameFormat.GATEWAY.format(gateways.size() - 1)));
   }
 
-  /** Returns the name under which a venue trades, or the name of a coordinator node. */
+  /** Returns the name under which a venue trades, or the name of any other process. */
   public String getDisplayName(ProcessConfig process) {
-    return markets == null || process.isCoordinator()
+    return markets == null || !process.isVenue()
         ? process.name()
         : markets.getVenue(process.getIndex()).name();
   }
 
   /** Returns the endpoints from which a client learns the topology. */
   public List<Endpoint> listSeeds() {
-    return coordinators.stream()
-        .filter(node -> !node.drained())
+    return listEndpointsInService(coordinators);
+  }
+
+  private static List<Endpoint> listEndpointsInService(List<ProcessConfig> processes) {
+    return processes.stream()
+        .filter(process -> !process.drained())
         .map(ProcessConfig::getEndpoint)
         .toList();
   }
@@ -150,7 +175,8 @@ public record ClusterConfig(
         laneCount,
         coordinators.stream().map(ProcessConfig::getEndpoint).toList(),
         venues.stream().map(ProcessConfig::getEndpoint).toList(),
-        shards.stream().map(ShardConfig::toPlacement).toList());
+        shards.stream().map(ShardConfig::toPlacement).toList(),
+        listEndpointsInService(gateways));
   }
 
   /** Throws if this config is too large to be committed. */
@@ -190,78 +216,85 @@ public record ClusterConfig(
   /** Returns the next revision, with other coordinator nodes and placement. */
   public ClusterConfig withPlacement(
       List<ProcessConfig> newCoordinators, List<ShardConfig> newShards) {
-    return createCopy(revision + 1, newCoordinators, newShards, tokens, limits);
+    return createSuccessor(
+        next -> {
+          next.coordinators = newCoordinators;
+          next.shards = newShards;
+        });
+  }
+
+  public ClusterConfig withMarkets(List<ProcessConfig> newVenues, Manifest newMarkets) {
+    return createSuccessor(
+        next -> {
+          next.venues = newVenues;
+          next.markets = newMarkets;
+        });
+  }
+
+  public ClusterConfig withGateways(List<ProcessConfig> newGateways) {
+    return createSuccessor(next -> next.gateways = newGateways);
+  }
+
+  public ClusterConfig withTokens(List<TokenConfig> newTokens) {
+    return createSuccessor(next -> next.tokens = newTokens);
+  }
+
+  public ClusterConfig withLimits(List<LimitConfig> newLimits) {
+    return createSuccessor(next -> next.limits = newLimits);
+  }
+
+  public ClusterConfig withClusterVersion(@Nullable Integer newVersion) {
+    return createSuccessor(next -> next.clusterVersion = newVersion);
   }
 
   public ClusterConfig withRevision(long newRevision) {
-    return createCopy(newRevision, coordinators, shards, tokens, limits);
+    return createCopy(copy -> copy.revision = newRevision);
+  }
+
+  /** Returns this revision with at least the given counts of numbered symbols and accounts. */
+  public ClusterConfig withMinCounts(int minSymbolCount, int minAccountCount) {
+    return createCopy(
+        copy -> {
+          copy.symbolCount = Math.max(symbolCount, minSymbolCount);
+          copy.accountCount = Math.max(accountCount, minAccountCount);
+        });
   }
 
   /** Returns what a venue may know of this revision: no token hash and no limit. */
   public ClusterConfig withoutPolicy() {
-    return createCopy(revision, coordinators, shards, List.of(), List.of());
+    return createCopy(
+        copy -> {
+          copy.tokens = List.of();
+          copy.limits = List.of();
+        });
   }
 
   /**
-   * Returns this config with the revision, placement, tokens, limits and markets of {@code source}.
+   * Returns this config with the revision, cluster version, placement, tokens, limits and markets
+   * of {@code source}. Only a command adds a gateway, since it needs a token.
    */
   public ClusterConfig withReplicatedState(ClusterConfig source) {
     return createCopy(
-        source.revision,
-        coordinators,
-        source.shards,
-        source.tokens,
-        source.limits,
-        venues.stream().limit(source.venues.size()).toList(),
-        source.markets);
+        copy -> {
+          copy.clusterVersion = source.clusterVersion;
+          copy.revision = source.revision;
+          copy.venues = venues.stream().limit(source.venues.size()).toList();
+          copy.gateways = gateways.size() == source.gateways.size() ? gateways : source.gateways;
+          copy.shards = source.shards;
+          copy.tokens = source.tokens;
+          copy.limits = source.limits;
+          copy.markets = source.markets;
+        });
   }
 
-  public ClusterConfig withMarkets(List<ProcessConfig> newVenues, Manifest newMarkets) {
-    return createCopy(revision + 1, coordinators, shards, tokens, limits, newVenues, newMarkets);
+  private ClusterConfig createSuccessor(Consumer<ClusterConfigBuilder> change) {
+    return createCopy(change.andThen(next -> next.revision++));
   }
 
-  public ClusterConfig withTokens(List<TokenConfig> newTokens) {
-    return createCopy(revision + 1, coordinators, shards, newTokens, limits);
-  }
-
-  public ClusterConfig withLimits(List<LimitConfig> newLimits) {
-    return createCopy(revision + 1, coordinators, shards, tokens, newLimits);
-  }
-
-  private ClusterConfig createCopy(
-      long newRevision,
-      List<ProcessConfig> newCoordinators,
-      List<ShardConfig> newShards,
-      List<TokenConfig> newTokens,
-      List<LimitConfig> newLimits) {
-    return createCopy(
-        newRevision, newCoordinators, newShards, newTokens, newLimits, venues, markets);
-  }
-
-  private ClusterConfig createCopy(
-      long newRevision,
-      List<ProcessConfig> newCoordinators,
-      List<ShardConfig> newShards,
-      List<TokenConfig> newTokens,
-      List<LimitConfig> newLimits,
-      List<ProcessConfig> newVenues,
-      @Nullable Manifest newMarkets) {
-    return new ClusterConfig(
-        formatVersion,
-        clusterId,
-        newRevision,
-        laneCount,
-        lockTtlMs,
-        symbolCount,
-        accountCount,
-        faultControl,
-        tls,
-        newCoordinators,
-        newVenues,
-        newShards,
-        newTokens,
-        newLimits,
-        newMarkets);
+  private ClusterConfig createCopy(Consumer<ClusterConfigBuilder> change) {
+    ClusterConfigBuilder builder = new ClusterConfigBuilder(this);
+    change.accept(builder);
+    return builder.buildConfig();
   }
 
   private static <T> List<T> concatenate(List<T> first, List<T> second) {
@@ -269,8 +302,8 @@ public record ClusterConfig(
   }
 
   private static void validateNames(
-      String field, List<ProcessConfig> processes, NameFormat format) {
-    requireRange("size of " + field, processes.size(), 1, MAX_PROCESS_COUNT);
+      String field, List<ProcessConfig> processes, NameFormat format, int minCount) {
+    requireRange("size of " + field, processes.size(), minCount, MAX_PROCESS_COUNT);
     for (int index = 0; index < processes.size(); index++) {
       String name = processes.get(index).name();
       if (!name.equals(format.format(index))) {

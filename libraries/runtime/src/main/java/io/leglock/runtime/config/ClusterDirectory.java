@@ -222,12 +222,22 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
     return readToken(getAdminTokenFile());
   }
 
+  /** Returns the file of a test cluster's tokens, with one line for each numbered account. */
+  public Path getAccountTokensFile() {
+    return root.resolve("accounts.tokens");
+  }
+
+  /** Returns the tokens of {@link #getAccountTokensFile}, by account index. */
+  public List<String> readAccountTokens() {
+    return readToken(getAccountTokensFile()).lines().toList();
+  }
+
   /** Returns the token with which a command authenticates, and which the history names. */
   public String readCallerToken() {
     return callerToken == null ? readAdminToken() : callerToken;
   }
 
-  /** Returns the file of the token with which the gateways of a node reach the cluster. */
+  /** Returns the file of the token with which a node or a gateway forwards requests. */
   public Path getServiceTokenFile(String name) {
     return getCredentialDirectory(name).resolve("service.token");
   }

@@ -42,6 +42,11 @@ public final class FixedSettings {
         next.coordinators().size(),
         current.coordinators().size(),
         ClusterConfig.MAX_PROCESS_COUNT);
+    FieldChecks.requireRange(
+        "size of gateways",
+        next.gateways().size(),
+        current.gateways().size(),
+        ClusterConfig.MAX_PROCESS_COUNT);
   }
 
   public static void validateImmutableSettings(ClusterConfig current, ClusterConfig next) {

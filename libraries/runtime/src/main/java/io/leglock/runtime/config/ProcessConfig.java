@@ -10,19 +10,21 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One coordinator node or venue.
+ * One coordinator node, venue or gateway.
  *
  * @param host the DNS name or IP address at which the process listens and is reached
  * @param port the binary protocol's port; a coordinator node uses {@code laneCount} ports from it
- * @param fixPort the port of a coordinator node's FIX gateway, or 0 for none
+ * @param fixPort the FIX port of a coordinator node or a gateway, or 0 for none
  * @param zone the failure domain of {@code host}
- * @param drained whether the placement keeps replicas off this coordinator node
+ * @param drained whether the placement keeps replicas off this coordinator node, or clients off
+ *     this gateway
  * @param dataDirectory overrides {@code data/NAME}; relative to the config file
  * @param settings the fields in which a venue differs from the default {@code VenueConfig}
  */
@@ -66,12 +68,32 @@ public record ProcessConfig(
   }
 
   public boolean isCoordinator() {
-    return name.startsWith("C");
+    return getRole().equals("coordinator");
   }
 
-  /** Returns {@code coordinator} or {@code venue}. */
+  public boolean isVenue() {
+    return getRole().equals("venue");
+  }
+
+  public boolean isGateway() {
+    return getRole().equals("gateway");
+  }
+
+  /** Returns {@code coordinator}, {@code venue} or {@code gateway}. */
   public String getRole() {
-    return isCoordinator() ? "coordinator" : "venue";
+    return getRoleOf(name);
+  }
+
+  /** Like {@link #getRole}, for the process {@code processName}. */
+  public static String getRoleOf(String processName) {
+    return getNameFormat(processName).name().toLowerCase(Locale.ROOT);
+  }
+
+  private static NameFormat getNameFormat(String processName) {
+    if (processName.startsWith("C")) {
+      return NameFormat.COORDINATOR;
+    }
+    return processName.startsWith("G") ? NameFormat.GATEWAY : NameFormat.VENUE;
   }
 
   /** Returns this process, or throws if {@link #getRole} is not {@code expectedRole}. */
@@ -83,9 +105,9 @@ public record ProcessConfig(
     return this;
   }
 
-  /** Returns the node index or the venue index. */
+  /** Returns the index among the processes of the same role. */
   public int getIndex() {
-    return (isCoordinator() ? NameFormat.COORDINATOR : NameFormat.VENUE).parse(name);
+    return getNameFormat(name).parse(name);
   }
 
   public Endpoint getEndpoint() {

@@ -23,7 +23,17 @@ final class ConfigDiff {
           .enable(JsonGenerator.Feature.WRITE_BIGDECIMAL_AS_PLAIN)
           .setDefaultPropertyInclusion(JsonInclude.Include.NON_EMPTY);
   private static final Map<String, String> KEY_FIELDS_BY_LIST =
-      Map.of("coordinators", "name", "venues", "name", "tokens", "name", "limits", "accounts");
+      Map.of(
+          "coordinators",
+          "name",
+          "venues",
+          "name",
+          "gateways",
+          "name",
+          "tokens",
+          "name",
+          "limits",
+          "accounts");
 
   private ConfigDiff() {}
 

@@ -136,18 +136,31 @@ final class ConfigFiles {
     for (RecordFile stamp : RecordFile.listStamps(dataPath)) {
       stamp.writeIfNewer(committed.withoutPolicy());
     }
-    // A venue's config has no tokens, so it must not replace the file of a node or an operator.
-    if (self.isCoordinator() || !directory.hasAdminCredentials(committed.config())) {
-      try {
-        directory
-            .writeConfigIfNewer(committed.config(), committed::containsFile)
-            .ifPresent(LOG::warn);
-        if (self.isCoordinator()) {
-          RecordFile.writeHostCopy(directory, committed);
-        }
-      } catch (IllegalArgumentException | UncheckedIOException e) {
-        LOG.warn("cannot update {}: {}", directory.configFile(), e.getMessage());
+    if (self.isCoordinator()) {
+      tryUpdateFile(directory, committed, /* writesHostCopy= */ true);
+    } else {
+      updateFileWithoutPolicy(directory, committed);
+    }
+  }
+
+  /** A config without tokens must not replace the file of a node or an operator. */
+  static void updateFileWithoutPolicy(ClusterDirectory directory, ConfigRecord committed) {
+    if (!directory.hasAdminCredentials(committed.config())) {
+      tryUpdateFile(directory, committed.withoutPolicy(), /* writesHostCopy= */ false);
+    }
+  }
+
+  private static void tryUpdateFile(
+      ClusterDirectory directory, ConfigRecord committed, boolean writesHostCopy) {
+    try {
+      directory
+          .writeConfigIfNewer(committed.config(), committed::containsFile)
+          .ifPresent(LOG::warn);
+      if (writesHostCopy) {
+        RecordFile.writeHostCopy(directory, committed);
       }
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      LOG.warn("cannot update {}: {}", directory.configFile(), e.getMessage());
     }
   }
 

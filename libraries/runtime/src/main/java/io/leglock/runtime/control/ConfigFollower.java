@@ -218,7 +218,7 @@ final class ConfigFollower {
   }
 
   void answerPoll(Address sender, ConfigPoll poll, long nowNs) {
-    if (sender.role() == Address.Role.CLIENT && !store.getPolicy().isAdmin(poll.token())) {
+    if (sender.role() == Address.Role.CLIENT && !store.getPolicy().mayForward(poll.token())) {
       return;
     }
     ConfigVersion version = poll.evidence().version();
@@ -276,7 +276,7 @@ final class ConfigFollower {
                   .manifest()
                   .listVenueHashes(sender.index())
                   .contains(hash);
-          case CLIENT -> store.getPolicy().isAdmin(senderToken);
+          case CLIENT -> store.getPolicy().mayForward(senderToken);
         };
     MarketTable table = store.getMarketStore().findTable(hash);
     if (isAllowed && table != null) {

@@ -36,7 +36,7 @@ public record ConfigRecord(
     ClusterConfig config,
     List<ConfigChange> history,
     Moves moves) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /** A frame between nodes and a node's HTTP response each hold 64 MiB, with the config. */
   private static final int MAX_HISTORY_BYTES = 48 << 20;

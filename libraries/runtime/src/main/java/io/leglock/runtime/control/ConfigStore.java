@@ -82,10 +82,15 @@ public final class ConfigStore implements PolicySource {
     return store;
   }
 
-  /** Opens the store of a gateway process, which writes no file. */
-  public static ConfigStore openInMemory(ClusterDirectory directory) {
+  /**
+   * Opens the store of a gateway process, which fetches the tokens and markets at each start. It
+   * only keeps {@code cluster.yaml} current, so that a restart finds the nodes.
+   */
+  public static ConfigStore openForGateway(ClusterDirectory directory) {
     return new ConfigStore(
-        ConfigRecord.ofFile(directory.readConfig()), unused -> {}, MarketStore.createInMemory());
+        ConfigRecord.ofFile(directory.readConfig()),
+        committed -> ConfigFiles.updateFileWithoutPolicy(directory, committed),
+        MarketStore.createInMemory());
   }
 
   public ClusterConfig getConfig() {

@@ -66,12 +66,14 @@ public record Moves(
   /** Returns whether {@code process} is not drained, or is a node that may still vote. */
   public boolean isNeeded(ProcessConfig process) {
     return !process.drained()
-        || formerPlacements.stream()
-            .anyMatch(placement -> placement.nodes().contains(process.getIndex()));
+        || (process.isCoordinator()
+            && formerPlacements.stream()
+                .anyMatch(placement -> placement.nodes().contains(process.getIndex())));
   }
 
+  /** Returns whether {@code process} is no longer a member. A gateway has nothing to hand over. */
   public boolean hasDeparted(ProcessConfig process) {
-    return process.drained() && departedNodes.contains(process.getIndex());
+    return process.drained() && (process.isGateway() || departedNodes.contains(process.getIndex()));
   }
 
   private static List<Integer> listUnusedNodes(ClusterConfig config) {

@@ -2,6 +2,7 @@ package io.leglock.runtime.monitor;
 
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.transport.AuthorityFiles;
 import io.leglock.transport.TlsErrors;
 import java.net.ConnectException;
@@ -117,11 +118,10 @@ public final class ClusterMonitor {
   private CompletableFuture<ProcessStatus> fetchProcess(Member member, String adminToken) {
     String name = member.name;
     URI url = member.httpUrl;
-    boolean isCoordinator = name.startsWith("C");
-    String role = isCoordinator ? "coordinator" : "venue";
+    String role = ProcessConfig.getRoleOf(name);
     HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(NodeStatus.PATH));
     // A venue is another party, so it never sees a token that can trade.
-    String token = isCoordinator ? adminToken : member.statusToken;
+    String token = role.equals("venue") ? member.statusToken : adminToken;
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }

@@ -1,5 +1,6 @@
 package io.leglock.runtime.monitor;
 
+import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.transport.AuthorityFiles;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -34,7 +35,8 @@ public final class ProcessHttpClient {
 
   public CompletableFuture<HttpResponse<byte[]>> sendRequest(
       String processName, HttpRequest request) {
-    boolean isCoordinator = processName.startsWith("C");
+    // A gateway belongs to the firm, and has a certificate from the nodes' CA.
+    boolean isCoordinator = !ProcessConfig.getRoleOf(processName).equals("venue");
     portsByName.put(processName, request.uri().getPort());
     int maxBytes = isCoordinator ? MAX_COORDINATOR_RESPONSE_BYTES : MAX_VENUE_RESPONSE_BYTES;
     return clientsByRole

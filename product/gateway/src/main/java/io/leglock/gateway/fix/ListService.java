@@ -412,7 +412,8 @@ final class ListService {
             status -> {
               Group expected = status.group() == null ? null : terms.readGroup(status.group());
               return expected != null && needsResubmission(status, expected)
-                  ? client.trySubmit(expected, START_TIMEOUT)
+                  ? client.trySubmitBefore(
+                      grant.name(), expected, System.nanoTime() + START_TIMEOUT.toNanos())
                   : completedFuture(status);
             });
   }

@@ -136,7 +136,10 @@ final class TradingRoutes {
                             throw error;
                           }
                           // Submitting an ID that has begun starts nothing.
-                          return client.trySubmit(group, ClientSettings.DEFAULT_START_TIMEOUT);
+                          return client.trySubmitBefore(
+                              request.grant.name(),
+                              group,
+                              System.nanoTime() + ClientSettings.DEFAULT_START_TIMEOUT.toNanos());
                         }))
         .thenApply(this::toSubmissionResponse);
   }

@@ -194,22 +194,7 @@ final class ConfigMerge {
             .filter(head -> !head.stored().hasOneRevision())
             .mapToInt(head -> head.stored().config().accountCount())
             .reduce(layout.accountCount(), Math::max);
-    return new ClusterConfig(
-        config.formatVersion(),
-        config.clusterId(),
-        config.revision(),
-        config.laneCount(),
-        config.lockTtlMs(),
-        Math.max(config.symbolCount(), layout.symbolCount()),
-        Math.max(config.accountCount(), accountCount),
-        config.faultControl(),
-        config.tls(),
-        config.coordinators(),
-        config.venues(),
-        config.shards(),
-        config.tokens(),
-        config.limits(),
-        config.markets());
+    return config.withMinCounts(layout.symbolCount(), accountCount);
   }
 
   /** The file proves nothing, but is the best guess at a revision that only a venue has. */

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.formats.Fixtures;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.config.TokenConfig;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ConfigFixtureTest {
@@ -15,13 +19,14 @@ class ConfigFixtureTest {
   private static final String FORMAT_3_FILE = "stored-config-3.txt";
 
   @Test
-  void formatsAndParsesTheSuccessorOfARecordOfFormat1() throws IOException {
+  void derivesTheSuccessorOfARecordOfFormat1AsFormats2And3StoredIt() throws IOException {
     ConfigRecord first = ConfigRecord.parseText(FORMAT_1_FILE, Fixtures.readText(FORMAT_1_FILE));
     ConfigRecord next =
         first.createSuccessor(first.config().withRevision(6), "desk", "a change", Instant.EPOCH);
 
     assertThat(first.toVersion()).isEqualTo(new ConfigVersion(true, 5, ""));
-    Fixtures.assertText(FORMAT_3_FILE, next.formatText());
+    assertThat(ConfigRecord.parseText(FORMAT_3_FILE, Fixtures.readText(FORMAT_3_FILE)))
+        .isEqualTo(next);
     assertThat(ConfigRecord.parseText(FORMAT_2_FILE, Fixtures.readText(FORMAT_2_FILE)))
         .isEqualTo(next);
   }
@@ -33,8 +38,31 @@ class ConfigFixtureTest {
             .withMoves(
                 new Moves(false, List.of(new Moves.FormerPlacement(0, List.of(0))), List.of(1)));
 
-    Fixtures.assertText("stored-config-3-moving.txt", moving.formatText());
+    assertThat(ConfigRecord.parseText("format 3", Fixtures.readText("stored-config-3-moving.txt")))
+        .isEqualTo(moving);
     assertThat(ConfigRecord.parseText("the text", moving.formatText())).isEqualTo(moving);
+  }
+
+  @Test
+  void formatsAndParsesGatewaysAndTheClusterVersion() throws IOException {
+    ConfigRecord parent =
+        ConfigRecord.parseText("format 3", Fixtures.readText("stored-config-3-moving.txt"));
+    ProcessConfig gateway =
+        new ProcessConfig("G0", "127.0.0.1", 7200, 7201, 7202, "a", true, null, Map.of());
+    TokenConfig token =
+        new TokenConfig(
+            "service-G0", "d".repeat(64), List.of(), /* admin= */ false, /* gateway= */ true);
+    ClusterConfig config =
+        parent
+            .config()
+            .withClusterVersion(7)
+            .withGateways(List.of(gateway))
+            .withTokens(List.of(token))
+            .withRevision(7);
+    ConfigRecord next = parent.createSuccessor(config, "desk", "a gateway", Instant.EPOCH);
+
+    Fixtures.assertText("stored-config-4.txt", next.formatText());
+    assertThat(ConfigRecord.parseText("the text", next.formatText())).isEqualTo(next);
   }
 
   @Test

@@ -1,0 +1,84 @@
+package io.leglock.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gateway processes as members of a cluster. */
+class GatewayEndToEndTest {
+  @TempDir Path root;
+  private CliCluster cluster;
+
+  @BeforeEach
+  void startCluster() {
+    cluster = new CliCluster(root.resolve("host"));
+    cluster.runCommand("cluster up --nodes 1 --lanes 1 --gateways 2 " + CliCluster.SIZE_OPTIONS);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void gatewayForwardsOnlyForTheTokensThatItHasChecked() throws IOException {
+    JsonNode status = fetchProcessStatus("G1");
+    assertThat(status.path("role").asText()).isEqualTo("gateway");
+    assertThat(status.path("state").asText()).isEqualTo("READY");
+    assertThat(status.path("pid").isNumber()).isTrue();
+
+    String deskToken = cluster.runCommand("token create desk --accounts A0007").strip();
+    CliCluster.Response committed = submitGroup("G0", deskToken, "first", "A0007");
+    assertThat(committed.body().path("status").asText()).as("%s", committed).isEqualTo("COMMITTED");
+    assertThat(submitGroup("G0", deskToken, "other", "A0008").statusCode()).isEqualTo(403);
+    assertThat(
+            cluster
+                .sendUntilAnswered("G1", deskToken, "/v1/groups/first?account=A0007", null)
+                .body())
+        .isEqualTo(committed.body());
+
+    String serviceToken = cluster.directory.readServiceToken("G0");
+    assertThat(submitGroup("C0", serviceToken, "own", "A0007").statusCode()).isEqualTo(403);
+    assertThat(cluster.sendRequest("C0", serviceToken, "/v1/kill-switch", null).statusCode())
+        .isEqualTo(403);
+    String adminToken = cluster.directory.readAdminToken();
+    assertThat(cluster.sendUntilAnswered("G0", adminToken, "/v1/kill-switch", null).statusCode())
+        .isEqualTo(200);
+
+    cluster.killProcesses("G1");
+    cluster.runCommand("token revoke desk");
+    assertThat(submitGroup("G0", deskToken, "second", "A0007").statusCode()).isEqualTo(401);
+    assertThat(fetchProcessStatus("G1").path("state").asText()).isEqualTo("DOWN");
+
+    cluster.runCommand("cluster up");
+    assertThat(submitGroup("G1", deskToken, "second", "A0007").statusCode()).isEqualTo(401);
+    assertThat(submitGroup("G1", adminToken, "second", "A0007").statusCode()).isEqualTo(200);
+  }
+
+  private JsonNode fetchProcessStatus(String name) throws IOException {
+    return StreamSupport.stream(cluster.fetchStatus().path("processes").spliterator(), false)
+        .filter(process -> process.path("name").asText().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private CliCluster.Response submitGroup(String process, String token, String id, String account) {
+    return cluster.sendUntilAnswered(
+        process,
+        token,
+        "/v1/groups",
+        """
+        {"id": "%s", "account": "%s", "timeoutMs": 10000, "legs": [
+          {"venue": "V00", "symbol": "S0001", "side": "BUY", "quantity": 1, "limitPrice": "100.25"},
+          {"venue": "V01", "symbol": "S0002", "side": "SELL", "quantity": 1, "limitPrice": "99.75"}]}
+        """
+            .formatted(id, account));
+  }
+}
