@@ -1,7 +1,10 @@
 package io.leglock.protocol.cluster;
 
+import io.leglock.protocol.message.client.HaltChange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaitedVenues the unverified venues without a waiver, for which new groups wait
  * @param overdueGroups describes the groups that have been open for too long, or is null
  * @param latestMembers the voters and learners of the last logged membership, committed or not
+ * @param haltChanges for each of {@code haltedAccounts}, the change that turned it on, if recorded
  */
 public record ShardStatus(
     int shard,
@@ -30,12 +34,14 @@ public record ShardStatus(
     List<Integer> haltedAccounts,
     List<Integer> awaitedVenues,
     @Nullable String overdueGroups,
-    List<Integer> latestMembers) {
+    List<Integer> latestMembers,
+    List<HaltChange> haltChanges) {
 
   public ShardStatus {
     haltedAccounts = Objects.requireNonNullElse(haltedAccounts, List.of());
     awaitedVenues = Objects.requireNonNullElse(awaitedVenues, List.of());
     latestMembers = Objects.requireNonNullElse(latestMembers, votingNodes);
+    haltChanges = Objects.requireNonNullElse(haltChanges, List.of());
   }
 
   /** Creates a status with no awaited venue, no overdue group and no membership change. */
@@ -63,7 +69,8 @@ public record ShardStatus(
         haltedAccounts,
         List.of(),
         null,
-        votingNodes);
+        votingNodes,
+        List.of());
   }
 
   /** Returns the status of a replica that has not joined its Raft group yet. */
@@ -81,7 +88,19 @@ public record ShardStatus(
   }
 
   public ShardStatus withHaltedAccounts(List<Integer> accounts) {
-    return copyWithState(accounts, overdueGroups);
+    return copyWithState(accounts, haltChanges, overdueGroups);
+  }
+
+  /** Keeps those of the accounts' last changes that turned on a switch which is still on. */
+  public ShardStatus withHaltChanges(IntFunction<@Nullable HaltChange> findLastChange) {
+    List<HaltChange> changes = new ArrayList<>();
+    for (int account : haltedAccounts) {
+      HaltChange change = findLastChange.apply(account);
+      if (change != null && change.halted()) {
+        changes.add(change);
+      }
+    }
+    return copyWithState(haltedAccounts, changes, overdueGroups);
   }
 
   public ShardStatus withLatestMembers(List<Integer> members) {
@@ -98,14 +117,16 @@ public record ShardStatus(
         haltedAccounts,
         awaitedVenues,
         overdueGroups,
-        members);
+        members,
+        haltChanges);
   }
 
   public ShardStatus withOverdueGroups(@Nullable String description) {
-    return copyWithState(haltedAccounts, description);
+    return copyWithState(haltedAccounts, haltChanges, description);
   }
 
-  private ShardStatus copyWithState(List<Integer> accounts, @Nullable String newOverdueGroups) {
+  private ShardStatus copyWithState(
+      List<Integer> accounts, List<HaltChange> changes, @Nullable String newOverdueGroups) {
     return new ShardStatus(
         shard,
         node,
@@ -119,7 +140,8 @@ public record ShardStatus(
         accounts,
         awaitedVenues,
         newOverdueGroups,
-        latestMembers);
+        latestMembers,
+        changes);
   }
 
   /** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
@@ -145,6 +167,7 @@ public record ShardStatus(
         haltedAccounts,
         newAwaitedVenues,
         overdueGroups,
-        latestMembers);
+        latestMembers,
+        haltChanges);
   }
 }

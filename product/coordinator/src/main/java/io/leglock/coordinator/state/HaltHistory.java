@@ -6,7 +6,10 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.client.HaltChange;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's most recent kill switch changes. It is bounded, because each snapshot holds it. */
 public final class HaltHistory implements Encodable {
@@ -14,11 +17,19 @@ public final class HaltHistory implements Encodable {
 
   private final Deque<HaltChange> changes = new ArrayDeque<>();
 
+  private final Map<Integer, HaltChange> lastChangeByAccount = new HashMap<>();
+
   void addChange(HaltChange change) {
     changes.add(change);
+    lastChangeByAccount.put(change.account(), change);
     if (changes.size() > MAX_CHANGE_COUNT) {
-      changes.removeFirst();
+      HaltChange removed = changes.removeFirst();
+      lastChangeByAccount.remove(removed.account(), removed);
     }
+  }
+
+  public @Nullable HaltChange findLastChange(int account) {
+    return lastChangeByAccount.get(account);
   }
 
   public List<HaltChange> listChanges() {

@@ -12,6 +12,10 @@ import io.leglock.protocol.codec.Encoder;
  */
 public record HaltChange(int account, boolean halted, String author, long unixTimeMs)
     implements Encodable {
+  public static HaltChange getLater(HaltChange first, HaltChange second) {
+    return second.unixTimeMs > first.unixTimeMs ? second : first;
+  }
+
   @Override
   public void encode(Encoder out) {
     out.writeOptionalIndex(account).writeBoolean(halted).writeString(author).writeLong(unixTimeMs);
