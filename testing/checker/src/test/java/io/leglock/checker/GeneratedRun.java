@@ -100,7 +100,7 @@ public final class GeneratedRun {
     assertThat(actual.violations().countsByPromise())
         .isEqualTo(Map.of(Rule.Promise.P1, GROUP_COUNT / 100L));
     assertThat(actual.getCount(Count.GROUPS)).isEqualTo(GROUP_COUNT);
-    assertThat(actual.splits().get(0).tally().getCommittedCount()).isEqualTo(1_500);
+    assertThat(actual.splits().get(0).sumTallies().getCommittedCount()).isEqualTo(1_500);
     assertThat(actual.violations().examples()).hasSize(10);
     assertThat(actual)
         .usingRecursiveComparison()

@@ -39,6 +39,7 @@ public final class RunBuilder {
   private List<String> replicas = List.of("C0", "C1", "C2");
   boolean hasWitnesses = true;
   private int toleranceMs;
+  private int followedAccount = Request.NO_ACCOUNT;
 
   static long toMicros(int atMs) {
     return atMs == NEVER_MS ? Fault.NEVER : ORIGIN_MICROS + atMs * 1000L;
@@ -83,7 +84,41 @@ public final class RunBuilder {
             result,
             "",
             result == Request.Result.COMMITTED ? FILLS : List.of(),
-            lookedUp));
+            lookedUp,
+            followedAccount));
+    return this;
+  }
+
+  /** Sets the account that the clients of later requests and stream events follow. */
+  RunBuilder followAccount(int account) {
+    followedAccount = account;
+    return this;
+  }
+
+  RunBuilder addStreamEvent(int client, int atMs, Request.Result result) {
+    return addStreamEvent(
+        client, atMs, result, LEGS, result == Request.Result.COMMITTED ? FILLS : List.of());
+  }
+
+  RunBuilder addStreamEvent(
+      int client, int atMs, Request.Result result, List<OrderLeg> legs, List<LegFill> fills) {
+    long micros = toMicros(atMs);
+    requests.add(
+        new Request(
+            KEY,
+            Request.Kind.STREAM,
+            client,
+            -1,
+            0,
+            legs,
+            micros,
+            micros,
+            micros,
+            result,
+            "",
+            fills,
+            false,
+            followedAccount));
     return this;
   }
 

@@ -5,6 +5,7 @@ import static io.leglock.checker.RunBuilder.KEY;
 import static io.leglock.checker.RunBuilder.LEGS;
 import static io.leglock.checker.RunBuilder.OTHER_LEGS;
 import static io.leglock.checker.RunBuilder.toMicros;
+import static io.leglock.checker.StreamRulesTest.createFollowed;
 import static io.leglock.checker.model.Fault.Kind.DISK_LOSS;
 import static io.leglock.checker.model.Fault.Kind.KILL;
 import static io.leglock.checker.model.Fault.Kind.PARTITION;
@@ -145,6 +146,18 @@ class SafetyRulesTest {
       case START_LOST -> createExecuted(UNKNOWN).addStatus(1, 100, NOT_FOUND);
       case STALE_PENDING -> createExecuted(UNKNOWN).addStatus(1, 2_071, PENDING);
       case RESUBMISSION_REFUSED -> createExecuted(UNKNOWN).addSubmit(100, REFUSED);
+      case STREAM_MISSED -> createFollowed(COMMITTED);
+      case STREAM_DUPLICATE ->
+          createFollowed(COMMITTED)
+              .addStreamEvent(0, 34, COMMITTED)
+              .addStreamEvent(0, 2_000, COMMITTED);
+      case STREAM_WRONG_ACCOUNT ->
+          createFollowed(COMMITTED)
+              .addStreamEvent(0, 34, COMMITTED)
+              .followAccount(8)
+              .addStreamEvent(1, 34, COMMITTED);
+      case STREAM_WRONG_LEGS ->
+          createFollowed(COMMITTED).addStreamEvent(0, 34, COMMITTED, OTHER_LEGS, FILLS);
     };
   }
 

@@ -47,6 +47,8 @@ class CheckCommandTest {
   private static final String LEDGER = RESERVED + EXECUTIONS;
   private static final String COMMITTED = formatRequest("SUBMIT", 10, "COMMITTED");
   private static final String UNKNOWN = formatRequest("SUBMIT", 10, "UNKNOWN");
+  private static final String STREAM_EVENT =
+      formatRequest("STREAM", 20, "COMMITTED").replace("'legs'", "'follows':'A0007','legs'");
 
   private record Input(String history, String ledger) {}
 
@@ -126,6 +128,14 @@ class CheckCommandTest {
           new Input(UNKNOWN + formatRequest("STATUS", 9_000_000, "PENDING"), LEDGER);
       case RESUBMISSION_REFUSED ->
           new Input(COMMITTED + formatRequest("RESUBMIT", 50, "REFUSED"), LEDGER);
+      case STREAM_MISSED ->
+          new Input(COMMITTED.replace("'legs'", "'follows':'A0007','legs'"), LEDGER);
+      case STREAM_DUPLICATE -> new Input(COMMITTED + STREAM_EVENT + STREAM_EVENT, LEDGER);
+      case STREAM_WRONG_ACCOUNT ->
+          new Input(
+              COMMITTED + STREAM_EVENT.replace("'follows':'A0007'", "'follows':'A0008'"), LEDGER);
+      case STREAM_WRONG_LEGS ->
+          new Input(COMMITTED + STREAM_EVENT.replace("100.25", "100.26"), LEDGER);
     };
   }
 

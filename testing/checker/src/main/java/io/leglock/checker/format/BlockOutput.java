@@ -17,9 +17,9 @@ import java.util.zip.CRC32C;
  */
 public final class BlockOutput {
   static final int MAGIC = 0x4C474C48;
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
-  /** Version 2 has the same bytes and no lookup flag. Version 1 also has no leg or fill as text. */
+  /** Version 3 has no stream, version 2 also no lookup flag, and version 1 no leg as text. */
   static final int MIN_VERSION = 1;
 
   static final int END_MARKER = -1;

@@ -5,8 +5,16 @@ import java.util.Arrays;
 
 /** A growable buffer of unsigned variable-length integers and raw bytes. */
 public final class ByteWriter {
-  private byte[] bytes = new byte[256];
+  private byte[] bytes;
   private int length;
+
+  public ByteWriter() {
+    this(256);
+  }
+
+  ByteWriter(int initialCapacity) {
+    bytes = new byte[initialCapacity];
+  }
 
   public byte[] getBytes() {
     return bytes;

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 /** Writes a binary client history from one thread. A file that was not closed fails the audit. */
 public final class HistoryWriter implements Closeable {
   private static final int BLOCK_BYTES = 1 << 16;
+  private static final int MAX_PREFIX_BYTES = 10;
   private static final int MAX_PENDING_BLOCK_COUNT = 256;
 
   /**
@@ -25,9 +26,10 @@ public final class HistoryWriter implements Closeable {
   private final FileOutputStream stream;
   private final BlockOutput output;
   private final ByteWriter record = new ByteWriter();
+  private final RequestEncoder encoder = new RequestEncoder(record);
   private final Queue<CompletableFuture<Void>> pendingWrites = new ArrayDeque<>();
   private CompletableFuture<Void> lastWrite = CompletableFuture.allOf();
-  private ByteWriter block = new ByteWriter();
+  private ByteWriter block = new ByteWriter(BLOCK_BYTES);
   private long writtenBlockCount;
 
   public HistoryWriter(Path file) throws IOException {
@@ -38,10 +40,21 @@ public final class HistoryWriter implements Closeable {
   public void writeRequest(Request request) {
     record.clear();
     RecordCodec.writeRequest(request, record);
-    block.putSlice(record.getBytes(), 0, record.getLength());
-    if (block.getLength() >= BLOCK_BYTES) {
+    endRequest();
+  }
+
+  /** Returns the encoder of the next request, which {@link #endRequest} adds to the file. */
+  public RequestEncoder beginRequest() {
+    record.clear();
+    return encoder;
+  }
+
+  public void endRequest() {
+    if (block.getLength() > 0
+        && block.getLength() + MAX_PREFIX_BYTES + record.getLength() > BLOCK_BYTES) {
       submitBlock();
     }
+    block.putSlice(record.getBytes(), 0, record.getLength());
   }
 
   @Override
@@ -58,7 +71,7 @@ public final class HistoryWriter implements Closeable {
   /** A write can block for tens of milliseconds, which would distort the load's schedule. */
   private void submitBlock() {
     ByteWriter fullBlock = block;
-    block = new ByteWriter();
+    block = new ByteWriter(BLOCK_BYTES);
     lastWrite = lastWrite.thenRunAsync(() -> writeBlock(fullBlock));
     pendingWrites.add(lastWrite);
     if (pendingWrites.size() > MAX_PENDING_BLOCK_COUNT) {

@@ -42,18 +42,30 @@ final class LegCodec {
     out.putVarint(fills.size());
     long previousTicks = 0;
     for (LegFill fill : fills) {
-      if (fitsVarints(fill.quantity(), fill.price())) {
-        long ticks = toTicks(fill.price());
-        out.putVarint(fill.legIndex())
-            .putVarint(fill.quantity().longValue())
-            .putSignedVarint(ticks - previousTicks);
-        previousTicks = ticks;
-      } else {
-        out.putVarint(TEXT_FILL_OFFSET + (long) fill.legIndex())
-            .putText(fill.quantity().toPlainString())
-            .putText(fill.price().toPlainString());
-      }
+      previousTicks = writeFill(fill, previousTicks, out);
     }
+  }
+
+  /** Returns the {@code previousTicks} of the next fill. */
+  static long writeFill(LegFill fill, long previousTicks, ByteWriter out) {
+    if (fitsVarints(fill.quantity(), fill.price())) {
+      return writeNumberedFill(
+          fill.legIndex(), fill.quantity().longValue(), toTicks(fill.price()), previousTicks, out);
+    }
+    out.putVarint(TEXT_FILL_OFFSET + (long) fill.legIndex())
+        .putText(fill.quantity().toPlainString())
+        .putText(fill.price().toPlainString());
+    return previousTicks;
+  }
+
+  static long writeNumberedFill(
+      int legIndex, long quantity, long priceTicks, long previousTicks, ByteWriter out) {
+    out.putVarint(legIndex).putVarint(quantity).putSignedVarint(priceTicks - previousTicks);
+    return priceTicks;
+  }
+
+  static void writeNumberedOrder(int symbol, boolean isBuy, long quantity, ByteWriter out) {
+    out.putVarint(2L * symbol + (isBuy ? 0 : 1)).putVarint(quantity);
   }
 
   static List<LegFill> readFills(ByteReader in) {
@@ -75,8 +87,7 @@ final class LegCodec {
 
   private static void writeOrder(OrderLeg leg, int numberedSymbol, ByteWriter out) {
     if (numberedSymbol >= 0) {
-      out.putVarint(2L * numberedSymbol + (leg.buy() ? 0 : 1))
-          .putVarint(leg.quantity().longValue());
+      writeNumberedOrder(numberedSymbol, leg.buy(), leg.quantity().longValue(), out);
       return;
     }
     out.putVarint(TEXT_LEG_MARKER)

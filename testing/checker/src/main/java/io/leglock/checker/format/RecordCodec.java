@@ -15,8 +15,6 @@ import java.util.List;
  * key, a tag and a body. Records do not refer to each other, so they can be partitioned as bytes.
  */
 public final class RecordCodec {
-  private static final int REQUEST_TAG = 0;
-  private static final int LOOKED_UP_FLAG = 1;
   private static final int NEW_LEGS_FLAG = 1;
   private static final int NEW_FILLS_FLAG = 2;
   private static final int SAME_FILLS_FLAG = 4;
@@ -32,21 +30,23 @@ public final class RecordCodec {
   private RecordCodec() {}
 
   public static void writeRequest(Request request, ByteWriter out) {
-    KeyCodec.writeKey(request.key(), out);
-    out.putVarint(REQUEST_TAG).putVarint(request.scheduledMicros());
-    out.putSignedVarint(request.sentMicros() - request.scheduledMicros());
-    out.putSignedVarint(request.answeredMicros() - request.sentMicros());
-    out.putEnum(request.kind()).putVarint(request.client());
-    out.putVarint(request.node() + 1L).putVarint(request.shard() + 1L);
-    out.putVarint(request.legs().size());
-    for (OrderLeg leg : request.legs()) {
-      LegCodec.writeSubmittedLeg(leg, out);
-    }
-    out.putEnum(request.result()).putText(request.reason());
-    LegCodec.writeFills(request.fills(), out);
-    if (request.lookedUp()) {
-      out.putVarint(LOOKED_UP_FLAG);
-    }
+    RequestEncoder encoder = new RequestEncoder(out);
+    encoder
+        .writeTimes(
+            request.key(),
+            request.scheduledMicros(),
+            request.sentMicros(),
+            request.answeredMicros())
+        .writeHeader(
+            request.kind(),
+            request.client(),
+            request.node(),
+            request.shard(),
+            request.legs().size());
+    request.legs().forEach(encoder::writeLeg);
+    encoder.writeResult(request.result(), request.reason(), request.fills().size());
+    request.fills().forEach(encoder::writeFill);
+    encoder.writeFlags(request.lookedUp(), request.followedAccount());
   }
 
   /** Writes {@code events}, which share their key, venue, shard and sequence number. */
@@ -93,7 +93,7 @@ public final class RecordCodec {
   public static void readRecord(ByteReader in, RecordSink sink) {
     GroupKey key = KeyCodec.readKey(in);
     int tag = in.readInt();
-    if (tag == REQUEST_TAG) {
+    if (tag == RequestEncoder.REQUEST_TAG) {
       sink.addRequest(readRequest(key, in));
     } else if (key.equals(LEDGER_SIZE_KEY)) {
       sink.addLedgerSize(new LedgerSize(tag - 1, in.readVarint()));
@@ -105,7 +105,7 @@ public final class RecordCodec {
   /** Decodes a record that must be a request. */
   public static Request readRequest(ByteReader in) {
     GroupKey key = KeyCodec.readKey(in);
-    if (in.readInt() != REQUEST_TAG) {
+    if (in.readInt() != RequestEncoder.REQUEST_TAG) {
       throw new IllegalArgumentException("the record of " + key + " is not a request");
     }
     return readRequest(key, in);
@@ -115,20 +115,30 @@ public final class RecordCodec {
     long scheduledMicros = in.readVarint();
     long sentMicros = scheduledMicros + in.readSignedVarint();
     long answeredMicros = sentMicros + in.readSignedVarint();
+    Request.Kind kind = in.readEnum(KINDS);
+    int client = in.readInt();
+    int node = in.readInt() - 1;
+    int shard = in.readInt() - 1;
+    List<OrderLeg> legs = readSubmittedLegs(in);
+    Request.Result result = in.readEnum(RESULTS);
+    String reason = in.readText();
+    List<LegFill> fills = LegCodec.readFills(in);
+    int flags = in.getRemaining() > 0 ? in.readInt() : 0;
     return new Request(
         key,
-        in.readEnum(KINDS),
-        in.readInt(),
-        in.readInt() - 1,
-        in.readInt() - 1,
-        readSubmittedLegs(in),
+        kind,
+        client,
+        node,
+        shard,
+        legs,
         scheduledMicros,
         sentMicros,
         answeredMicros,
-        in.readEnum(RESULTS),
-        in.readText(),
-        LegCodec.readFills(in),
-        in.getRemaining() > 0 && in.readInt() == LOOKED_UP_FLAG);
+        result,
+        reason,
+        fills,
+        (flags & RequestEncoder.LOOKED_UP_FLAG) != 0,
+        (flags & RequestEncoder.FOLLOWED_ACCOUNT_FLAG) == 0 ? Request.NO_ACCOUNT : in.readInt());
   }
 
   private static List<OrderLeg> readSubmittedLegs(ByteReader in) {

@@ -73,6 +73,11 @@ final class JsonRecords {
     if (answeredMicros < sentMicros) {
       throw line.createError("answeredMicros", "at least sentMicros " + sentMicros);
     }
+    Request.Result result = line.readEnum("status", Request.Result.values());
+    boolean isStreamEvent = kind == Request.Kind.STREAM;
+    if (isStreamEvent && result != Request.Result.COMMITTED && result != Request.Result.ABORTED) {
+      throw line.createError("status", "COMMITTED or ABORTED in a STREAM record");
+    }
     return new Request(
         GroupKey.of(line.readText("account"), line.readText("id"))
             .withTradeDate(parseTradeDate(line)),
@@ -84,10 +89,13 @@ final class JsonRecords {
         line.hasField("scheduledMicros") ? line.readLong("scheduledMicros") : sentMicros,
         sentMicros,
         answeredMicros,
-        line.readEnum("status", Request.Result.values()),
+        result,
         line.hasField("reason") ? line.readText("reason") : "",
         fills,
-        line.readOptionalBoolean("lookedUp"));
+        line.readOptionalBoolean("lookedUp"),
+        isStreamEvent || line.hasField("follows")
+            ? line.readName("follows", 'A')
+            : Request.NO_ACCOUNT);
   }
 
   static ObjectNode formatRequest(Request request) {
@@ -116,6 +124,9 @@ final class JsonRecords {
     }
     if (request.lookedUp()) {
       line.put("lookedUp", true);
+    }
+    if (request.followedAccount() != Request.NO_ACCOUNT) {
+      line.put("follows", Names.formatAccount(request.followedAccount()));
     }
     ArrayNode legs = line.putArray("legs");
     for (OrderLeg leg : request.legs()) {

@@ -24,6 +24,12 @@ public record GroupRecords(GroupKey key, List<Request> requests, List<VenueEvent
     return findEarliestRequest(Request::hasOutcome, Request::answeredMicros);
   }
 
+  /** Like {@link #findFirstOutcome}, without the stream events. */
+  public @Nullable Request findFirstOutcomeReply() {
+    return findEarliestRequest(
+        request -> request.hasOutcome() && !request.isStreamEvent(), Request::answeredMicros);
+  }
+
   /**
    * Returns when a venue or a client first saw that the group had begun, or {@link Fault#NEVER}.
    */

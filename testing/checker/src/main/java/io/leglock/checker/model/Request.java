@@ -12,6 +12,8 @@ import java.util.List;
  * @param answeredMicros when the answer arrived, or when the client timed out
  * @param reason the abort reason or error code, or empty
  * @param lookedUp whether a refusal claimed that the group had not begun
+ * @param followedAccount the numbered account whose stream the client read from before it sent any
+ *     group until after the last had ended, or {@link #NO_ACCOUNT}
  */
 public record Request(
     GroupKey key,
@@ -26,9 +28,11 @@ public record Request(
     Result result,
     String reason,
     List<LegFill> fills,
-    boolean lookedUp) {
+    boolean lookedUp,
+    int followedAccount) {
+  public static final int NO_ACCOUNT = -1;
 
-  /** Creates a request whose answer claims no lookup. */
+  /** Creates a request whose answer claims no lookup, of a client that reads no stream. */
   public Request(
       GroupKey key,
       Kind kind,
@@ -55,14 +59,21 @@ public record Request(
         result,
         reason,
         fills,
-        false);
+        false,
+        NO_ACCOUNT);
   }
 
   /** What the client sent. */
   public enum Kind {
     SUBMIT,
     RESUBMIT,
-    STATUS
+    STATUS,
+    /** Nothing: the outcome arrived on the client's stream, at {@code answeredMicros}. */
+    STREAM;
+
+    public boolean isSubmission() {
+      return this == SUBMIT || this == RESUBMIT;
+    }
   }
 
   /** What the client learned. */
@@ -80,7 +91,11 @@ public record Request(
   }
 
   public boolean isSubmission() {
-    return kind != Kind.STATUS;
+    return kind.isSubmission();
+  }
+
+  public boolean isStreamEvent() {
+    return kind == Kind.STREAM;
   }
 
   public boolean hasOutcome() {

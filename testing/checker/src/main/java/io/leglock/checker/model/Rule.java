@@ -27,7 +27,11 @@ public enum Rule {
   START_LOST(Promise.P4),
   STALE_PENDING(Promise.P3),
   RESUBMISSION_REFUSED(Promise.P2),
-  NET_LIMIT_EXCEEDED(Promise.P1);
+  NET_LIMIT_EXCEEDED(Promise.P1),
+  STREAM_MISSED(Promise.P2),
+  STREAM_DUPLICATE(Promise.P2),
+  STREAM_WRONG_ACCOUNT(Promise.P2),
+  STREAM_WRONG_LEGS(Promise.P2);
 
   /** Atomicity, durability, termination, monotonic status and behavior without a quorum. */
   public enum Promise {

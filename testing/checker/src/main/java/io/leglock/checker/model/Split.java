@@ -1,6 +1,7 @@
 package io.leglock.checker.model;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A subset of the groups, for which the report has separate figures and a timeline. */
 public record Split(String name, Kind kind, int first, int last) {
@@ -25,6 +26,13 @@ public record Split(String name, Kind kind, int first, int last) {
       case USES_VENUE -> includesAnyVenue(submission.legs());
       case AVOIDS_VENUE -> !includesAnyVenue(submission.legs());
     };
+  }
+
+  /** Returns whether {@code fault} is one of the split's venues. Every fault concerns accounts. */
+  public boolean isConcernedBy(Fault fault) {
+    return kind == Kind.ACCOUNTS
+        || Stream.concat(fault.targets().stream(), fault.peers().stream())
+            .anyMatch(name -> includesIndex(Names.findIndex(name, Names::formatVenue)));
   }
 
   private boolean includesAnyVenue(List<OrderLeg> legs) {

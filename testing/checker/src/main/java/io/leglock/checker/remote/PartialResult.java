@@ -27,7 +27,7 @@ public record PartialResult(
     List<String> senders,
     AuditSettings settings,
     AuditResult result) {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   static final ObjectMapper MAPPER =
       JsonDocument.MAPPER.copy().registerModule(HistogramJson.createModule());
 

@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -16,7 +17,8 @@ import org.HdrHistogram.Histogram;
  * cover the measured period, and all else the whole run.
  *
  * @param splits in the order of the settings
- * @param talliesBySize by the largest power of two that is not above the largest leg's quantity
+ * @param streamDelayMicros from an outcome's first reply to its stream event, or 0 if that came
+ *     first
  * @param lockMicros how long each lock that ended was held
  * @param overrunMicros by how long locks outlived the TTL, for those that did
  * @param excusedMicros how long each excused lock that ended was held
@@ -26,22 +28,36 @@ public record AuditResult(
     Map<Count, AtomicLong> counts,
     Subset allGroups,
     List<Subset> splits,
-    Map<Long, Tally> talliesByLegCount,
-    Map<Long, Tally> talliesBySize,
+    Map<Breakdown, Map<Long, Tally>> breakdowns,
+    Histogram streamDelayMicros,
     Histogram lockMicros,
     Histogram overrunMicros,
     Histogram excusedMicros,
     LedgerCoverage coverage,
     FailoverTimes failoverTimes) {
 
-  /** The figures of all groups, or of one split. */
-  public record Subset(Tally tally, Timeline timeline) {
+  /**
+   * The figures of all groups, or of one split.
+   *
+   * @param faultTally the groups that were open during a fault that concerns the subset
+   * @param faultlessTally the other groups
+   */
+  public record Subset(Tally faultTally, Tally faultlessTally, Timeline timeline) {
     private static Subset createEmpty() {
-      return new Subset(new Tally(), new Timeline(new ConcurrentHashMap<>()));
+      return new Subset(new Tally(), new Tally(), new Timeline(new ConcurrentHashMap<>()));
+    }
+
+    public Tally sumTallies() {
+      return new Tally().merge(faultTally).merge(faultlessTally);
     }
 
     private Subset fork() {
-      return new Subset(new Tally(), timeline);
+      return new Subset(new Tally(), new Tally(), timeline);
+    }
+
+    private void mergeTallies(Subset other) {
+      faultTally.merge(other.faultTally);
+      faultlessTally.merge(other.faultlessTally);
     }
   }
 
@@ -50,6 +66,17 @@ public record AuditResult(
         settings,
         Subset.createEmpty(),
         settings.splits().stream().map(split -> Subset.createEmpty()).toList());
+  }
+
+  /** Returns the tally of each value of {@code breakdown}, in ascending order. */
+  public Map<Long, Tally> getTallies(Breakdown breakdown) {
+    return new TreeMap<>(breakdowns.getOrDefault(breakdown, Map.of()));
+  }
+
+  Tally getTally(Breakdown breakdown, long value) {
+    return breakdowns
+        .computeIfAbsent(breakdown, unused -> new HashMap<>())
+        .computeIfAbsent(value, unused -> Tally.createCoarse());
   }
 
   public long getCount(Count count) {
@@ -100,10 +127,11 @@ public record AuditResult(
   public void mergeFork(AuditResult fork) {
     violations.merge(fork.violations);
     fork.counts.forEach((count, value) -> addCount(count, value.get()));
-    forEachSubset(fork, (target, source) -> target.tally.merge(source.tally));
-    fork.talliesByLegCount.forEach(
-        (key, tally) -> talliesByLegCount.merge(key, tally, Tally::merge));
-    fork.talliesBySize.forEach((key, tally) -> talliesBySize.merge(key, tally, Tally::merge));
+    forEachSubset(fork, Subset::mergeTallies);
+    fork.breakdowns.forEach(
+        (breakdown, tallies) ->
+            tallies.forEach((value, tally) -> getTally(breakdown, value).merge(tally)));
+    streamDelayMicros.add(fork.streamDelayMicros);
     lockMicros.add(fork.lockMicros);
     overrunMicros.add(fork.overrunMicros);
     excusedMicros.add(fork.excusedMicros);
@@ -130,8 +158,8 @@ public record AuditResult(
         new EnumMap<>(Count.class),
         allGroups,
         splits,
-        new HashMap<>(),
-        new HashMap<>(),
+        new EnumMap<>(Breakdown.class),
+        new Histogram(3),
         new Histogram(3),
         new Histogram(3),
         new Histogram(3),

@@ -5,6 +5,7 @@ public enum Count {
   GROUPS,
   SUBMISSIONS,
   STATUS_READS,
+  STREAM_EVENTS,
   /** Requests sent while the faults certainly left their shard without a quorum. */
   REQUESTS_WITHOUT_QUORUM,
   /** One for each leg and event. */

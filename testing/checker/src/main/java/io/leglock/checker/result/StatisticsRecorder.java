@@ -7,14 +7,25 @@ import io.leglock.checker.model.Request;
 import io.leglock.checker.model.VenueEvent;
 import io.leglock.checker.model.VenueLock;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Turns the records of one group into the figures of a report. It is thread-safe. */
 public final class StatisticsRecorder {
   private final AuditSettings settings;
+  private final FaultTimes allFaultTimes;
+  private final List<FaultTimes> faultTimesBySplit;
 
   public StatisticsRecorder(AuditSettings settings) {
     this.settings = settings;
+    allFaultTimes = new FaultTimes(settings.faults());
+    faultTimesBySplit =
+        settings.splits().stream()
+            .map(
+                split ->
+                    new FaultTimes(
+                        settings.faults().stream().filter(split::isConcernedBy).toList()))
+            .toList();
   }
 
   public void recordGroup(
@@ -36,30 +47,45 @@ public final class StatisticsRecorder {
     result
         .failoverTimes()
         .recordAnswer(shard, reservedMicros - settings.clockToleranceMs() * 1000L, answer);
-    recordSubset(result.allGroups(), first, answer, locks);
+    recordSubset(result.allGroups(), allFaultTimes, first, answer, locks);
     for (int index = 0; index < settings.splits().size(); index++) {
       if (settings.splits().get(index).includesGroup(first)) {
-        recordSubset(result.splits().get(index), first, answer, locks);
+        recordSubset(
+            result.splits().get(index), faultTimesBySplit.get(index), first, answer, locks);
       }
     }
     if (isMeasured(first)) {
-      long maxQuantity = 0;
-      for (OrderLeg leg : first.legs()) {
-        maxQuantity =
-            Math.max(maxQuantity, leg.quantity().setScale(0, RoundingMode.CEILING).longValue());
+      recordBreakdowns(shard, first, answer, result);
+      recordStreamDelays(group, answer, result);
+    }
+  }
+
+  private static void recordBreakdowns(
+      int shard, Request first, Request answer, AuditResult result) {
+    long maxQuantity = 0;
+    List<Integer> venues = new ArrayList<>();
+    for (OrderLeg leg : first.legs()) {
+      maxQuantity =
+          Math.max(maxQuantity, leg.quantity().setScale(0, RoundingMode.CEILING).longValue());
+      if (!venues.contains(leg.venue())) {
+        venues.add(leg.venue());
+        recordTally(result.getTally(Breakdown.VENUE, leg.venue()), first, answer);
       }
-      recordTally(
-          result
-              .talliesByLegCount()
-              .computeIfAbsent((long) first.legs().size(), unused -> Tally.createCoarse()),
-          first,
-          answer);
-      recordTally(
-          result
-              .talliesBySize()
-              .computeIfAbsent(Long.highestOneBit(maxQuantity), unused -> Tally.createCoarse()),
-          first,
-          answer);
+    }
+    recordTally(result.getTally(Breakdown.LEG_COUNT, first.legs().size()), first, answer);
+    recordTally(result.getTally(Breakdown.SIZE, Long.highestOneBit(maxQuantity)), first, answer);
+    if (shard >= 0) {
+      recordTally(result.getTally(Breakdown.SHARD, shard), first, answer);
+    }
+  }
+
+  private static void recordStreamDelays(GroupRecords group, Request answer, AuditResult result) {
+    for (Request request : group.requests()) {
+      if (request.isStreamEvent() && answer.hasOutcome()) {
+        result
+            .streamDelayMicros()
+            .recordValue(Math.max(0, request.answeredMicros() - answer.answeredMicros()));
+      }
     }
   }
 
@@ -67,7 +93,7 @@ public final class StatisticsRecorder {
    * A group ends with its first outcome. Without one, it is refused only if every submission was.
    */
   private static Request selectAnswer(GroupRecords group, Request first) {
-    Request answer = group.findFirstOutcome();
+    Request answer = group.findFirstOutcomeReply();
     if (answer == null) {
       answer = group.findEarliestRequest(Request::mayHaveStartedGroup, Request::answeredMicros);
     }
@@ -77,7 +103,13 @@ public final class StatisticsRecorder {
   private static void recordCounts(GroupRecords group, AuditResult result) {
     result.addCount(Count.GROUPS, 1);
     for (Request request : group.requests()) {
-      result.addCount(request.isSubmission() ? Count.SUBMISSIONS : Count.STATUS_READS, 1);
+      result.addCount(
+          switch (request.kind()) {
+            case SUBMIT, RESUBMIT -> Count.SUBMISSIONS;
+            case STATUS -> Count.STATUS_READS;
+            case STREAM -> Count.STREAM_EVENTS;
+          },
+          1);
     }
     int lineCount = 0;
     for (VenueEvent event : group.events()) {
@@ -102,7 +134,11 @@ public final class StatisticsRecorder {
   }
 
   private void recordSubset(
-      AuditResult.Subset subset, Request first, Request answer, List<VenueLock> locks) {
+      AuditResult.Subset subset,
+      FaultTimes faultTimes,
+      Request first,
+      Request answer,
+      List<VenueLock> locks) {
     long originMicros = settings.measuredStartMicros();
     subset
         .timeline()
@@ -119,7 +155,9 @@ public final class StatisticsRecorder {
       }
     }
     if (isMeasured(first)) {
-      recordTally(subset.tally(), first, answer);
+      boolean metFault =
+          faultTimes.overlapsInterval(first.scheduledMicros(), answer.answeredMicros());
+      recordTally(metFault ? subset.faultTally() : subset.faultlessTally(), first, answer);
     }
   }
 

@@ -65,6 +65,14 @@ public final class Tally {
     return commitLatency.getMean() * latencyUnitMicros;
   }
 
+  /** Returns how many groups committed with a latency above {@code latencyMicros}. */
+  public long countSlowerCommits(long latencyMicros) {
+    long lowest = commitLatency.nextNonEquivalentValue(latencyMicros / latencyUnitMicros);
+    return lowest > commitLatency.getMaxValue()
+        ? 0
+        : commitLatency.getCountBetweenValues(lowest, commitLatency.getMaxValue());
+  }
+
   void countOffer() {
     offeredCount++;
   }

@@ -52,6 +52,7 @@ public final class GroupAuditor {
     List<VenueLock> locks = VenueLock.listLocks(group.events());
     List<OrderLeg> legs = atomicity.checkGroup(group, locks, findings);
     outcomes.checkGroup(group, legs, findings);
+    StreamRules.checkGroup(group, legs, findings);
     startedGroups.checkGroup(group, shard, legs, findings);
     for (VenueLock lock : termination.checkGroup(group, legs, locks, findings)) {
       result.addExcusedLock(lock);

@@ -26,7 +26,8 @@ final class QuorumRules {
     int requestCount = 0;
     for (Request request : group.requests()) {
       hasRefusal |= request.isSubmission() && !request.mayHaveStartedGroup();
-      if (losses.coversInterval(shard, request.sentMicros(), request.sentMicros())) {
+      if (!request.isStreamEvent()
+          && losses.coversInterval(shard, request.sentMicros(), request.sentMicros())) {
         requestCount++;
         checkRead(request, shard, findings);
       }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InputFilesTest {
   private static final String LEDGER_LINE =
@@ -92,7 +93,24 @@ class InputFilesTest {
             Request.Result.REFUSED,
             "HALTED",
             List.of(),
-            true));
+            true,
+            12_345));
+    requests.add(
+        new Request(
+            key,
+            Request.Kind.STREAM,
+            1,
+            -1,
+            3,
+            requests.get(0).legs(),
+            7,
+            7,
+            7,
+            Request.Result.COMMITTED,
+            "",
+            requests.get(0).fills(),
+            false,
+            0));
     StringWriter json = new StringWriter();
 
     InputFiles.exportHistories(writeHistory(requests), json);
@@ -106,14 +124,16 @@ class InputFilesTest {
     assertThat(parsed).isEqualTo(requests);
   }
 
-  @Test
-  void readsAHistoryOfFormatVersion2() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void readsAHistoryOfAnEarlierFormatVersion(int version) throws IOException {
     Path file = directory.resolve("old.history");
     Files.write(
         file,
         HexFormat.of()
             .parseHex(
-                "4c474c4800000002000000614536769460808080011e4445534b2f4241534953"
+                "4c474c480000000%d000000614536769460808080011e4445534b2f4241534953"
+                        .formatted(version)
                     + "096261736b65742d311f323032372d30312d3038006414280001030a0203a94e"
                     + "160a0300808080010004455348370203302e35062d312e313235023130000002"
                     + "000aa29c014103302e35062d312e313235ffffffff00000001"));

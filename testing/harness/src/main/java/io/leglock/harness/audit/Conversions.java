@@ -101,8 +101,12 @@ public final class Conversions {
   public static List<LegFill> toLegFills(List<Fill> fills) {
     List<LegFill> legFills = new ArrayList<>(fills.size());
     for (Fill fill : fills) {
-      legFills.add(new LegFill(fill.legIndex(), fill.getQuantity(), fill.getPrice()));
+      legFills.add(toLegFill(fill));
     }
     return legFills;
+  }
+
+  static LegFill toLegFill(Fill fill) {
+    return new LegFill(fill.legIndex(), fill.getQuantity(), fill.getPrice());
   }
 }

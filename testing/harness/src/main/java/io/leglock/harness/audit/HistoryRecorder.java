@@ -1,20 +1,22 @@
 package io.leglock.harness.audit;
 
 import io.leglock.checker.format.HistoryWriter;
-import io.leglock.checker.model.LegFill;
-import io.leglock.checker.model.OrderLeg;
+import io.leglock.checker.format.RequestEncoder;
 import io.leglock.checker.model.Request;
 import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.group.Units;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryRecorder implements Closeable {
   private final HistoryWriter writer;
   private final int client;
+  private final int followedAccount;
   private final int shardCount;
   private final Supplier<Markets> markets;
 
@@ -37,10 +40,29 @@ public final class HistoryRecorder implements Closeable {
   /** {@code markets} must define every group that is recorded. */
   public HistoryRecorder(Path file, int client, int shardCount, Supplier<Markets> markets)
       throws IOException {
-    this.markets = markets;
-    this.writer = new HistoryWriter(file);
+    this(new HistoryWriter(file), client, Request.NO_ACCOUNT, shardCount, markets);
+  }
+
+  private HistoryRecorder(
+      HistoryWriter writer,
+      int client,
+      int followedAccount,
+      int shardCount,
+      Supplier<Markets> markets) {
+    this.writer = writer;
     this.client = client;
+    this.followedAccount = followedAccount;
     this.shardCount = shardCount;
+    this.markets = markets;
+  }
+
+  /**
+   * Returns a recorder for another client of the same thread, which shares this one's file.
+   *
+   * @param newFollowedAccount as in {@link Request#followedAccount}
+   */
+  public HistoryRecorder forClient(int newClient, int newFollowedAccount) {
+    return new HistoryRecorder(writer, newClient, newFollowedAccount, shardCount, markets);
   }
 
   /** Records a submission that ended with either {@code outcome} or {@code error}. */
@@ -54,22 +76,17 @@ public final class HistoryRecorder implements Closeable {
       @Nullable Outcome outcome,
       @Nullable ErrorCode error,
       boolean lookedUp) {
-    List<OrderLeg> legs = new ArrayList<>(group.legs().size());
-    for (Leg leg : group.legs()) {
-      legs.add(Conversions.toOrderLeg(legs.size(), leg.venue(), leg, group, markets.get()));
-    }
-    Request.Kind kind = resubmit ? Request.Kind.RESUBMIT : Request.Kind.SUBMIT;
-    recordRequest(
-        kind,
-        group.id(),
-        legs,
-        node,
-        scheduledMicros,
-        sentMicros,
-        answeredMicros,
-        outcome,
-        error,
-        lookedUp);
+    RequestEncoder encoder = beginRequest(group.id(), scheduledMicros, sentMicros, answeredMicros);
+    writeGroup(encoder, resubmit ? Request.Kind.RESUBMIT : Request.Kind.SUBMIT, node, group);
+    endRequest(encoder, outcome, error, lookedUp);
+  }
+
+  /** Records an outcome that arrived on the stream of the followed account. */
+  public void recordStreamEvent(Group group, Outcome outcome, long receivedMicros) {
+    RequestEncoder encoder =
+        beginRequest(group.id(), receivedMicros, receivedMicros, receivedMicros);
+    writeGroup(encoder, Request.Kind.STREAM, /* node= */ -1, group);
+    endRequest(encoder, outcome, null, /* lookedUp= */ false);
   }
 
   /** Records a status read. With neither {@code outcome} nor {@code error} it was PENDING. */
@@ -80,17 +97,9 @@ public final class HistoryRecorder implements Closeable {
       long answeredMicros,
       @Nullable Outcome outcome,
       @Nullable ErrorCode error) {
-    recordRequest(
-        Request.Kind.STATUS,
-        id,
-        List.of(),
-        node,
-        sentMicros,
-        sentMicros,
-        answeredMicros,
-        outcome,
-        error,
-        /* lookedUp= */ false);
+    RequestEncoder encoder = beginRequest(id, sentMicros, sentMicros, answeredMicros);
+    encoder.writeHeader(Request.Kind.STATUS, client, node, id.computeShard(shardCount), 0);
+    endRequest(encoder, outcome, error, /* lookedUp= */ false);
   }
 
   @Override
@@ -98,44 +107,62 @@ public final class HistoryRecorder implements Closeable {
     writer.close();
   }
 
-  private void recordRequest(
-      Request.Kind kind,
-      GroupId id,
-      List<OrderLeg> legs,
-      int node,
-      long scheduledMicros,
-      long sentMicros,
-      long answeredMicros,
+  private RequestEncoder beginRequest(
+      GroupId id, long scheduledMicros, long sentMicros, long answeredMicros) {
+    return writer
+        .beginRequest()
+        .writeTimes(
+            Conversions.toGroupKey(id, markets.get()), scheduledMicros, sentMicros, answeredMicros);
+  }
+
+  private void writeGroup(RequestEncoder encoder, Request.Kind kind, int node, Group group) {
+    List<Leg> legs = group.legs();
+    encoder.writeHeader(kind, client, node, group.id().computeShard(shardCount), legs.size());
+    for (int index = 0; index < legs.size(); index++) {
+      Leg leg = legs.get(index);
+      boolean isBuy = leg.side() == Side.BUY;
+      if (group.maxNetCost() == null
+          && !Catalog.isNamed(leg.symbol())
+          && (isBuy || leg.side() == Side.SELL)) {
+        encoder.writeLeg(leg.venue(), leg.symbol(), isBuy, leg.quantity(), leg.limitTicks());
+      } else {
+        encoder.writeLeg(Conversions.toOrderLeg(index, leg.venue(), leg, group, markets.get()));
+      }
+    }
+  }
+
+  private void endRequest(
+      RequestEncoder encoder,
       @Nullable Outcome outcome,
       @Nullable ErrorCode error,
       boolean lookedUp) {
-    Request.Result result = Request.Result.PENDING;
-    String reason = "";
-    List<LegFill> fills = List.of();
     if (outcome != null) {
-      AbortReason abortReason = outcome.abortReason();
-      result = abortReason == null ? Request.Result.COMMITTED : Request.Result.ABORTED;
-      reason = abortReason == null ? "" : abortReason.code().name();
-      fills = Conversions.toLegFills(outcome.fills());
+      writeOutcome(encoder, outcome);
     } else if (error != null) {
-      result = toResult(error);
-      reason = result == Request.Result.REFUSED ? error.name() : "";
+      Request.Result result = toResult(error);
+      encoder.writeResult(result, result == Request.Result.REFUSED ? error.name() : "", 0);
+    } else {
+      encoder.writeResult(Request.Result.PENDING, "", 0);
     }
-    writer.writeRequest(
-        new Request(
-            Conversions.toGroupKey(id, markets.get()),
-            kind,
-            client,
-            node,
-            id.computeShard(shardCount),
-            legs,
-            scheduledMicros,
-            sentMicros,
-            answeredMicros,
-            result,
-            reason,
-            fills,
-            lookedUp));
+    encoder.writeFlags(lookedUp, followedAccount);
+    writer.endRequest();
+  }
+
+  private static void writeOutcome(RequestEncoder encoder, Outcome outcome) {
+    AbortReason reason = outcome.abortReason();
+    List<Fill> fills = outcome.fills();
+    encoder.writeResult(
+        reason == null ? Request.Result.COMMITTED : Request.Result.ABORTED,
+        reason == null ? "" : reason.code().name(),
+        fills.size());
+    for (int index = 0; index < fills.size(); index++) {
+      Fill fill = fills.get(index);
+      if (fill.units().equals(Units.NUMBERED)) {
+        encoder.writeFill(fill.legIndex(), fill.quantity(), fill.priceTicks());
+      } else {
+        encoder.writeFill(Conversions.toLegFill(fill));
+      }
+    }
   }
 
   private static Request.Result toResult(ErrorCode error) {

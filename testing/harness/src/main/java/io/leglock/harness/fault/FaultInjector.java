@@ -11,8 +11,6 @@ import io.leglock.harness.scenario.FaultSpec.Direction;
 import io.leglock.harness.scenario.FaultSpec.Disk;
 import io.leglock.harness.scenario.TargetRole;
 import io.leglock.operations.LocalCluster;
-import io.leglock.operations.ShardHealth;
-import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.fault.FaultRequest;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -118,15 +116,8 @@ final class FaultInjector {
     Map<String, Integer> ledShardCounts = new HashMap<>();
     if (Stream.concat(spec.target().stream(), spec.peers().stream())
         .anyMatch(name -> TargetRole.findRole(name) == TargetRole.BUSIEST_LEADER)) {
-      List<ProcessConfig> nodes =
-          cluster.getConfig().coordinators().stream()
-              .filter(node -> localNames.contains(node.name()))
-              .toList();
-      for (ShardHealth shard : cluster.getAdminClient().fetchHealth(nodes).shards()) {
-        if (shard.leader() != null) {
-          ledShardCounts.merge(shard.leader(), 1, Integer::sum);
-        }
-      }
+      ShardLeaders.fetchLocalLeaders(cluster, localNames)
+          .forEach((shard, leader) -> ledShardCounts.merge(leader, 1, Integer::sum));
     }
     Set<String> claimedNames = selector.getClaimedNames();
     return claimedNames.isEmpty() && ledShardCounts.isEmpty()

@@ -83,6 +83,10 @@ public final class Report {
         text, "goodput", json, "committedPerSecond", "commitRatio", "coordinatorCpuMicrosPerGroup");
     appendAllFields(text, "latency ms", json.path("commitLatencyMs"));
     appendStages(text);
+    appendAllFields(text, "stages ms", json.path("stageSumMs"));
+    appendFields(
+        text, "clients", json, "clientCount", "clientConnectMs", "gatewayCpuMicrosPerGroup");
+    appendAllFields(text, "stream ms", json.path("streamDelayMs"));
     appendAllFields(text, "aborts", json.path("abortsByReason"));
     appendAllFields(text, "refusals", json.path("refusalsByCode"));
     appendFields(text, "venues", json, "maxLockMs", "throttleRejects", "duplicateReservations");
@@ -93,6 +97,9 @@ public final class Report {
     appendFields(text, "network", json.path("network"), "tls", "idleRoundTripMs");
     appendAllFields(text, "floor ms", json.at("/network/floorMs"));
     appendHosts(text);
+    appendAllRoles(text);
+    appendFields(
+        text, "most losses", json.at("/lossesByHost/0"), "name", "slowRatio", "abortRatio");
     appendAllFields(text, "violations", json.path("violations"));
     text.append(
         "%-11s %s violations, %s excused locks, held for p50 %s ms and at most %s ms\n"
@@ -117,13 +124,26 @@ public final class Report {
               example.records().forEach(record -> text.append("    ").append(record).append('\n'));
             });
     json.path("incomplete").forEach(gap -> text.append("incomplete: " + gap.asText() + "\n"));
-    return text.append(
+    return text.append(formatVerdict()).toString();
+  }
+
+  /** Returns one line with the result of the audit and each broken rule. */
+  public String formatVerdict() {
+    StringBuilder line =
+        new StringBuilder(
             String.format(
                 Locale.ROOT,
                 "%s: %,d groups audited against P1 to P5",
                 List.of("PASS", "FAIL", "INCOMPLETE").get(getExitCode()),
-                json.at("/audited/groups").asLong()))
-        .toString();
+                json.at("/audited/groups").asLong()));
+    violations
+        .countsByRule()
+        .forEach(
+            (rule, count) ->
+                line.append(
+                    String.format(
+                        Locale.ROOT, "; %,d broke %s %s", count, rule.getPromise(), rule)));
+    return line.toString();
   }
 
   private void appendStages(StringBuilder text) {
@@ -156,6 +176,14 @@ public final class Report {
                   host.path("tcpSegmentsOutPerSecond"),
                   host.path("idleRoundTripMs")));
     }
+  }
+
+  private void appendAllRoles(StringBuilder text) {
+    StringJoiner roles = new StringJoiner(", ", "cores       ", "\n").setEmptyValue("");
+    json.path("resources")
+        .properties()
+        .forEach(role -> roles.add(role.getKey() + " " + role.getValue().path("meanCores")));
+    text.append(roles);
   }
 
   private static String readResource(String name) throws IOException {

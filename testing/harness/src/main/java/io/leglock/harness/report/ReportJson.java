@@ -9,6 +9,7 @@ import io.leglock.checker.model.Fault;
 import io.leglock.checker.model.Rule;
 import io.leglock.checker.model.Violation;
 import io.leglock.checker.result.AuditResult;
+import io.leglock.checker.result.Breakdown;
 import io.leglock.checker.result.Count;
 import io.leglock.checker.result.FailoverTimes;
 import io.leglock.checker.result.Tally;
@@ -64,7 +65,7 @@ final class ReportJson {
             .put("lockTtlMs", settings.lockTtlMs())
             .put("clockToleranceMs", settings.clockToleranceMs())
             .put("maxRestartMs", settings.maxRestartMs());
-    putTotals(json, result.allGroups().tally());
+    putSubset(json, result.allGroups());
     json.put("throttleRejects", measurements == null ? null : measurements.throttleRejects());
     json.put(
         "coordinatorCpuMicrosPerGroup",
@@ -72,7 +73,7 @@ final class ReportJson {
             ? null
             : divide(
                 measurements.coordinatorCpuMicros(),
-                (double) result.allGroups().tally().getCommittedCount(),
+                (double) result.allGroups().sumTallies().getCommittedCount(),
                 1));
     putLocks(json);
     putViolations(json);
@@ -81,10 +82,20 @@ final class ReportJson {
         .put("groups", result.getCount(Count.GROUPS))
         .put("submissions", result.getCount(Count.SUBMISSIONS))
         .put("statusReads", result.getCount(Count.STATUS_READS))
+        .put("streamEvents", result.getCount(Count.STREAM_EVENTS))
         .put("ledgerLines", result.getCount(Count.LEDGER_LINES))
         .put("requestsWithoutQuorum", result.getCount(Count.REQUESTS_WITHOUT_QUORUM))
         .put("unreportedCommits", result.getCount(Count.UNREPORTED_COMMITS));
+    if (result.streamDelayMicros().getTotalCount() > 0) {
+      putPercentiles(
+          json.putObject("streamDelayMs"), result.streamDelayMicros()::getValueAtPercentile);
+    }
     putBreakdowns(json);
+    json.set(
+        "lossesByHost",
+        JsonDocument.MAPPER.valueToTree(
+            HostLosses.listLosses(
+                result, measurements == null ? Map.of() : measurements.hostNames())));
     putTimeline(json, result.allGroups().timeline());
     if (measurements != null) {
       measurements
@@ -175,10 +186,12 @@ final class ReportJson {
 
   private void putBreakdowns(ObjectNode json) {
     ArrayNode byLegCount = json.putArray("byLegCount");
-    new TreeMap<>(result.talliesByLegCount())
+    result
+        .getTallies(Breakdown.LEG_COUNT)
         .forEach((count, tally) -> putTotals(byLegCount.addObject().put("legCount", count), tally));
     ArrayNode bySize = json.putArray("bySize");
-    new TreeMap<>(result.talliesBySize())
+    result
+        .getTallies(Breakdown.SIZE)
         .forEach(
             (size, tally) ->
                 putTotals(
@@ -190,7 +203,7 @@ final class ReportJson {
     ArrayNode splits = json.putArray("splits");
     for (int index = 0; index < settings.splits().size(); index++) {
       ObjectNode split = JsonDocument.MAPPER.valueToTree(settings.splits().get(index));
-      putTotals(split, result.splits().get(index).tally());
+      putSubset(split, result.splits().get(index));
       putTimeline(split, result.splits().get(index).timeline());
       splits.add(split);
     }
@@ -218,10 +231,23 @@ final class ReportJson {
     row.put("lockedLots", step.lockedLotMicros().get() / Timeline.STEP_MICROS);
   }
 
+  /** Figures of the whole run would hide a short fault, so the two periods are also given apart. */
+  private void putSubset(ObjectNode json, AuditResult.Subset subset) {
+    putTotals(json, subset.sumTallies());
+    if (subset.faultTally().getOfferedCount() > 0) {
+      putRatio(json.putObject("duringFaults"), subset.faultTally());
+      putRatio(json.putObject("withoutFaults"), subset.faultlessTally());
+    }
+  }
+
   private void putTotals(ObjectNode json, Tally tally) {
+    putRatio(json, tally);
+    json.put("committedPerSecond", divide(tally.getCommittedCount(), measuredSeconds, 1));
+  }
+
+  private static void putRatio(ObjectNode json, Tally tally) {
     putTally(json, tally);
-    json.put("committedPerSecond", divide(tally.getCommittedCount(), measuredSeconds, 1))
-        .put("commitRatio", divide(tally.getCommittedCount(), (double) tally.getOfferedCount(), 6));
+    json.put("commitRatio", divide(tally.getCommittedCount(), (double) tally.getOfferedCount(), 6));
   }
 
   private long toMicros(long stepIndex) {
@@ -248,12 +274,12 @@ final class ReportJson {
         .put("max", microsAtPercentile.applyAsLong(100.0) / 1e3);
   }
 
-  private static long sumCounts(Map<String, Long> counts) {
+  static long sumCounts(Map<String, Long> counts) {
     return counts.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Returns the rounded quotient, or null if {@code divisor} is 0. */
-  private static @Nullable Double divide(long dividend, double divisor, int decimalPlaces) {
+  static @Nullable Double divide(long dividend, double divisor, int decimalPlaces) {
     double scale = Math.pow(10, decimalPlaces);
     return divisor == 0 ? null : Math.rint(dividend / divisor * scale) / scale;
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 /**
  * What one host measured.
  *
+ * @param leadersByShard the nodes of this host that led a shard just before the measured period
  * @param metricsByProcess the increase of each cumulative series, from {@link CounterCollector}
  * @param quiescenceError empty if no group and no lock stayed open
  */
@@ -15,7 +16,8 @@ record HostResult(
     ClockProbe.Reading clock,
     MachineCounters.Usage machine,
     Map<String, ResourceMonitor.RoleUsage> resources,
-    long coordinatorCpuMicros,
+    Map<String, Long> cpuMicrosByRole,
+    Map<Integer, String> leadersByShard,
     List<MemoryTimeline.Step> memory,
     List<StealTimeline.Step> cpuSteal,
     Map<String, Map<String, Double>> metricsByProcess,

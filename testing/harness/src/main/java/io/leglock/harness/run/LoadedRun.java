@@ -4,6 +4,7 @@ import io.leglock.checker.format.FaultFile;
 import io.leglock.checker.remote.HostGroup;
 import io.leglock.harness.fault.FaultContext;
 import io.leglock.harness.fault.FaultSchedule;
+import io.leglock.harness.fault.ShardLeaders;
 import io.leglock.harness.load.LoadGenerator;
 import io.leglock.harness.load.LoadPlan;
 import io.leglock.harness.load.LoadProgress;
@@ -23,6 +24,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,7 @@ final class LoadedRun {
   private final ResourceMonitor resources;
   private final StealTimeline steal = new StealTimeline();
   private final RunClock clock;
+  private Map<Integer, String> leadersByShard = Map.of();
 
   LoadedRun(RunContext context, @Nullable Trace trace, ClockProbe.Reading clockReading) {
     this.context = context;
@@ -116,7 +119,8 @@ final class LoadedRun {
         clockReading,
         machine,
         resources.computeUsage(scenario.durationSeconds(), historyDirectory),
-        resources.getCoordinatorCpuMicros(),
+        resources.getCpuMicrosByRole(),
+        leadersByShard,
         resources.listMemorySteps(),
         steal.listSteps(),
         counters.getIncreasesByProcess(),
@@ -152,6 +156,7 @@ final class LoadedRun {
           checkProcesses();
           faults.checkFaults();
           resources.sampleMemory(clock.getOffsetNs());
+          resources.sampleThreads(clock.getOffsetNs());
           steal.sampleSteal(clock.getOffsetNs());
         };
     try {
@@ -159,13 +164,14 @@ final class LoadedRun {
       counters.readAllProcesses();
       counters.readLoadGenerator(generator.getMetrics());
       counters.resetSums();
+      leadersByShard = ShardLeaders.fetchLocalLeaders(cluster, context.listLocalNames());
       faults.startFaults();
       load.waitUntil(0, healthCheck);
       resources.beginMeasuredPeriod();
       MachineCounters start = MachineCounters.readCounters();
       load.waitUntil(RunClock.toNanos(scenario.durationSeconds()), healthCheck);
       MachineCounters end = MachineCounters.readCounters();
-      resources.endMeasuredPeriod();
+      resources.endMeasuredPeriod(clock.getOffsetNs());
       group.beginPhase("fault repair", faults.computeMaxRepairDuration());
       faults.awaitHealed();
       return end.computeUsageSince(start, scenario.durationSeconds());

@@ -4,20 +4,37 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The kernel's totals for the whole machine. CPU times are in ticks of 10 ms. */
 record MachineCounters(
-    long busyTicks,
+    long userTicks,
+    long kernelTicks,
+    long interruptTicks,
+    long diskWaitTicks,
+    long idleTicks,
     long stealTicks,
     long receivedSegments,
     long sentSegments,
     long retransmittedSegments) {
-  /** The mean rates over a period. */
+  /**
+   * The mean rates over a period.
+   *
+   * @param busyCores the sum of the next three
+   * @param kernelCores in system calls, which mostly send, receive and sync
+   * @param networkCores in interrupts, which mostly deliver packets
+   * @param diskWaitCores idle while a thread waits for the disk
+   */
   record Usage(
       int cpuCount,
       double busyCores,
+      double computingCores,
+      double kernelCores,
+      double networkCores,
+      double diskWaitCores,
+      double idleCores,
       double stealCores,
       long tcpSegmentsInPerSecond,
       long tcpSegmentsOutPerSecond,
@@ -30,7 +47,7 @@ record MachineCounters(
           Files.readAllLines(Path.of("/proc/stat")).get(0),
           Files.readAllLines(Path.of("/proc/net/snmp")));
     } catch (IOException e) {
-      return new MachineCounters(0, 0, 0, 0, 0);
+      return new MachineCounters(0, 0, 0, 0, 0, 0, 0, 0, 0);
     }
   }
 
@@ -45,7 +62,11 @@ record MachineCounters(
     ToLongFunction<String> tcp =
         name -> Long.parseLong(tcpRows.get(1).get(tcpRows.get(0).indexOf(name)));
     return new MachineCounters(
-        ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6],
+        ticks[0] + ticks[1],
+        ticks[2],
+        ticks[5] + ticks[6],
+        ticks[4],
+        ticks[3],
         ticks[7],
         tcp.applyAsLong("InSegs"),
         tcp.applyAsLong("OutSegs"),
@@ -53,10 +74,18 @@ record MachineCounters(
   }
 
   Usage computeUsageSince(MachineCounters start, double seconds) {
+    ToDoubleFunction<ToLongFunction<MachineCounters>> toCores =
+        ticks -> Math.rint((ticks.applyAsLong(this) - ticks.applyAsLong(start)) / seconds) / 100;
     return new Usage(
         Runtime.getRuntime().availableProcessors(),
-        Math.rint((busyTicks - start.busyTicks) / seconds) / 100,
-        Math.rint((stealTicks - start.stealTicks) / seconds) / 100,
+        toCores.applyAsDouble(
+            counters -> counters.userTicks + counters.kernelTicks + counters.interruptTicks),
+        toCores.applyAsDouble(MachineCounters::userTicks),
+        toCores.applyAsDouble(MachineCounters::kernelTicks),
+        toCores.applyAsDouble(MachineCounters::interruptTicks),
+        toCores.applyAsDouble(MachineCounters::diskWaitTicks),
+        toCores.applyAsDouble(MachineCounters::idleTicks),
+        toCores.applyAsDouble(MachineCounters::stealTicks),
         Math.round((receivedSegments - start.receivedSegments) / seconds),
         Math.round((sentSegments - start.sentSegments) / seconds),
         Math.round((retransmittedSegments - start.retransmittedSegments) / seconds));

@@ -16,19 +16,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * Combines what the hosts measured into the sections of the report that the audit does not supply.
  */
 record MergedResults(Scenario scenario, ClusterConfig config, List<HostResult> hosts) {
-  Measurements toMeasurements() {
+  Measurements toMeasurements(long committedCount) {
     Map<String, Map<String, Long>> counters = sumCountersByRole();
     Map<String, Object> sections = new LinkedHashMap<>();
     LoadGenerator.SendLagMs sendLag = findMaxHost(host -> host.sendLagMs().p99()).sendLagMs();
     sections.put("sendLagMs", sendLag);
     List<Map<String, Double>> metrics = new ArrayList<>(getMetricsByProcess().values());
     hosts.forEach(host -> metrics.add(host.loadMetrics()));
-    sections.put("stageLatencyMs", StageLatency.computeStages(sendLag, metrics));
+    Map<String, StageLatency> stages =
+        StageLatency.computeStages(sendLag, metrics, getRoundTripMs(), 0);
+    sections.put("stageLatencyMs", stages);
+    sections.put("stageSumMs", StageLatency.sumStages(stages.values()));
+    if (sumCpuMicros("gateway") > 0 && committedCount > 0) {
+      sections.put(
+          "gatewayCpuMicrosPerGroup",
+          Math.rint(10.0 * sumCpuMicros("gateway") / committedCount) / 10);
+    }
     sections.put("network", describeNetwork());
     sections.put("hosts", hosts.stream().map(MergedResults::describeHost).toList());
     Map<String, ResourceMonitor.RoleUsage> resources = new TreeMap<>();
@@ -53,8 +62,28 @@ record MergedResults(Scenario scenario, ClusterConfig config, List<HostResult> h
         counters.values().stream()
             .mapToLong(sums -> (long) CounterCollector.sumSeries(sums, "leglock_throttle_rejects"))
             .sum(),
-        hosts.stream().mapToLong(HostResult::coordinatorCpuMicros).sum(),
+        sumCpuMicros("coordinator"),
+        listHostNames(),
         sections);
+  }
+
+  private long sumCpuMicros(String role) {
+    return hosts.stream().mapToLong(host -> host.cpuMicrosByRole().getOrDefault(role, 0L)).sum();
+  }
+
+  /** On one machine, each process stands for a host. */
+  private Map<String, String> listHostNames() {
+    UnaryOperator<String> getHost =
+        name -> hosts.size() == 1 ? name : config.getProcess(name).host();
+    Map<String, String> hostNames = new TreeMap<>();
+    config.venues().forEach(venue -> hostNames.put(venue.name(), getHost.apply(venue.name())));
+    for (HostResult host : hosts) {
+      host.leadersByShard()
+          .forEach(
+              (shard, leader) ->
+                  hostNames.put(Measurements.formatShard(shard), getHost.apply(leader)));
+    }
+    return hostNames;
   }
 
   /** Returns, for every process of the cluster, the increase of each cumulative series. */
@@ -82,13 +111,17 @@ record MergedResults(Scenario scenario, ClusterConfig config, List<HostResult> h
     return sumsByRole;
   }
 
-  private ObjectNode describeNetwork() {
+  /** Returns the median of the idle round trips from the first host. */
+  private double getRoundTripMs() {
     long[] roundTripsMicros =
         hosts.stream().skip(1).mapToLong(host -> host.clock().roundTripMicros()).sorted().toArray();
-    double roundTripMs =
-        roundTripsMicros.length == 0
-            ? 0
-            : roundTripsMicros[(roundTripsMicros.length - 1) / 2] / 1e3;
+    return roundTripsMicros.length == 0
+        ? 0
+        : roundTripsMicros[(roundTripsMicros.length - 1) / 2] / 1e3;
+  }
+
+  private ObjectNode describeNetwork() {
+    double roundTripMs = getRoundTripMs();
     return JsonNodeFactory.instance
         .objectNode()
         .put("tls", config.usesTls())

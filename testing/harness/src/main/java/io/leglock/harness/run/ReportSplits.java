@@ -1,5 +1,7 @@
 package io.leglock.harness.run;
 
+import io.leglock.checker.model.Fault;
+import io.leglock.checker.model.Names;
 import io.leglock.checker.model.Split;
 import io.leglock.harness.scenario.Scenario;
 import io.leglock.harness.scenario.Workload;
@@ -12,11 +14,21 @@ import java.util.TreeSet;
 
 /** Separates in the report the accounts and venues that a scenario singles out from the others. */
 final class ReportSplits {
+  /** With faults at more venues, as in a chaos run, they single out none. */
+  private static final int MAX_FAULTY_VENUE_COUNT = 4;
+
   private ReportSplits() {}
 
-  static List<Split> listSplits(Scenario scenario) {
+  /** {@code faults} name the venues that the scenario's roles selected. */
+  static List<Split> listSplits(Scenario scenario, List<Fault> faults) {
     List<Split> splits = listAccountSplits(scenario.workload());
-    Set<String> names = new TreeSet<>(scenario.venues().overrides().keySet());
+    Set<String> names = new TreeSet<>();
+    faults.forEach(fault -> names.addAll(fault.targets()));
+    names.removeIf(name -> Names.findIndex(name, Names::formatVenue) < 0);
+    if (names.size() > MAX_FAULTY_VENUE_COUNT) {
+      names.clear();
+    }
+    names.addAll(scenario.venues().overrides().keySet());
     scenario.faults().forEach(fault -> names.addAll(fault.target()));
     for (int venue = 0; venue < scenario.cluster().venueCount(); venue++) {
       String name = NameFormat.VENUE.format(venue);

@@ -16,6 +16,7 @@ final class ResourceMonitor {
   private static final String COORDINATOR_ROLE = "coordinator";
   private static final String LOAD_ROLE = "loadGenerator";
   private static final String HOT_VENUE_ROLE = "hotVenue";
+  private static final long THREAD_SAMPLE_INTERVAL_NS = 1_900_000_000L;
 
   /**
    * What all processes of one role used.
@@ -23,13 +24,21 @@ final class ResourceMonitor {
    * @param meanCores over the measured period
    * @param maxResidentBytes of any one process, or 0 on a system without {@code /proc}
    * @param diskBytes at the end of the run, warm-up and preallocation included
+   * @param allThreads the sums over the role's threads, so in cores
    */
-  record RoleUsage(double meanCores, long maxResidentBytes, long diskBytes) {
+  record RoleUsage(
+      double meanCores,
+      long maxResidentBytes,
+      long diskBytes,
+      ThreadTimes allThreads,
+      ThreadTimes busiestThread) {
     RoleUsage addUsage(RoleUsage other) {
       return new RoleUsage(
           Math.rint(100 * (meanCores + other.meanCores)) / 100,
           Math.max(maxResidentBytes, other.maxResidentBytes),
-          diskBytes + other.diskBytes);
+          diskBytes + other.diskBytes,
+          allThreads.addTimes(other.allThreads).divideTimes(1),
+          busiestThread.selectBusier(other.busiestThread));
     }
   }
 
@@ -38,6 +47,8 @@ final class ResourceMonitor {
   private final Map<String, Long> cpuMicrosByRole = new TreeMap<>();
   private final Map<String, Long> maxResidentBytesByRole = new HashMap<>();
   private final MemoryTimeline memoryTimeline = new MemoryTimeline();
+  private final Map<String, ThreadSampler> samplersByName = new HashMap<>();
+  private long sampledOffsetNs = Long.MAX_VALUE;
 
   ResourceMonitor(LocalCluster cluster, List<String> names, String hotVenue) {
     this.cluster = cluster;
@@ -52,10 +63,20 @@ final class ResourceMonitor {
 
   void beginMeasuredPeriod() {
     addCpuTimes(-1);
+    sampledOffsetNs = 0;
+    sampleAllThreads(0);
   }
 
-  void endMeasuredPeriod() {
+  void endMeasuredPeriod(long offsetNs) {
     addCpuTimes(1);
+    sampleAllThreads(offsetNs);
+  }
+
+  /** Reading every thread takes tens of milliseconds, so most calls do nothing. */
+  void sampleThreads(long offsetNs) {
+    if (offsetNs - THREAD_SAMPLE_INTERVAL_NS >= sampledOffsetNs) {
+      sampleAllThreads(offsetNs);
+    }
   }
 
   void sampleMemory(long offsetNs) {
@@ -70,8 +91,8 @@ final class ResourceMonitor {
     return memoryTimeline.listSteps();
   }
 
-  long getCoordinatorCpuMicros() {
-    return cpuMicrosByRole.getOrDefault(COORDINATOR_ROLE, 0L);
+  Map<String, Long> getCpuMicrosByRole() {
+    return cpuMicrosByRole;
   }
 
   /** Reads the disk usage, so the processes must have stopped. */
@@ -84,14 +105,41 @@ final class ResourceMonitor {
     }
     Map<String, RoleUsage> usage = new TreeMap<>();
     cpuMicrosByRole.forEach(
-        (role, cpuMicros) ->
-            usage.put(
-                role,
-                new RoleUsage(
-                    Math.rint(cpuMicros / 1e4 / durationSeconds) / 100,
-                    maxResidentBytesByRole.getOrDefault(role, 0L),
-                    diskBytes.getOrDefault(role, 0L))));
+        (role, cpuMicros) -> {
+          ThreadTimes none = new ThreadTimes(role, 0, 0, 0, 0);
+          List<ThreadTimes> threads =
+              samplersByName.entrySet().stream()
+                  .filter(
+                      process -> rolesByName.getOrDefault(process.getKey(), LOAD_ROLE).equals(role))
+                  .flatMap(process -> process.getValue().listTimes().stream())
+                  .toList();
+          usage.put(
+              role,
+              new RoleUsage(
+                  Math.rint(cpuMicros / 1e4 / durationSeconds) / 100,
+                  maxResidentBytesByRole.getOrDefault(role, 0L),
+                  diskBytes.getOrDefault(role, 0L),
+                  threads.stream().reduce(none, ThreadTimes::addTimes).divideTimes(durationSeconds),
+                  threads.stream()
+                      .reduce(none, ThreadTimes::selectBusier)
+                      .divideTimes(durationSeconds)));
+        });
     return usage;
+  }
+
+  private void sampleAllThreads(long offsetNs) {
+    double elapsedSeconds = (offsetNs - sampledOffsetNs) / 1e9;
+    sampledOffsetNs = offsetNs;
+    sampleProcessThreads("load", ProcessHandle.current().pid(), elapsedSeconds);
+    for (String name : rolesByName.keySet()) {
+      cluster.findPid(name).ifPresent(pid -> sampleProcessThreads(name, pid, elapsedSeconds));
+    }
+  }
+
+  private void sampleProcessThreads(String name, long pid, double elapsedSeconds) {
+    samplersByName
+        .computeIfAbsent(name, ThreadSampler::new)
+        .sampleThreads(Path.of("/proc", Long.toString(pid)), elapsedSeconds);
   }
 
   private void addCpuTimes(int sign) {

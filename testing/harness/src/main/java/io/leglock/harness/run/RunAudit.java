@@ -90,7 +90,7 @@ final class RunAudit {
         clock.originMicros(),
         clock.originMicros() + RunClock.toNanos(scenario.durationSeconds()) / 1_000,
         ClusterAudit.listShardReplicas(config.toTopology()),
-        ReportSplits.listSplits(scenario),
+        ReportSplits.listSplits(scenario, faults),
         faults,
         config.toCatalog().venueCount() > 1);
   }

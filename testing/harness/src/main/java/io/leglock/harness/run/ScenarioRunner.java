@@ -188,16 +188,22 @@ public final class ScenarioRunner {
               scenario.description(),
               settings,
               result,
-              new MergedResults(scenario, context.cluster().getConfig(), results).toMeasurements());
+              new MergedResults(scenario, context.cluster().getConfig(), results)
+                  .toMeasurements(result.allGroups().sumTallies().getCommittedCount()));
       report.write(outputDirectory);
     }
-    int exitCode =
+    Verdict verdict =
         context
             .group()
-            .shareValues("exit code", report == null ? null : report.getExitCode(), Integer.class)
+            .shareValues(
+                "verdict",
+                report == null ? null : new Verdict(report.getExitCode(), report.formatVerdict()),
+                Verdict.class)
             .get(0);
     return new Verdict(
-        exitCode,
-        report == null ? "The report is on " + hosts.listNames().get(0) : report.formatSummary());
+        verdict.exitCode(),
+        report == null
+            ? "The report is on " + hosts.listNames().get(0) + "\n" + verdict.summary()
+            : report.formatSummary());
   }
 }

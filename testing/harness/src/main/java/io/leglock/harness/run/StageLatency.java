@@ -3,6 +3,7 @@ package io.leglock.harness.run;
 import io.leglock.harness.load.LoadGenerator;
 import io.leglock.protocol.metrics.Stage;
 import io.leglock.protocol.metrics.StageHistogram;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,17 +13,30 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The duration of one stage of the committed groups, in milliseconds. */
-record StageLatency(double mean, double p99) {
+/**
+ * The duration of one stage of the committed groups, in milliseconds.
+ *
+ * @param limit the least mean on this hardware: the injected delay, one idle round trip for each
+ *     exchange, and {@link #SYNC_MS} for each sync that the protocol requires
+ */
+record StageLatency(double mean, double p50, double p99, double limit) {
+  private static final double SYNC_MS = 0.5;
   private static final Pattern SERIES =
       Pattern.compile(
           "leglock_"
               + StageHistogram.NAME
               + "_(?:sum|bucket)\\{stage=\"(\\w+)\"(?:,le=\"(.+)\")?}");
 
-  /** Returns the stages in order, from the Prometheus series of every process. */
+  /**
+   * Returns the stages in order, from the Prometheus series of every process.
+   *
+   * @param gatewayRoundTripMs 0 if the gateways are part of the nodes
+   */
   static Map<String, StageLatency> computeStages(
-      LoadGenerator.SendLagMs sendLag, List<Map<String, Double>> processMetrics) {
+      LoadGenerator.SendLagMs sendLag,
+      List<Map<String, Double>> processMetrics,
+      double roundTripMs,
+      double gatewayRoundTripMs) {
     Map<String, Double> sumMicrosByStage = new HashMap<>();
     Map<String, NavigableMap<Double, Double>> bucketsByStage = new HashMap<>();
     for (Map<String, Double> metrics : processMetrics) {
@@ -45,23 +59,47 @@ record StageLatency(double mean, double p99) {
           });
     }
     Map<String, StageLatency> stages = new LinkedHashMap<>();
-    stages.put("send_lag", ofMicros(sendLag.mean() * 1_000, sendLag.p99() * 1_000));
+    stages.put("send_lag", ofMs(sendLag.mean(), sendLag.p50(), sendLag.p99(), 0));
     for (Stage stage : Stage.values()) {
       NavigableMap<Double, Double> buckets = bucketsByStage.get(stage.getLabel());
       if (buckets != null) {
         double count = buckets.lastEntry().getValue();
+        double meanMs = sumMicrosByStage.getOrDefault(stage.getLabel(), 0.0) / count / 1_000;
+        double limitMs =
+            switch (stage) {
+              case CLIENT, VOTE_NETWORK, CONFIRM_NETWORK -> roundTripMs;
+              case GATEWAY -> gatewayRoundTripMs;
+              case BEGIN_LOG, DECISION_LOG, OUTCOME_LOG -> roundTripMs + SYNC_MS;
+              case VOTE_FSYNC, CONFIRM_FSYNC -> SYNC_MS;
+              case VOTE_INJECTED, CONFIRM_INJECTED -> meanMs;
+              case QUEUE, VOTE_ENGINE, CONFIRM_ENGINE, ARCHIVE_SYNC -> 0;
+            };
         stages.put(
             stage.getLabel(),
-            ofMicros(
-                sumMicrosByStage.getOrDefault(stage.getLabel(), 0.0) / count,
-                interpolateRank(buckets, 0.99 * count)));
+            ofMs(
+                meanMs,
+                interpolateRank(buckets, 0.5 * count) / 1_000,
+                interpolateRank(buckets, 0.99 * count) / 1_000,
+                limitMs));
       }
     }
     return stages;
   }
 
-  private static StageLatency ofMicros(double meanMicros, double p99Micros) {
-    return new StageLatency(Math.rint(meanMicros / 10) / 100, Math.rint(p99Micros / 10) / 100);
+  /** Returns the sums of the stages' means and limits. */
+  static Map<String, Double> sumStages(Collection<StageLatency> stages) {
+    Map<String, Double> sums = new LinkedHashMap<>();
+    sums.put("mean", roundMs(stages.stream().mapToDouble(StageLatency::mean).sum()));
+    sums.put("limit", roundMs(stages.stream().mapToDouble(StageLatency::limit).sum()));
+    return sums;
+  }
+
+  private static StageLatency ofMs(double mean, double p50, double p99, double limit) {
+    return new StageLatency(roundMs(mean), roundMs(p50), roundMs(p99), roundMs(limit));
+  }
+
+  private static double roundMs(double ms) {
+    return Math.rint(100 * ms) / 100;
   }
 
   /** {@code buckets} maps each upper bound to its cumulative count. */

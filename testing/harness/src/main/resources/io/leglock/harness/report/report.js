@@ -1,5 +1,6 @@
 const PROMISE_NAMES = {P1: 'atomicity', P2: 'durability', P3: 'termination', P4: 'monotonic status', P5: 'quorum loss'};
 const STEPS_PER_SECOND = 10;
+const MAX_LOSS_ROW_COUNT = 12;
 const MIN_COMMIT_RATIO = 0.9;
 
 const report = JSON.parse(document.getElementById('data').textContent);
@@ -122,8 +123,43 @@ function createTimeline() {
 }
 
 function createBreakdown(title, header, tallies, getLabel) {
-  return createTable(title, [header, 'Offered', 'Committed', 'p50 ms', 'p99 ms'], tallies.map((tally) => [
-    getLabel(tally), tally.offered, formatPercent(tally.commitRatio), tally.commitLatencyMs.p50, tally.commitLatencyMs.p99]));
+  return createTable(title, [header, 'Offered', 'Committed', 'p50 ms of those', 'p99 ms'], tallies.map((tally) => [
+    getLabel(tally), tally.offered, formatPercent(tally.commitRatio),
+    ...(tally.committed ? [tally.commitLatencyMs.p50, tally.commitLatencyMs.p99] : [null, null])]));
+}
+
+/** Returns one row for each subset, or two if faults concerned it, since a whole run's figures hide a short fault. */
+function listPeriods(subsets) {
+  return subsets.flatMap((subset) => !subset.duringFaults ? [subset] : [
+    {...subset.duringFaults, name: `${subset.name}, during faults`},
+    {...subset.withoutFaults, name: `${subset.name}, otherwise`}]);
+}
+
+function createTimeTables() {
+  const stages = Object.entries(report.stageLatencyMs ?? {})
+      .map(([name, stage]) => [name, stage.mean, stage.limit, stage.p50, stage.p99]);
+  const latency = report.commitLatencyMs;
+  const totals = !report.stageSumMs ? [] : [
+    ['Sum of the stages', report.stageSumMs.mean, report.stageSumMs.limit, null, null],
+    ['All commits, at the client', latency.mean, null, latency.p50, latency.p99]];
+  const listTimes = (times) => [times.computing, times.kernel, times.cpuWait, times.diskWait];
+  const roles = Object.entries(report.resources ?? {});
+  return [
+    createTable('Where the time goes, in ms', ['Stage', 'Mean', 'Limit', 'p50', 'p99'], [...stages, ...totals]),
+    createTable('Cores of each host', ['Host', 'Computing', 'System calls', 'Network interrupts', 'Disk wait', 'Idle', 'Steal'],
+        (report.hosts ?? []).map((host) => [`${host.name} ${host.processes.slice(0, 3).join(' ')}`, host.computingCores,
+          host.kernelCores, host.networkCores, host.diskWaitCores, host.idleCores, host.stealCores])),
+    createTable('Cores of each role', ['Role', 'Computing', 'System calls', 'Waiting for a core', 'Waiting for the disk'],
+        roles.map(([role, usage]) => [role, ...listTimes(usage.allThreads)])),
+    createTable('The busiest thread of each role', ['Thread', 'Computing', 'System calls', 'Waiting for a core',
+      'Waiting for the disk', 'Waiting for input'], roles.map(([, {busiestThread}]) => {
+      const times = listTimes(busiestThread);
+      return [busiestThread.name, ...times, Math.max(0, times.reduce((rest, time) => rest - time, 1))];
+    })),
+    createTable('The hosts that the slowest 1% and the aborts met', ['Host', 'Visits', 'Above the p99', 'Aborted'],
+        report.lossesByHost.slice(0, MAX_LOSS_ROW_COUNT)
+            .map((host) => [host.name, host.visits, formatPercent(host.slowRatio), formatPercent(host.abortRatio)])),
+  ];
 }
 
 function createTables() {
@@ -137,6 +173,7 @@ function createTables() {
           results.map(([label, count]) => [label, count, formatPercent(count / Math.max(1, report.offered))])),
       createTable('Durations in ms', ['', 'Count', 'p50', 'p99', 'p99.9', 'Max'], [
         ['Commit latency', report.committed, ...listPercentiles(report.commitLatencyMs)],
+        ...(report.streamDelayMs ? [['From reply to stream event', audited.streamEvents, ...listPercentiles(report.streamDelayMs)]] : []),
         ['Lock held', locks.count - locks.open, ...listPercentiles(locks.heldMs)],
         ['Lock past TTL', locks.outlivedTtl, ...listPercentiles(locks.pastTtlMs)]]),
       createBreakdown('By leg count', 'Legs', report.byLegCount, (tally) => tally.legCount),
@@ -146,10 +183,11 @@ function createTables() {
         ['Locks still open', locks.open], ['Duplicate reservations', report.duplicateReservations],
         ['Throttle rejects', report.throttleRejects]]),
       createTable('Audited input', ['', 'Count'], [
-        ['Submissions', audited.submissions], ['Status reads', audited.statusReads],
+        ['Submissions', audited.submissions], ['Status reads', audited.statusReads], ['Stream events', audited.streamEvents],
         ['Requests sent without a quorum', audited.requestsWithoutQuorum], ['Ledger lines', audited.ledgerLines],
         ['Commits that no client learned', audited.unreportedCommits]]),
-      createBreakdown('Splits', 'Groups', report.splits, (split) => split.name));
+      createBreakdown('Splits', 'Groups', listPeriods([...(report.duringFaults ? [{...report, name: 'All'}] : []), ...report.splits]),
+          (split) => split.name));
 }
 
 document.title = `${getVerdict()}: ${report.title}`;
@@ -157,4 +195,4 @@ document.querySelector('main').append(
     createHeader(), createPromises(), createViolations(), createKeyFigures(), createTimeline(),
     createTable('Faults', ['Fault', 'Start, s', 'Duration, ms', 'Every shard commits again after, ms'], faults.map((fault) => [
       fault.label, fault.atMs / 1000, fault.durationMs ?? 'permanent', formatFailover(fault)])),
-    createTables());
+    ...createTimeTables(), createTables());

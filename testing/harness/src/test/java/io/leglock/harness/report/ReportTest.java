@@ -1,6 +1,7 @@
 package io.leglock.harness.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -130,7 +131,11 @@ class ReportTest {
                 sink -> requests.forEach(sink::addRequest), sink -> events.forEach(sink::addEvent)),
             settings,
             Resources.createDefault(directory));
-    return Report.create(TITLE, settings, result, new Measurements(3, 100, Map.of("seed", 7)));
+    return Report.create(
+        TITLE,
+        settings,
+        result,
+        new Measurements(3, 100, Map.of("V01", "east", "shard 1", "east"), Map.of("seed", 7)));
   }
 
   @Test
@@ -167,6 +172,10 @@ class ReportTest {
         /timeline/2/lockedLots 15
         /timeline/2/committed 1
         /timeline/4/atMs 300
+        /duringFaults/offered 5
+        /withoutFaults/offered 2
+        /lossesByHost/0 {"name":"V00","visits":3,"slowRatio":0,"abortRatio":0.33333}
+        /lossesByHost/2 {"name":"east","visits":8,"slowRatio":0,"abortRatio":0}
         /seed 7
         """;
     assertThat(expected.lines())
@@ -176,9 +185,53 @@ class ReportTest {
               assertThat(pointer + " " + json.at(pointer)).isEqualTo(line);
             });
     assertThat(json.at("/commitLatencyMs/p50").asDouble()).isBetween(21.0, 21.03);
+    assertThat(json.at("/commitLatencyMs/mean").asDouble()).isBetween(37.75, 37.79);
     assertThat(json.at("/commitLatencyMs/max").asDouble()).isBetween(80.0, 80.08);
     assertThat(json.at("/maxLockMs").asDouble()).isBetween(70.0, 70.07);
     assertThat(json.at("/locks/pastTtlMs/max").asDouble()).isBetween(20.0, 20.02);
+  }
+
+  /** V01 is the faster venue, except during its fault, in which most of its groups abort. */
+  private Report createSlowDiskReport() throws IOException {
+    for (int atMs = 0; atMs < 1_900; atMs += 10) {
+      boolean isSlow = atMs >= 1_000 && atMs < 1_200;
+      addCommit("V00 at " + atMs, 0, atMs, atMs + 1, atMs + 9);
+      if (isSlow && atMs % 100 != 0) {
+        addSubmit("V01 at " + atMs, 1, atMs, atMs + 50, Request.Result.ABORTED, "LEASE_EXPIRED");
+      } else {
+        addCommit("V01 at " + atMs, 1, atMs, atMs + 1, atMs + (isSlow ? 90 : 5));
+      }
+    }
+    return createReport(createFault(Fault.Kind.SLOW_DISK, "V01", 1_000, 1_199));
+  }
+
+  @Test
+  void comparesTheSplitsOfAVenueDuringItsFaultsAlone() throws IOException {
+    JsonNode splits = createSlowDiskReport().getJson().get("splits");
+
+    assertThat(splits.at("/1/withoutFaults/commitLatencyMs/p50").asInt()).isEqualTo(5);
+    assertThat(splits.at("/1/duringFaults/commitLatencyMs/p50").asInt()).isEqualTo(90);
+    assertThat(splits.at("/1/duringFaults/commitRatio").asDouble()).isEqualTo(0.1);
+    assertThat(splits.at("/2/duringFaults/commitLatencyMs/p50").asInt()).isEqualTo(9);
+    assertThat(splits.at("/2/duringFaults/offered").asInt()).isEqualTo(20);
+  }
+
+  @Test
+  void namesTheHostThatTheSlowestAndTheAbortedGroupsMet() throws IOException {
+    JsonNode worstHost = createSlowDiskReport().getJson().at("/lossesByHost/0");
+
+    assertThat(worstHost.get("name").asText()).isEqualTo("east");
+    assertThat(worstHost.get("slowRatio").asDouble()).isCloseTo(2.0 / 174, within(1e-5));
+    assertThat(worstHost.get("abortRatio").asDouble()).isCloseTo(18.0 / 194, within(1e-5));
+  }
+
+  @Test
+  void namesTheBrokenRulesInTheLastLine() throws IOException {
+    addSubmit("not executed", 0, 10, 20, Request.Result.COMMITTED, "");
+
+    assertThat(createReport().formatSummary().lines())
+        .last()
+        .isEqualTo("FAIL: 9 groups audited against P1 to P5; 1 broke P2 COMMIT_NOT_EXECUTED");
   }
 
   private static Fault createFault(Fault.Kind kind, String target, int startMs, int endMs) {
@@ -225,7 +278,8 @@ class ReportTest {
     addSubmit("fourth series", 0, 10, 20, Request.Result.REFUSED, "OVERLOADED");
     createReport(
             createFault(Fault.Kind.KILL, "V02", 10, 470),
-            createFault(Fault.Kind.PAUSE, "C0", 20, 50))
+            createFault(Fault.Kind.PAUSE, "C0", 20, 50),
+            createFault(Fault.Kind.SLOW_DISK, "V01", 600, 800))
         .write(directory);
     Path domFile = directory.resolve("dom.html");
 
@@ -257,6 +311,7 @@ class ReportTest {
             "P2 COMMIT_NOT_EXECUTED",
             "refused NO_QUORUM",
             "unknown: V02 down (with that outage: 481)",
+            "uses, during faults",
             "230 ms")
         .doesNotContain("<img", "NaN", "undefined");
     assertThat(page.split("<title>3. kill C1</title>", -1))

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class MachineCountersTest {
   @Test
-  void computesRatesWithoutIdleTime() {
+  void dividesTheTimeOfTheCores() {
     MachineCounters end =
         MachineCounters.parseCounters(
             "cpu  100 20 200 9000 900 30 50 60 0 0",
@@ -16,9 +16,20 @@ class MachineCountersTest {
                 "Ip: 1",
                 "Tcp: MaxConn InSegs OutSegs RetransSegs",
                 "Tcp: -1 1010 2010 16"));
-    assertThat(end.computeUsageSince(new MachineCounters(100, 10, 10, 10, 10), 2))
+    assertThat(
+            end.computeUsageSince(new MachineCounters(20, 60, 20, 100, 1_000, 10, 10, 10, 10), 2))
         .isEqualTo(
             new MachineCounters.Usage(
-                Runtime.getRuntime().availableProcessors(), 1.5, 0.25, 500, 1_000, 3));
+                Runtime.getRuntime().availableProcessors(),
+                1.5,
+                0.5,
+                0.7,
+                0.3,
+                4,
+                40,
+                0.25,
+                500,
+                1_000,
+                3));
   }
 }

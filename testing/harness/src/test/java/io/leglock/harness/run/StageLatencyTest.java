@@ -20,17 +20,21 @@ class StageLatencyTest {
     Map<String, StageLatency> stages =
         StageLatency.computeStages(
             new LoadGenerator.SendLagMs(0.25, 0, 0.5, 1, 1),
-            List.of(recordQueueTimes(98, 1), recordQueueTimes(2, 46)));
+            List.of(recordLogTimes(98, 1), recordLogTimes(2, 46)),
+            2,
+            0);
 
     assertThat(stages)
         .containsExactly(
-            entry("send_lag", new StageLatency(0.25, 0.5)),
-            entry("queue", new StageLatency(1.9, 45)));
+            entry("send_lag", new StageLatency(0.25, 0, 0.5, 0)),
+            entry("begin_log", new StageLatency(1.9, 0.88, 45, 2.5)));
+    assertThat(StageLatency.sumStages(stages.values()))
+        .containsExactly(entry("mean", 2.15), entry("limit", 2.5));
   }
 
-  private static Map<String, Double> recordQueueTimes(int groupCount, long durationMs) {
+  private static Map<String, Double> recordLogTimes(int groupCount, long durationMs) {
     Metrics metrics = new Metrics();
-    StageHistogram histogram = new StageHistogram(metrics, Stage.QUEUE);
+    StageHistogram histogram = new StageHistogram(metrics, Stage.BEGIN_LOG);
     IntStream.range(0, groupCount)
         .forEach(unused -> histogram.recordDuration(durationMs * 1_000_000));
     return ClusterHttpClient.parseMetrics(PrometheusText.encodeMetrics(metrics));

@@ -57,6 +57,7 @@ final class CheckMergeCommand implements Callable<Integer> {
         merged.result(),
         totals == null
             ? null
-            : new Measurements(totals.throttleRejects, totals.coordinatorCpuMicros, Map.of()));
+            : new Measurements(
+                totals.throttleRejects, totals.coordinatorCpuMicros, Map.of(), Map.of()));
   }
 }

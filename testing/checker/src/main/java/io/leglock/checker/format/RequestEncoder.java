@@ -1,0 +1,71 @@
+package io.leglock.checker.format;
+
+import io.leglock.checker.model.GroupKey;
+import io.leglock.checker.model.LegFill;
+import io.leglock.checker.model.OrderLeg;
+import io.leglock.checker.model.Request;
+
+/**
+ * Writes the binary form of a request, so that a load generator needs no object for a leg or a
+ * fill. Call the methods in the order of their declaration.
+ */
+public final class RequestEncoder {
+  static final int REQUEST_TAG = 0;
+  static final int LOOKED_UP_FLAG = 1;
+  static final int FOLLOWED_ACCOUNT_FLAG = 2;
+
+  private final ByteWriter out;
+  private long previousTicks;
+
+  RequestEncoder(ByteWriter out) {
+    this.out = out;
+  }
+
+  public RequestEncoder writeTimes(
+      GroupKey key, long scheduledMicros, long sentMicros, long answeredMicros) {
+    KeyCodec.writeKey(key, out);
+    out.putVarint(REQUEST_TAG).putVarint(scheduledMicros);
+    out.putSignedVarint(sentMicros - scheduledMicros).putSignedVarint(answeredMicros - sentMicros);
+    return this;
+  }
+
+  /** Precedes {@code legCount} legs. */
+  public void writeHeader(Request.Kind kind, int client, int node, int shard, int legCount) {
+    out.putEnum(kind).putVarint(client).putVarint(node + 1L).putVarint(shard + 1L);
+    out.putVarint(legCount);
+  }
+
+  public void writeLeg(OrderLeg leg) {
+    LegCodec.writeSubmittedLeg(leg, out);
+  }
+
+  /** Writes a leg of a numbered symbol, in a group without a net limit. */
+  public void writeLeg(int venue, int symbol, boolean isBuy, long quantity, long limitTicks) {
+    LegCodec.writeNumberedOrder(
+        symbol, isBuy, quantity, out.putVarint(venue).putVarint(limitTicks));
+  }
+
+  /** Precedes {@code fillCount} fills. */
+  public void writeResult(Request.Result result, String reason, int fillCount) {
+    out.putEnum(result).putText(reason).putVarint(fillCount);
+    previousTicks = 0;
+  }
+
+  public void writeFill(LegFill fill) {
+    previousTicks = LegCodec.writeFill(fill, previousTicks, out);
+  }
+
+  /** Writes a fill of a numbered symbol. */
+  public void writeFill(int legIndex, long quantity, long priceTicks) {
+    previousTicks = LegCodec.writeNumberedFill(legIndex, quantity, priceTicks, previousTicks, out);
+  }
+
+  public void writeFlags(boolean lookedUp, int followedAccount) {
+    int flags = lookedUp ? LOOKED_UP_FLAG : 0;
+    if (followedAccount != Request.NO_ACCOUNT) {
+      out.putVarint(flags | FOLLOWED_ACCOUNT_FLAG).putVarint(followedAccount);
+    } else if (flags != 0) {
+      out.putVarint(flags);
+    }
+  }
+}
