@@ -5,6 +5,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.storage.archive.ArchivedGroup;
 import io.leglock.storage.archive.GroupPage;
 import io.leglock.storage.archive.OutcomeArchive;
+import io.leglock.storage.archive.PartitionScan;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -25,6 +26,11 @@ final class CountingArchive implements OutcomeArchive {
   @Override
   public GroupPage readGroups(Predicate<ArchivedGroup> startCondition, long endPosition, int maxCount) {
     return new GroupPage(List.of(), endPosition);
+  }
+
+  @Override
+  public PartitionScan openScan(PartitionScan.Bookmark start) {
+    throw new UnsupportedOperationException("this archive stores no record");
   }
 
   @Override

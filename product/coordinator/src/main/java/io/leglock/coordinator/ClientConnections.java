@@ -17,6 +17,7 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.FeedTailQuery;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.LeaderNotice;
@@ -162,6 +163,14 @@ final class ClientConnections {
       if (shard != null) {
         shard.readFeed(requester, grant, query);
       }
+    } else if (request instanceof FeedTailQuery query && mayReadTail(grant)) {
+      ShardReplica shard = findShardOrReply(requester, query.shard());
+      if (shard != null) {
+        shard.readFeedTail(requester, query);
+      }
+    } else if (request instanceof FeedTailQuery) {
+      requester.sendError(
+          ErrorCode.FORBIDDEN, "token \"" + grant.name() + "\" does not cover every account");
     } else if (request instanceof TradeDateRequest dates
         && (dates.change() == null || grant.admin())) {
       ShardReplica shard = findShardOrReply(requester, dates.shard());
@@ -209,6 +218,10 @@ final class ClientConnections {
     return halt.action() == HaltRequest.Action.READ
         || halt.action() == HaltRequest.Action.READ_HISTORY
         || (author != null && author.admin());
+  }
+
+  private static boolean mayReadTail(Grant grant) {
+    return grant.gateway() || grant.accounts().contains(AccountRange.ALL);
   }
 
   /** An expired policy may list a revoked token, so the reply holds no outcome. */

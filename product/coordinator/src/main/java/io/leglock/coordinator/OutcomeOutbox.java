@@ -8,8 +8,10 @@ import io.leglock.protocol.message.MessageBuffer;
 import io.leglock.storage.archive.ShardArchive;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each reply that shows an outcome until this replica's archive has synced it.
@@ -23,6 +25,16 @@ public final class OutcomeOutbox {
   private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_WAITING_BYTES = 32 << 20;
 
+  /** Follows the syncs, whether or not they have replies. */
+  interface SyncObserver {
+    boolean needsSync();
+
+    void onSyncStart();
+
+    /** Is called just before {@code replies} are sent. */
+    void onSyncEnd(MessageBuffer replies);
+  }
+
   private final LaneContext lane;
   private final ShardArchive archive;
 
@@ -34,10 +46,16 @@ public final class OutcomeOutbox {
   private int syncingListenerCount;
   private Map<Integer, Long> syncingSizesByEpochDay = Map.of();
   private long syncStartNs;
+  private boolean isSyncing;
+  private @Nullable SyncObserver observer;
 
   OutcomeOutbox(LaneContext lane, ShardArchive archive) {
     this.lane = lane;
     this.archive = archive;
+  }
+
+  void setSyncObserver(SyncObserver observer) {
+    this.observer = observer;
   }
 
   /** Returns {@code requester} with replies that pass through this outbox. */
@@ -68,13 +86,16 @@ public final class OutcomeOutbox {
 
   /** The replica's health times only its log, which can sync while the archive does not. */
   boolean isStalled() {
-    return !syncingReplies.isEmpty() && lane.getNowNs() - syncStartNs > STALL_TIMEOUT_NS;
+    return isSyncing && lane.getNowNs() - syncStartNs > STALL_TIMEOUT_NS;
   }
 
   /** Sends the replies whose outcomes are synced, starts the next sync and returns the deadline. */
   long poll() {
-    while (!syncingReplies.isEmpty() || !waitingReplies.isEmpty()) {
-      if (syncingReplies.isEmpty()) {
+    SyncObserver syncObserver = Objects.requireNonNull(observer);
+    while (isSyncing || !waitingReplies.isEmpty() || syncObserver.needsSync()) {
+      if (!isSyncing) {
+        isSyncing = true;
+        syncObserver.onSyncStart();
         MessageBuffer emptyBuffer = syncingReplies;
         syncingReplies = waitingReplies;
         waitingReplies = emptyBuffer;
@@ -85,6 +106,8 @@ public final class OutcomeOutbox {
       if (!archive.isDurable(syncingSizesByEpochDay)) {
         return lane.getNowNs() + POLL_INTERVAL_NS;
       }
+      isSyncing = false;
+      syncObserver.onSyncEnd(syncingReplies);
       for (; syncingListenerCount > 0; syncingListenerCount--) {
         syncListeners.remove().run();
       }

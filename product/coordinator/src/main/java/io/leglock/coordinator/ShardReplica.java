@@ -19,11 +19,11 @@ import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Resubmissions;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.FeedTailQuery;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.LeaderNotice;
@@ -66,7 +66,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   private final ShardArchive archive;
   private final ShardState state;
   private final ArchiveTransfer archiveTransfer;
-  private final FeedPages feedPages;
+  private final ShardFeed feed;
   private final OverdueGroups overdueGroups;
   private final OutcomeOutbox outcomeOutbox;
   private final PeerArchives peerArchives = new PeerArchives();
@@ -99,9 +99,10 @@ final class ShardReplica implements ReplicatedStateMachine {
     this.archive = archive;
     this.state = new ShardState(archive, lane.getRingSize(), lane.getMetrics());
     this.archiveTransfer = new ArchiveTransfer(index, lane, archive);
-    this.feedPages = new FeedPages(state, archive);
     this.overdueGroups = new OverdueGroups(index, lane, state);
     this.outcomeOutbox = new OutcomeOutbox(lane, archive);
+    this.feed =
+        new ShardFeed(index, lane, state, archive, outcomeOutbox, this::getLeaderOrRedirect);
     this.noticeBroadcaster = noticeBroadcaster;
     this.host = host;
     this.createdNs = lane.nowNs;
@@ -191,22 +192,11 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   void readFeed(Requester requester, Grant grant, FeedQuery query) {
-    if (archive.isDropped(query.epochDay())) {
-      requester.sendError(
-          ErrorCode.TRADE_DATE_DROPPED,
-          "tradeDate " + TradeDates.formatEpochDay(query.epochDay()) + " is dropped");
-      return;
-    }
-    Requester pageRequester = outcomeOutbox.wrapRequester(requester);
-    if (caughtUp && feedPages.trySendInnerPage(pageRequester, grant, query)) {
-      return;
-    }
-    // Only a leader with a quorum knows that no later outcome has been reported.
-    ShardLeader localLeader = getLeaderOrRedirect(requester);
-    if (localLeader != null) {
-      localLeader.readLinearizably(
-          requester, () -> feedPages.sendPage(pageRequester, grant, query));
-    }
+    feed.readPage(requester, grant, query, caughtUp);
+  }
+
+  void readFeedTail(Requester requester, FeedTailQuery query) {
+    feed.readTail(requester, query);
   }
 
   void setHalted(Requester requester, HaltRequest request) {
@@ -361,6 +351,9 @@ final class ShardReplica implements ReplicatedStateMachine {
       return lane.nowNs + OPENING_STEP_NS;
     }
     long deadlineNs = leader == null ? Actor.NO_DEADLINE : leader.poll();
+    deadlineNs = Math.min(deadlineNs, outcomeOutbox.poll());
+    deadlineNs = Math.min(deadlineNs, feed.poll(getServingLeader()));
+    // A page that the feed has just read waits for a sync.
     return Math.min(deadlineNs, outcomeOutbox.poll());
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
+import io.leglock.protocol.feed.FeedEntries;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.EncodedMessage;
@@ -134,6 +135,8 @@ class ValueFixtureTest {
       return describeValue(encoded.createDecoder().readRemainingBytes());
     } else if (value instanceof GroupId id) {
       return "GroupId" + Arrays.asList(id.account(), id.text(), id.tradeDate());
+    } else if (value instanceof FeedEntries entries) {
+      return describeValue(entries.decodeGroups());
     } else if (value instanceof MarketTable table) {
       return describeValue(table.listEntries());
     } else if (value instanceof List<?> list) {

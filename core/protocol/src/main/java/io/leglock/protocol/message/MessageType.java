@@ -3,8 +3,14 @@ package io.leglock.protocol.message;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.message.client.FeedAck;
+import io.leglock.protocol.message.client.FeedMark;
 import io.leglock.protocol.message.client.FeedPage;
+import io.leglock.protocol.message.client.FeedPush;
 import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.FeedSubscribe;
+import io.leglock.protocol.message.client.FeedTailPage;
+import io.leglock.protocol.message.client.FeedTailQuery;
 import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;
@@ -108,7 +114,13 @@ public enum MessageType {
   RECOVERY_REQUEST(46, 7, RecoveryRequest::decode),
   RECOVERY_REPLY(47, 7, RecoveryReply::decode),
   WAIVER_REQUEST(48, 7, WaiverRequest::decode),
-  WAIVER_REPLY(49, 7, WaiverReply::decode);
+  WAIVER_REPLY(49, 7, WaiverReply::decode),
+  FEED_TAIL_QUERY(60, 7, FeedTailQuery::decode),
+  FEED_TAIL_PAGE(61, 7, FeedTailPage::decode),
+  FEED_MARK(62, 7, FeedMark::decode),
+  FEED_SUBSCRIBE(63, 7, FeedSubscribe::decode),
+  FEED_PUSH(64, 7, FeedPush::decode),
+  FEED_ACK(65, 7, FeedAck::decode);
 
   private static final @Nullable MessageType[] TYPES_BY_CODE = new MessageType[256];
 

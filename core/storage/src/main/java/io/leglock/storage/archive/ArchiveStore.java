@@ -2,6 +2,7 @@ package io.leglock.storage.archive;
 
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
+import io.leglock.storage.disk.BackgroundExecutor;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.DurableFiles;
 import io.leglock.storage.disk.FileLabel;
@@ -49,6 +50,7 @@ public final class ArchiveStore implements AutoCloseable {
   final ArchiveWorker writer;
   final ArchiveWorker indexer;
   final ArchiveWorker merger;
+  final BackgroundExecutor reader;
   final MergeScheduler mergeScheduler = new MergeScheduler(this::hasSpaceFor);
   final DiskFaults faults;
   final FileCache fileCache;
@@ -81,6 +83,7 @@ public final class ArchiveStore implements AutoCloseable {
     writer = new ArchiveWorker(settings.executorFactory().apply("archive-writer"));
     indexer = new ArchiveWorker(settings.executorFactory().apply("archive-indexer"));
     merger = new ArchiveWorker(settings.executorFactory().apply("archive-merger"));
+    reader = settings.executorFactory().apply("archive-reader");
     writer.repeatEverySecond(directory::refreshFreeSpace);
     writer.repeatSteps(this::tryAdvanceRestores, MergeScheduler.STEP_DELAY_NS);
     merger.repeatSteps(mergeScheduler::tryAdvanceMerge, MergeScheduler.STEP_DELAY_NS);
@@ -176,7 +179,8 @@ public final class ArchiveStore implements AutoCloseable {
         mergeScheduler;
         merger;
         indexer;
-        writer) {
+        writer;
+        reader) {
       // A drop passes through the three workers, and closes its partition on the last.
       List.of(writer, indexer, merger).forEach(ArchiveWorker::awaitTasks);
       openArchives.values().forEach(FileArchive::close);

@@ -41,16 +41,29 @@ public record ArchivedGroup(
     FinalGroup group =
         new FinalGroup(in.readLong(), Group.decode(in), Outcome.decodeWithoutFills(in));
     if (group.outcome().provenance() != null) {
-      // The keys are the last two varints, and only a varint's last byte is non-negative.
-      int keysOffset = payload.getPosition() + byteCount;
-      for (int keyCount = 0; keyCount < 2; keyCount++) {
-        do {
-          keysOffset--;
-        } while (buffer[keysOffset - 1] < 0);
-      }
-      in.skipBytes(keysOffset - in.getPosition());
+      in.skipBytes(findKeysOffset(payload) - in.getPosition());
     }
     return decodeKeys(group, in, recordIndex, byteCount);
+  }
+
+  /** Returns the position of a record that has keys, without advancing {@code payload}. */
+  static long decodePosition(Decoder payload) {
+    Decoder in =
+        new Decoder(payload.getBuffer(), payload.getPosition(), payload.getRemainingByteCount());
+    long sequence = in.readLong();
+    in.skipBytes(findKeysOffset(payload) - in.getPosition());
+    return sequence + in.readSignedLong();
+  }
+
+  /** The keys are the last two varints, and only a varint's last byte is non-negative. */
+  private static int findKeysOffset(Decoder payload) {
+    int keysOffset = payload.getPosition() + payload.getRemainingByteCount();
+    for (int keyCount = 0; keyCount < 2; keyCount++) {
+      do {
+        keysOffset--;
+      } while (payload.getBuffer()[keysOffset - 1] < 0);
+    }
+    return keysOffset;
   }
 
   private static ArchivedGroup decodeKeys(

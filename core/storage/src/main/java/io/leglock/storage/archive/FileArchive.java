@@ -138,13 +138,17 @@ final class FileArchive implements OutcomeArchive {
       return new GroupPage(List.of(), endPosition);
     }
     if (firstGroup == null) {
-      firstGroup = readCheckpoint(0);
+      firstGroup = readCheckpoint(0, getAppender());
     }
     if (firstGroup.position() >= endPosition) {
       return new GroupPage(List.of(), endPosition);
     }
-    long recordIndex = startCondition.test(firstGroup) ? 0 : findCheckpointBefore(startCondition);
-    RecordCursor cursor = openCheckpoint(recordIndex, RecordCursor.SCAN_BUFFER_BYTES);
+    long recordIndex =
+        startCondition.test(firstGroup)
+            ? 0
+            : findCheckpointBefore(startCondition, getSize(), getAppender());
+    RecordCursor cursor =
+        openCheckpoint(recordIndex, getAppender(), RecordCursor.SCAN_BUFFER_BYTES);
     List<ArchivedGroup> groups = new ArrayList<>();
     long byteCount = 0;
     for (;
@@ -166,31 +170,44 @@ final class FileArchive implements OutcomeArchive {
     return GroupPage.ofPrefix(groups, endPosition, maxCount);
   }
 
+  @Override
+  public PartitionScan openScan(PartitionScan.Bookmark start) {
+    requireUsable();
+    return new PartitionScan(this, getAppender().shareRecords(), start);
+  }
+
   /**
    * Returns the record index of the last checkpoint that {@code startCondition} rejects. The steps
-   * are powers of two, so the searches for consecutive pages read the same, cached records.
+   * are powers of two, so the searches for consecutive pages read the same, cached records. Any
+   * thread may call this with a {@code source} that it may read.
    */
-  private long findCheckpointBefore(Predicate<ArchivedGroup> startCondition) {
+  long findCheckpointBefore(
+      Predicate<ArchivedGroup> startCondition, long recordCount, RecordCursor.ByteSource source) {
     long recordIndex = 0;
-    for (long step = Long.highestOneBit(getSize());
+    for (long step = Long.highestOneBit(recordCount);
         step >= ShardIndex.CHECKPOINT_INTERVAL;
         step /= 2) {
-      if (recordIndex + step < getSize()
-          && !startCondition.test(readCheckpoint(recordIndex + step))) {
+      if (recordIndex + step < recordCount
+          && !startCondition.test(readCheckpoint(recordIndex + step, source))) {
         recordIndex += step;
       }
     }
     return recordIndex;
   }
 
-  private ArchivedGroup readCheckpoint(long recordIndex) {
-    return ArchivedGroup.decodeWithoutFills(
-        file.requirePayload(openCheckpoint(recordIndex, LOOKUP_BUFFER_BYTES)), recordIndex);
+  /** May be called from any thread. */
+  long findCheckpointOffset(long recordIndex) {
+    return index.findCheckpointOffset(recordIndex);
   }
 
-  private RecordCursor openCheckpoint(long recordIndex, int bufferBytes) {
-    return new RecordCursor(
-        file.format, getAppender(), index.findCheckpointOffset(recordIndex), bufferBytes);
+  private ArchivedGroup readCheckpoint(long recordIndex, RecordCursor.ByteSource source) {
+    return ArchivedGroup.decodeWithoutFills(
+        file.requirePayload(openCheckpoint(recordIndex, source, LOOKUP_BUFFER_BYTES)), recordIndex);
+  }
+
+  private RecordCursor openCheckpoint(
+      long recordIndex, RecordCursor.ByteSource source, int bufferBytes) {
+    return new RecordCursor(file.format, source, findCheckpointOffset(recordIndex), bufferBytes);
   }
 
   @Override

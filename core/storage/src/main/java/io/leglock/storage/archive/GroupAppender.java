@@ -121,6 +121,16 @@ final class GroupAppender implements RecordCursor.ByteSource {
     if (offset >= chunkOffset) {
       return copyBytes(chunk.getBuffer(), (int) (offset - chunkOffset), chunk.getLength(), bytes);
     }
+    return readSubmittedBytes(offset, bytes);
+  }
+
+  /** Returns a source of every record so far, which any thread may read. */
+  RecordCursor.ByteSource shareRecords() {
+    submitChunk();
+    return this::readSubmittedBytes;
+  }
+
+  private int readSubmittedBytes(long offset, byte[] bytes) throws IOException {
     Map.Entry<Long, byte[]> entry = submittedChunks.floorEntry(offset);
     if (entry == null || offset < writtenOffset) {
       return file.readBytes(offset, bytes);

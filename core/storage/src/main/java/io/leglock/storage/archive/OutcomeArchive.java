@@ -36,6 +36,9 @@ public interface OutcomeArchive extends AutoCloseable {
    */
   GroupPage readGroups(Predicate<ArchivedGroup> startCondition, long endPosition, int maxCount);
 
+  /** Returns a scan of the groups from {@code start} on, for a {@link FeedScan}. */
+  PartitionScan openScan(PartitionScan.Bookmark start);
+
   long getSize();
 
   /** Returns the file offset of the next group to append. */

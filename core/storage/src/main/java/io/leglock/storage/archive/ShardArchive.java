@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -159,6 +160,15 @@ public final class ShardArchive {
 
   public boolean isDropped(int epochDay) {
     return droppedEpochDays.contains(epochDay);
+  }
+
+  /** Returns the thread that reads {@link FeedScan}s for all shards of the node. */
+  public Executor getReadExecutor() {
+    return store.reader;
+  }
+
+  public int countDroppedDates() {
+    return droppedEpochDays.size();
   }
 
   public List<Integer> listDroppedEpochDays() {

@@ -1,7 +1,9 @@
 package io.leglock.storage.archive;
 
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -20,6 +22,10 @@ final class ShardIndex {
   private final RunSet runs;
   private final long keyMultiplier;
   private final Queue<IndexBatch> fullBatches = new ConcurrentLinkedQueue<>();
+
+  /** The checkpoints that are in no run yet, by position. Unlike a batch, it is thread-safe. */
+  private final NavigableMap<Long, Long> recentCheckpointOffsets = new ConcurrentSkipListMap<>();
+
   private final LongArrayList offsets = new LongArrayList();
   private IndexBatch batch = new IndexBatch(0);
 
@@ -30,6 +36,9 @@ final class ShardIndex {
 
   void addGroup(long idHash, long position, long offset) {
     addGroup(batch, idHash, position, offset);
+    if (position % CHECKPOINT_INTERVAL == 0) {
+      recentCheckpointOffsets.put(position, offset);
+    }
   }
 
   /** Adds a group's keys to {@code target}. Any thread may call this with a batch of its own. */
@@ -45,9 +54,15 @@ final class ShardIndex {
     return findOffsets(toIdKey(idHash));
   }
 
-  /** Returns the offset of the last checkpoint at or before {@code position}. */
+  /** Returns the offset of the last checkpoint at or before {@code position}, on any thread. */
   long findCheckpointOffset(long position) {
-    return findOffsets(toCheckpointKey(position)).getLong(0);
+    Long recentOffset = recentCheckpointOffsets.get(position - position % CHECKPOINT_INTERVAL);
+    if (recentOffset != null) {
+      return recentOffset;
+    }
+    LongArrayList storedOffsets = new LongArrayList();
+    runs.collectOffsets(toCheckpointKey(position), storedOffsets);
+    return storedOffsets.getLong(0);
   }
 
   int getBatchKeyCount() {
@@ -62,6 +77,7 @@ final class ShardIndex {
     return () -> {
       runs.addRun(fullBatch, prefix);
       fullBatches.remove();
+      recentCheckpointOffsets.headMap(prefix.groupCount()).clear();
     };
   }
 

@@ -25,6 +25,10 @@ public final class CompletedGroups implements Encodable {
   private final Map<GroupId, FinalGroup> groupById = new LinkedHashMap<>();
   private final Map<GroupId, Long> byteCountById = new HashMap<>();
 
+  public boolean isEmpty() {
+    return groupById.isEmpty();
+  }
+
   /** Returns the completed form of {@code archived}, or else {@code archived}. */
   public FinalGroup resolveGroup(FinalGroup archived) {
     return groupById.isEmpty() ? archived : groupById.getOrDefault(archived.group().id(), archived);

@@ -2,15 +2,36 @@ package io.leglock.protocol.message.client;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.feed.FeedEntries;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.message.MessageType;
 import java.util.List;
 
-/** The outcomes before {@code nextPosition} that the connection's token may read. */
-public record FeedPage(long requestId, long nextPosition, boolean atEnd, List<FinalGroup> groups)
+/**
+ * The outcomes before {@code nextPosition} that a {@link FeedQuery} selects.
+ *
+ * @param atEnd whether every outcome that was reported before the query precedes {@code
+ *     nextPosition}
+ */
+public record FeedPage(long requestId, long nextPosition, boolean atEnd, FeedEntries entries)
     implements ClientReply {
   /** The positions of a shard are at least this once it has been recovered. */
   public static final long MIN_RECOVERED_POSITION = 1L << 48;
+
+  /** A page ends with the outcome that reaches this size. */
+  public static final int TARGET_BYTES = 256 << 10;
+
+  /** A page also ends after this many outcomes, including those that its filter omits. */
+  public static final int MAX_SCANNED_COUNT = 16_384;
+
+  public FeedPage(long requestId, long nextPosition, boolean atEnd, List<FinalGroup> groups) {
+    this(requestId, nextPosition, atEnd, FeedEntries.ofGroups(groups));
+  }
+
+  /** Decodes the entries. */
+  public List<FinalGroup> groups() {
+    return entries.decodeGroups();
+  }
 
   @Override
   public MessageType getType() {
@@ -19,11 +40,10 @@ public record FeedPage(long requestId, long nextPosition, boolean atEnd, List<Fi
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId).writeLong(nextPosition).writeBoolean(atEnd).writeList(groups);
+    out.writeLong(requestId).writeLong(nextPosition).writeBoolean(atEnd).write(entries);
   }
 
   public static FeedPage decode(Decoder in) {
-    return new FeedPage(
-        in.readLong(), in.readLong(), in.readBoolean(), in.readList(FinalGroup::decode));
+    return new FeedPage(in.readLong(), in.readLong(), in.readBoolean(), FeedEntries.decode(in));
   }
 }

@@ -1,0 +1,97 @@
+package io.leglock.storage.archive;
+
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.feed.FeedEntries;
+import io.leglock.protocol.feed.FeedEntry;
+import io.leglock.protocol.feed.FeedFilter;
+import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.message.client.FeedPage;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/**
+ * Reads one page of a shard's feed as stored bytes, by merging the partitions in the order of their
+ * positions. The archive's owner creates it, and any one thread may then read the page.
+ */
+public final class FeedScan {
+  /**
+   * Where a page starts.
+   *
+   * @param bookmarksByEpochDay saves the search in each partition that it has
+   */
+  public record Start(long position, Map<Integer, PartitionScan.Bookmark> bookmarksByEpochDay) {
+    public Start(long position) {
+      this(position, Map.of());
+    }
+  }
+
+  public record Page(FeedEntries entries, Start next) {}
+
+  private final Map<Integer, PartitionScan> scansByEpochDay = new HashMap<>();
+  private final Queue<PartitionScan> scans =
+      new PriorityQueue<>(Comparator.comparingLong(PartitionScan::getPosition));
+  private final FeedFilter filter;
+  private final Start start;
+  private final long endPosition;
+
+  /** {@code archive} must have every outcome below {@code endPosition}. */
+  public FeedScan(ShardArchive archive, FeedFilter filter, Start start, long endPosition) {
+    this.filter = filter;
+    this.start = start;
+    this.endPosition = endPosition;
+    archive.forEachPartition(
+        (epochDay, partition) -> {
+          PartitionScan.Bookmark bookmark =
+              start.bookmarksByEpochDay().getOrDefault(epochDay, PartitionScan.Bookmark.FIRST);
+          if (bookmark.recordIndex() < partition.getSize()
+              && (filter.epochDay() == TradeDates.NONE || filter.epochDay() == epochDay)) {
+            PartitionScan scan = partition.openScan(bookmark);
+            scansByEpochDay.put(epochDay, scan);
+            scans.add(scan);
+          }
+        });
+  }
+
+  /**
+   * Reads the page, whose entries have {@code positionOffset} added to their positions. It throws
+   * {@code CorruptLogException} at damage, and may throw anything if a partition is dropped
+   * meanwhile.
+   */
+  public Page readPage(long positionOffset) {
+    Encoder entries = new Encoder();
+    FeedEntry entry = new FeedEntry();
+    long nextPosition = endPosition;
+    int scannedCount = 0;
+    while (!scans.isEmpty() && scans.element().getPosition() < endPosition) {
+      PartitionScan scan = scans.remove();
+      if (!scan.isPositioned()) {
+        scan.seekRecord(this::isAtOrAfterStart);
+      } else if (scannedCount++ == FeedPage.MAX_SCANNED_COUNT
+          || entries.getLength() >= FeedPage.TARGET_BYTES) {
+        nextPosition = scan.getPosition();
+        break;
+      } else {
+        scan.wrapRecord(entry, positionOffset);
+        if (filter.accounts().contains(entry.decodeAccount()) && filter.acceptsTimeAndDate(entry)) {
+          entry.copyTo(entries);
+        }
+        scan.advanceRecord();
+      }
+      if (scan.hasRecord()) {
+        scans.add(scan);
+      }
+    }
+    Map<Integer, PartitionScan.Bookmark> bookmarks = new HashMap<>(start.bookmarksByEpochDay());
+    scansByEpochDay.forEach((epochDay, scan) -> bookmarks.put(epochDay, scan.getBookmark()));
+    return new Page(FeedEntries.copyOf(entries), new Start(nextPosition, bookmarks));
+  }
+
+  /** A seek stops at {@code endPosition}, so that each bookmark is valid for every filter. */
+  private boolean isAtOrAfterStart(ArchivedGroup group) {
+    return group.position() >= endPosition
+        || (group.position() >= start.position() && group.maxDecidedAtMs() >= filter.sinceMs());
+  }
+}
