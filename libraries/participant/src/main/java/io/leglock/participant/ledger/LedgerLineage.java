@@ -1,7 +1,6 @@
 package io.leglock.participant.ledger;
 
 import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +13,7 @@ import java.util.List;
  * @param writerId the process that wrote this checkpoint
  * @param predecessors the earlier processes, oldest first
  */
-public record LedgerLineage(long writerId, List<Predecessor> predecessors) implements Encodable {
+public record LedgerLineage(long writerId, List<Predecessor> predecessors) {
   /** The lineage of a checkpoint before format version 4. All its writers have ID 0. */
   public static final LedgerLineage LEGACY = new LedgerLineage(0, List.of());
 
@@ -24,25 +23,23 @@ public record LedgerLineage(long writerId, List<Predecessor> predecessors) imple
   private static final long MERGED_WRITER_ID = -1;
 
   /** A process whose output ends after {@code recordCount} records of {@code lastSegment}. */
-  public record Predecessor(long writerId, long lastSegment, long recordCount)
-      implements Encodable {
-    static Predecessor decode(Decoder in) {
-      return new Predecessor(in.readFixedLong(), in.readLong(), in.readLong());
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.writeFixedLong(writerId).writeLong(lastSegment).writeLong(recordCount);
-    }
-  }
+  public record Predecessor(long writerId, long lastSegment, long recordCount) {}
 
   static LedgerLineage decode(Decoder in) {
-    return new LedgerLineage(in.readFixedLong(), in.readList(Predecessor::decode));
+    return new LedgerLineage(
+        in.readFixedLong(),
+        in.readList(
+            item -> new Predecessor(item.readFixedLong(), item.readLong(), item.readLong())));
   }
 
-  @Override
-  public void encode(Encoder out) {
-    out.writeFixedLong(writerId).writeList(predecessors);
+  /** Writes the end of a CHECKPOINT entry. */
+  void encode(Encoder out) {
+    out.writeFixedLong(writerId).writeInt(predecessors.size());
+    for (Predecessor writer : predecessors) {
+      out.writeFixedLong(writer.writerId)
+          .writeLong(writer.lastSegment)
+          .writeLong(writer.recordCount);
+    }
   }
 
   /**

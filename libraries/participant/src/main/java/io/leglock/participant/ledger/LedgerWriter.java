@@ -123,7 +123,8 @@ public final class LedgerWriter {
     deltas = new DeltaCodec();
     nextClockNs = Long.MIN_VALUE;
     writeTag(EntryType.CHECKPOINT, 0);
-    batch.writeInt(FORMAT_VERSION).writeInt(venue).writeIntList(droppedEpochDays).write(lineage);
+    batch.writeInt(FORMAT_VERSION).writeInt(venue).writeIntList(droppedEpochDays);
+    lineage.encode(batch);
   }
 
   /** Returns whether entries are pending for a segment that already has {@code segmentBytes}. */
