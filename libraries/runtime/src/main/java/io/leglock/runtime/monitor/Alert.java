@@ -2,6 +2,7 @@ package io.leglock.runtime.monitor;
 
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.config.ProcessConfig;
 import java.util.Collection;
 import java.util.stream.Collectors;
 
@@ -17,7 +18,7 @@ public record Alert(Level level, String text) {
 
   /** Formats a named venue as "NASDAQ (V02)": tables use the first name, commands the second. */
   static String formatProcess(String processName, Markets markets) {
-    if (processName.startsWith("C")) {
+    if (!ProcessConfig.getRoleOf(processName).equals("venue")) {
       return processName;
     }
     String venueName = markets.formatVenue(NameFormat.VENUE.parse(processName));
