@@ -97,7 +97,7 @@ final class LimitCommand {
       description = "Prints the limits. For each limit, the narrowest range that sets it applies.")
   void listLimits(@Mixin OperatorOptions options) {
     System.out.print(
-        YamlFiles.formatValue(options.createConfigClient().fetchOrReadConfig().limits()));
+        YamlFiles.formatForDisplay(options.createConfigClient().fetchOrReadConfig().limits()));
   }
 
   private static List<LimitConfig> mergeLimit(List<LimitConfig> existing, LimitConfig requested) {

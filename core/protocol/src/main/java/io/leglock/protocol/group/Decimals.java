@@ -16,16 +16,23 @@ public final class Decimals {
     if (stripped == null
         || Math.max(stripped.precision(), stripped.scale()) > Decoder.MAX_DECIMAL_DIGITS) {
       throw new InvalidGroupException(
-          field + " " + value + " has more than " + Decoder.MAX_DECIMAL_DIGITS + " digits");
+          field + " " + format(value) + " has more than " + Decoder.MAX_DECIMAL_DIGITS + " digits");
     }
     return stripped;
   }
 
   public static BigDecimal normalizePositive(String field, BigDecimal value) {
     if (value.signum() <= 0) {
-      throw new InvalidGroupException(field + " " + value + " is not positive");
+      throw new InvalidGroupException(field + " " + format(value) + " is not positive");
     }
     return normalize(field, value);
+  }
+
+  /** Formats {@code value} without an exponent, unless it is too large or small to be stored. */
+  public static String format(BigDecimal value) {
+    return Math.abs((long) value.scale()) <= Decoder.MAX_DECIMAL_DIGITS
+        ? value.toPlainString()
+        : value.toString();
   }
 
   /** Removes the trailing zeros after the decimal point, and any positive exponent. */

@@ -56,7 +56,7 @@ public record Units(BigDecimal tickSize, BigDecimal lotSize, BigDecimal multipli
     if (value.compareTo(min) < 0 || value.compareTo(max) > 0) {
       throw new InvalidGroupException(
           "%s %s is outside %s to %s"
-              .formatted(field, value, min.toPlainString(), max.toPlainString()));
+              .formatted(field, Decimals.format(value), min.toPlainString(), max.toPlainString()));
     }
     // Dividing a value such as 1e-999999999 would take minutes.
     BigDecimal count =
@@ -66,7 +66,7 @@ public record Units(BigDecimal tickSize, BigDecimal lotSize, BigDecimal multipli
     if (count.multiply(unit).compareTo(value) != 0) {
       throw new InvalidGroupException(
           "%s %s is not a multiple of the %s %s"
-              .formatted(field, value, unitName, unit.toPlainString()));
+              .formatted(field, Decimals.format(value), unitName, unit.toPlainString()));
     }
     return count.longValueExact();
   }

@@ -138,7 +138,7 @@ public record LimitConfig(
     if (limit.scale() > 0 && limit.precision() > MAX_FRACTION_PRECISION) {
       throw new IllegalArgumentException(
           "%s is %s: expected a whole number or at most %d significant digits"
-              .formatted(field, value, MAX_FRACTION_PRECISION));
+              .formatted(field, Decimals.format(value), MAX_FRACTION_PRECISION));
     }
     return limit;
   }

@@ -1,5 +1,7 @@
 package io.leglock.runtime.config;
 
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
@@ -108,8 +110,17 @@ public final class YamlFiles {
   }
 
   public static String formatValue(Object value) {
+    return formatValue(value, MAPPER.writer());
+  }
+
+  /** Writes no exponents. Config hashes cover the output of {@link #formatValue}, which does. */
+  public static String formatForDisplay(Object value) {
+    return formatValue(value, MAPPER.writer().with(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN));
+  }
+
+  private static String formatValue(Object value, ObjectWriter writer) {
     try {
-      return MAPPER.writeValueAsString(value);
+      return writer.writeValueAsString(value);
     } catch (JsonProcessingException e) {
       throw new IllegalStateException("cannot serialize " + value.getClass(), e);
     }

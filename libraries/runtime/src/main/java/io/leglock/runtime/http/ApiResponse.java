@@ -1,5 +1,6 @@
 package io.leglock.runtime.http;
 
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.Unpooled;
@@ -19,7 +20,7 @@ import java.util.function.Supplier;
 public final class ApiResponse {
   public static final String JSON_TYPE = "application/json";
 
-  private static final JsonFactory JSON_FACTORY = new JsonFactory();
+  private static final JsonFactory JSON_FACTORY = JsonFactory.builder().enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN).build();
 
   public interface JsonWriter {
     void writeJson(JsonGenerator out) throws IOException;

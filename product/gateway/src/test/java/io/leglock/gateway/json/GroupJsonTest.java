@@ -102,6 +102,8 @@ class GroupJsonTest {
           """
           40              | 0                       | legs[1].quantity 0 is outside 1 to 1000000000
           40              | 1.5                     | legs[1].quantity 1.5 is not a multiple of the lot size 1
+          40              | 0.00000001              | legs[1].quantity 0.00000001 is outside
+          "99.75"         | "0.00000001"            | legs[1].limitPrice 0.00000001 is
           40              | 18446744073709551617    | legs[1].quantity 18446744073709551617 is outside
           40              | 1e999999999             | legs[1].quantity 1E+999999999 is outside
           40              | "4o"                    | legs[1].quantity is "4o"
