@@ -1,5 +1,6 @@
 package io.leglock.transport;
 
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.time.Instant;
@@ -19,8 +20,9 @@ public final class TlsErrors {
       return "the certificate (%s) is not valid at this host's time %s: correct the clock, or run `leglock cluster renew`"
           .formatted(failure.getMessage(), Instant.now().truncatedTo(ChronoUnit.SECONDS));
     }
-    if (String.valueOf(failure.getMessage()).startsWith("No subject alternative")) {
-      return "the certificate names another host, so run `leglock cluster renew` if the process has moved: "
+    // A failed validation of the chain throws a subclass, and a failed identity check this class.
+    if (failure.getClass() == CertificateException.class) {
+      return "the certificate names another host or process, so run `leglock cluster renew` if the process has moved: "
           + failure.getMessage();
     }
     return "check that both sides use TLS with this cluster's current keys and CAs: "

@@ -27,10 +27,19 @@ public final class HttpStatusException extends IOException {
 
   /** Returns the {@code detail} of a problem response, or else the whole message. */
   public String getDetail() {
+    return readField("detail", String.valueOf(getMessage()));
+  }
+
+  /** Returns the {@code code} of a problem response, or else an empty string. */
+  public String getCode() {
+    return readField("code", "");
+  }
+
+  private String readField(String name, String defaultValue) {
     try {
-      return new ObjectMapper().readTree(body).path("detail").asText(getMessage());
+      return new ObjectMapper().readTree(body).path(name).asText(defaultValue);
     } catch (JsonProcessingException e) {
-      return String.valueOf(getMessage());
+      return defaultValue;
     }
   }
 }

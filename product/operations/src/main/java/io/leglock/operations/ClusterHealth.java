@@ -4,14 +4,12 @@ import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ShardConfig;
-import io.leglock.runtime.control.ConfigStore;
 import io.leglock.runtime.monitor.NodeStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -80,17 +78,13 @@ public record ClusterHealth(
 
   /** Returns the reason of the first node if every node lacks a revision that is known to exist. */
   @Nullable String findConfigRollback() {
-    List<String> reasons =
+    List<ProcessReport> nodeReports =
         config.coordinators().stream()
             .filter(node -> !node.drained())
-            .map(
-                node ->
-                    Optional.ofNullable(reports.get(node.name()))
-                        .map(ProcessReport::waitReason)
-                        .orElse(""))
+            .map(node -> reports.getOrDefault(node.name(), new ProcessReport(null, null)))
             .toList();
-    return reasons.stream().allMatch(reason -> reason.startsWith(ConfigStore.ROLLBACK_REASON))
-        ? reasons.stream().findFirst().orElse(null)
+    return !nodeReports.isEmpty() && nodeReports.stream().allMatch(ProcessReport::isConfigRolledBack)
+        ? nodeReports.get(0).waitReason()
         : null;
   }
 

@@ -382,6 +382,7 @@ public final class ConfigClient {
     waitWithProgress(
         () -> {
           Set<String> reasons = new LinkedHashSet<>();
+          Set<String> followerReasons = new LinkedHashSet<>();
           for (String name : listReachableNodes(config, admin)) {
             try {
               answer.complete(admin.sendCommand(name, path, body));
@@ -391,25 +392,20 @@ public final class ConfigClient {
                 answer.completeExceptionally(e);
                 return null;
               }
-              reasons.add(e.getDetail());
+              boolean isFollower = e.getCode().equals(ConfigRoutes.NOT_LEADER_CODE);
+              (isFollower ? followerReasons : reasons).add(e.getDetail());
             } catch (IOException e) {
               reasons.add(String.valueOf(e.getMessage()));
             }
           }
-          return joinReasons(reasons);
+          // Any node may be the leader, whose reason the followers' must not hide.
+          return String.join("; ", reasons.isEmpty() ? followerReasons : reasons);
         });
     try {
       return answer.join();
     } catch (CompletionException e) {
       throw (HttpStatusException) Objects.requireNonNull(e.getCause());
     }
-  }
-
-  /** Any node may be the leader, whose reason the followers' must not hide. */
-  private static String joinReasons(Set<String> reasons) {
-    List<String> otherReasons =
-        reasons.stream().filter(reason -> !reason.contains(ConfigRoutes.FOLLOWER_REASON)).toList();
-    return String.join("; ", otherReasons.isEmpty() ? reasons : otherReasons);
   }
 
   /** Skips the {@link #silentNames}, unless no other process answers. */

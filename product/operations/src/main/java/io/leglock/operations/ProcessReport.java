@@ -26,6 +26,10 @@ public record ProcessReport(
     return status == null ? 0 : status.streamValues("config_revision").sum();
   }
 
+  boolean isConfigRolledBack() {
+    return status != null && status.streamValues("config_rolled_back").sum() > 0;
+  }
+
   boolean isConfigLogMoving() {
     return status != null && status.streamValues("config_log_moving").sum() > 0;
   }

@@ -18,6 +18,23 @@ class ClusterHealthTest {
     assertThat(findMoveProblem(0)).isNull();
   }
 
+  @Test
+  void detectsAConfigRollbackByItsMetric() {
+    assertThat(findRollback(1, "any text")).isEqualTo("any text");
+    assertThat(findRollback(0, "the config was rolled back: text alone")).isNull();
+  }
+
+  private String findRollback(long rolledBackValue, String waitReason) {
+    List<NodeStatus.Sample> samples =
+        List.of(new NodeStatus.Sample("config_rolled_back", Map.of(), rolledBackValue));
+    ProcessReport report =
+        new ProcessReport(
+            waitReason,
+            new NodeStatus("C0", false, waitReason, 0, List.of(), samples, List.of(), List.of()));
+    return ClusterHealth.assessReports(config, Map.of("C0", report, "C1", report, "C2", report))
+        .findConfigRollback();
+  }
+
   private String findMoveProblem(long configLogMovingValue) {
     Map<String, ProcessReport> reports =
         Map.of(

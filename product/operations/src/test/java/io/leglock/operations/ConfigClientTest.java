@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A config command against nodes with scripted answers. */
 class ConfigClientTest {
-  private static final String FOLLOWER_REASON = "the node does not lead the config log";
+  private static final String FOLLOWER_REASON = "any text of a follower";
 
   private final List<HttpServer> servers = new ArrayList<>();
   private ClusterConfig config;
@@ -48,9 +48,9 @@ class ConfigClientTest {
 
   @Test
   void reportsEveryReasonButThatOfAFollower() throws IOException {
-    startNode("C0", "venue SECOND has not reported");
-    startNode("C1", "no lease");
-    startNode("C2", FOLLOWER_REASON);
+    startNode("C0", "NO_QUORUM", "venue SECOND has not reported");
+    startNode("C1", "NO_QUORUM", "no lease");
+    startNode("C2", ConfigRoutes.NOT_LEADER_CODE, FOLLOWER_REASON);
 
     assertThatThrownBy(() -> client.changeConfig(current -> current))
         .hasMessageContainingAll("venue SECOND has not reported", "no lease")
@@ -59,7 +59,7 @@ class ConfigClientTest {
 
   @Test
   void waitsOnlyOnceForAPausedNode() throws IOException {
-    startNode("C0", FOLLOWER_REASON);
+    startNode("C0", ConfigRoutes.NOT_LEADER_CODE, FOLLOWER_REASON);
     AtomicInteger requestCount = new AtomicInteger();
     startServer("C1").createContext("/", exchange -> requestCount.incrementAndGet());
 
@@ -69,10 +69,10 @@ class ConfigClientTest {
   }
 
   /** Starts a node that serves its config, and refuses a change with {@code reason}. */
-  private void startNode(String name, String reason) throws IOException {
+  private void startNode(String name, String code, String reason) throws IOException {
     ObjectMapper json = new ObjectMapper();
     String record = json.writeValueAsString(ConfigRecord.ofFile(config).formatText());
-    String problem = json.writeValueAsString(Map.of("detail", "NO_QUORUM: " + reason));
+    String problem = json.writeValueAsString(Map.of("code", code, "detail", reason));
     HttpServer server = startServer(name);
     server.createContext(
         "/metrics", exchange -> sendResponse(exchange, 200, "leglock_config_revision 1"));

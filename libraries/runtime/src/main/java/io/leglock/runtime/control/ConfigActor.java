@@ -135,6 +135,9 @@ final class ConfigActor implements Actor {
       metrics.getGauge("config_log_moving").set(log.isMoving() ? 1 : 0);
       metrics.getGauge("config_revocation_blocked").set(log.isRevocationBlocked(nowNs) ? 1 : 0);
     }
+    boolean isRolledBack = !store.hasLease() && store.findMissingEvidence().isPresent();
+    metrics.getGauge("config_rolled_back").set(isRolledBack ? 1 : 0);
+    metrics.getGauge("config_shards").set(store.getConfig().shards().size());
     ConfigVersion version = store.getVersion();
     metrics.getGauge("config_revision").set(version.isCommitted() ? version.revision() : 0);
     return deadlineNs;

@@ -260,18 +260,18 @@ final class ConfigLog {
         return leader;
       }
     }
+    if (rollbackReason.isPresent()) {
+      throw new RequestFailedException(ErrorCode.NO_QUORUM, rollbackReason.get());
+    }
+    String requirement =
+        ", which needs a majority of "
+            + String.join(", ", store.getConfig().shards().get(HOST_SHARD).nodes());
     ShardStatus status = findStatus();
-    boolean isFollower =
-        status == null || (status.leaderNode() >= 0 && status.leaderNode() != node);
+    if (status == null || (status.leaderNode() >= 0 && status.leaderNode() != node)) {
+      throw new NotConfigLeaderException("the node does not lead the config log" + requirement);
+    }
     throw new RequestFailedException(
-        ErrorCode.NO_QUORUM,
-        rollbackReason.orElse(
-            "%s, which needs a majority of %s"
-                .formatted(
-                    isFollower
-                        ? ConfigRoutes.FOLLOWER_REASON
-                        : "the node cannot write to the config log",
-                    String.join(", ", store.getConfig().shards().get(HOST_SHARD).nodes()))));
+        ErrorCode.NO_QUORUM, "the node cannot write to the config log" + requirement);
   }
 
   private Grant authorizeToken(String token) {

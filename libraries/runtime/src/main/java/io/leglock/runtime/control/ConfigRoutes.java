@@ -1,5 +1,6 @@
 package io.leglock.runtime.control;
 
+import io.leglock.runtime.http.ProblemException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.access.PolicySource;
@@ -50,8 +51,8 @@ public final class ConfigRoutes {
   /** Adopts the {@link ConfigRecord} in the body, or returns false. It needs only a quorum. */
   public static final String REINSTATE_PATH = "/v1/config/reinstate";
 
-  /** Part of the reason of a node that is no member of the config log, or knows another leader. */
-  public static final String FOLLOWER_REASON = "the node does not lead the config log";
+  /** The problem code of a {@link NotConfigLeaderException}. */
+  public static final String NOT_LEADER_CODE = "NOT_CONFIG_LEADER";
 
   private static final long COMMIT_TIMEOUT_SECONDS = 10;
 
@@ -158,6 +159,9 @@ public final class ConfigRoutes {
         throw new RequestFailedException(
             ErrorCode.UNKNOWN,
             "the config log did not answer within " + COMMIT_TIMEOUT_SECONDS + " s");
+      }
+      if (e.getCause() instanceof NotConfigLeaderException cause) {
+        throw new ProblemException(503, NOT_LEADER_CODE, cause.getMessage());
       }
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

@@ -153,7 +153,7 @@ class ConfigRollbackTest {
         .filteredOn(
             node ->
                 catchThrowable(() -> node.actor.getLog().createValidator(ADMIN_TOKEN))
-                        instanceof RequestFailedException e
+                        instanceof NotConfigLeaderException e
                     && e.getMessage().contains("the node does not lead the config log"))
         .hasSize(cluster.nodes.length - 1);
   }
