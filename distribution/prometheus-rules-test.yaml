@@ -38,6 +38,21 @@ tests:
       - {series: 'leglock_groups_failed_at_venue_total{job="leglock",venue="V01"}', values: 0x20 1x20}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS[10m])', eval_time: 10m, exp_samples: []}
+  - name: a kill switch is critical only while a shard does not confirm it
+    interval: 15s
+    input_series:
+      - {series: 'leglock_groups_committed_total{job="leglock"}', values: 0x80}
+      - {series: 'leglock_groups_aborted_total{job="leglock"}', values: 0x80}
+      - {series: 'leglock_groups_refused_total{job="leglock",reason="NO_QUORUM"}', values: 0x80}
+      - {series: 'leglock_groups_refused_total{job="leglock",reason="HALTED"}', values: 0+100x80}
+      - {series: 'leglock_config_shards{job="leglock"}', values: 2x80}
+      - {series: 'leglock_kill_switches{job="leglock",shard="0"}', values: 1x80}
+      - {series: 'leglock_kill_switches{job="leglock",shard="1"}', values: 1x20 stale}
+    promql_expr_test:
+      - {expr: 'ALERTS{severity="critical"}', eval_time: 4m, exp_samples: []}
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing",severity="critical"})'
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="LeglockKillSwitchPartial"}', value: 1}]
   - name: each error of the health check is critical
     interval: 15s
     input_series:

@@ -12,16 +12,21 @@ groups:
       - record: leglock:group_failures:increase1m
         expr: sum by (job) (increase(leglock_groups_aborted_total[1m]))
           + sum by (job) (increase(leglock_groups_refused_total[1m]))
+      # Omits what a group's terms or an operator's controls cause, as `cluster status` does.
+      - record: leglock:cluster_failures:increase1m
+        expr: sum by (job) (increase(leglock_groups_aborted_total{reason!~"NO_LIQUIDITY|NET_LIMIT_EXCEEDED|LIMIT_EXCEEDED"}[1m]))
+          + sum by (job) (increase(leglock_groups_refused_total{reason!~"LIMIT_EXCEEDED|INVALID|HALTED|NOT_TRADABLE|TRADE_DATE_.*"}[1m]))
       - alert: LeglockCommitRatioLow
         expr: leglock:commit_ratio:rate1m < 0.9 and on (job) leglock:group_failures:increase1m >= 5
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Only {{ $value | humanizePercentage }} of groups commit."}
       - alert: LeglockCommitRatioCritical
-        expr: leglock:commit_ratio:rate1m < 0.5 and on (job) leglock:group_failures:increase1m >= 5
+        expr: sum by (job) (increase(leglock_groups_committed_total[1m])) < leglock:cluster_failures:increase1m
+          and on (job) leglock:cluster_failures:increase1m >= 5
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "Only {{ $value | humanizePercentage }} of groups commit."}
+        annotations: {summary: "The cluster fails more groups than it commits."}
       - alert: LeglockVenueFailsGroups
         expr: sum by (job, venue) (rate(leglock_groups_failed_at_venue_total[1m]))
           / on (job) group_left leglock:group_results:rate1m > 0.05
@@ -89,13 +94,15 @@ groups:
         annotations: {summary: "The clock of the node {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."}
       - alert: LeglockKillSwitchPartial
         expr: max by (job) (leglock_kill_switches) != min by (job) (max by (job, shard) (leglock_kill_switches))
+          or (max by (job) (leglock_kill_switches) > 0
+          and count by (job) (max by (job, shard) (leglock_kill_switches)) < max by (job) (leglock_config_shards))
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "A kill switch is on at only some shards."}
+        annotations: {summary: "A kill switch is confirmed at only some shards."}
       - alert: LeglockKillSwitchOn
         expr: max by (job) (leglock_kill_switches) > 0
         labels: {severity: warning}
-        annotations: {summary: "A kill switch is on."}
+        annotations: {summary: "A kill switch is on at one or more shards."}
       - alert: LeglockDiskLow
         expr: leglock_disk_free_bytes / leglock_disk_size_bytes < 0.1
         for: 5m

@@ -8,5 +8,5 @@
   page show an error that names the other shards, and HTTP answers `"halted": false` with `unhaltedShards`.
 - **Failed attempt:** The first version listed stopped shards as able to trade, which `RepairEndToEndTest` caught.
 - **Cost and limits:** A status that is read during a change can show the error once. A shard with no reachable replica
-  has its own error, and is not listed.
+  has its own error, and is not listed. That was a wrong answer too: see [unreachable-shard-reads-halted.md](unreachable-shard-reads-halted.md).
 - **Test:** `DiagnosisTest.namesTheShardsThatMissedAKillSwitch` and `TradingRoutesTest.namesTheShardsThatMissedAHalt`.

@@ -22,3 +22,5 @@
   one segment, a foreign prefix in their range is kept.
 - **Tests.** `SegmentRepairTest.rebuildsASegmentOfTheVenuesEarlierLedger`, `rebuildsEverySegmentOfAForkedLedger` (ended and truncated copies, 6 forks, 30 seeds each),
   `acceptsItsOwnSegmentsAfterRestartsDropsAndRepairs`, and `FileFixtureTest.readsACheckpointOfLedgerVersionThree`.
+- **On real processes.** Two venues and 720,000 groups, with segment 0 restored after a start on an empty disk. At 635c7052, `reconcile` found 35,163 groups that differ.
+  Now it names the file, the venue rebuilds it within 14 s, and no group differs.

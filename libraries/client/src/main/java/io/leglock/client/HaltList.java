@@ -2,6 +2,7 @@ package io.leglock.client;
 
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.message.client.HaltReply;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,13 +19,22 @@ import java.util.stream.Collectors;
  * @param unavailableShards the shards that did not answer, whose switches may differ
  * @param unhaltedShardsByAccount for each switch that is on at only some shards, those that
  *     answered without it and can trade
+ * @param changeByAccount who last turned each switch on, if a shard that has it recorded that
  */
 public record HaltList(
     List<Halt> halts,
     List<Integer> unavailableShards,
-    Map<Integer, List<Integer>> unhaltedShardsByAccount) {
+    Map<Integer, List<Integer>> unhaltedShardsByAccount,
+    Map<Integer, HaltChange> changeByAccount) {
   /** How long the other shards may take after the first reply. It covers an election. */
   private static final long REPLY_TIMEOUT_MS = 3_000;
+
+  /** Returns whether every shard has answered that the switch of {@code account} is on. */
+  public boolean isHaltedOnEveryShard(int account) {
+    return unavailableShards.isEmpty()
+        && !unhaltedShardsByAccount.containsKey(account)
+        && halts.stream().anyMatch(halt -> halt.account() == account);
+  }
 
   /** Merges {@code replies}, which are in shard order. Fails only if all of them fail. */
   static CompletableFuture<HaltList> collectReplies(List<CompletableFuture<ClientReply>> replies) {
@@ -53,7 +63,8 @@ public record HaltList(
       // Every reply has failed, so this throws the first shard's error.
       var unused = replies.get(0).join();
     }
-    List<Halt> halts = new ShardHalts(List.copyOf(answers.values())).listLatest();
+    ShardHalts shardHalts = new ShardHalts(List.copyOf(answers.values()));
+    List<Halt> halts = shardHalts.listLatest();
     Map<Integer, List<Integer>> unhaltedShardsByAccount = new TreeMap<>();
     answers.forEach(
         (shard, answer) -> {
@@ -67,6 +78,10 @@ public record HaltList(
             }
           }
         });
-    return new HaltList(halts, List.copyOf(unavailableShards), unhaltedShardsByAccount);
+    return new HaltList(
+        halts,
+        List.copyOf(unavailableShards),
+        unhaltedShardsByAccount,
+        shardHalts.findHaltingChanges());
   }
 }

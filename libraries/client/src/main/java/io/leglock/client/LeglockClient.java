@@ -300,7 +300,7 @@ public final class LeglockClient implements AutoCloseable {
   /** Like {@link #listHalts}, but names the shards that do not answer instead of failing. */
   public CompletableFuture<HaltList> listAvailableHalts() {
     Halt noHalt = new Halt(ALL_ACCOUNTS, 0);
-    return startHaltRequests(HaltRequest.Action.READ, noHalt, 0, "")
+    return startHaltRequests(HaltRequest.Action.READ_HISTORY, noHalt, 0, "")
         .thenCompose(HaltList::collectReplies);
   }
 

@@ -34,6 +34,22 @@ record ShardHalts(List<ClientReply> replies) {
     return listLatest().stream().filter(halt -> halt.account() == account).findFirst();
   }
 
+  /** Returns, by account, the latest change that turned on a switch which its shard still has. */
+  Map<Integer, HaltChange> findHaltingChanges() {
+    Map<Integer, HaltChange> changeByAccount = new TreeMap<>();
+    for (ClientReply reply : replies) {
+      Map<Integer, HaltChange> lastByAccount = new HashMap<>();
+      ((HaltReply) reply).history().forEach(change -> lastByAccount.put(change.account(), change));
+      for (Halt halt : ((HaltReply) reply).halts()) {
+        HaltChange last = lastByAccount.get(halt.account());
+        if (last != null && last.halted()) {
+          changeByAccount.merge(halt.account(), last, HaltChange::getLater);
+        }
+      }
+    }
+    return changeByAccount;
+  }
+
   long getMaxAssignedHaltId() {
     return replies.stream()
         .mapToLong(reply -> ((HaltReply) reply).assignedHaltId())

@@ -25,6 +25,7 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;
@@ -174,7 +175,9 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
       return new HaltReply(
           requestId,
           unhaltedShards.contains(halt.shard()) ? List.of() : List.of(new Halt(account, HALT_ID)),
-          List.of(),
+          halt.action() == HaltRequest.Action.READ_HISTORY
+              ? List.of(new HaltChange(account, true, "risk", 1_000))
+              : List.of(),
           HALT_ID);
     }
     if (request instanceof StatusQuery query && groups.containsKey(query.id())) {

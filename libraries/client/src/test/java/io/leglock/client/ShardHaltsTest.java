@@ -2,6 +2,7 @@ package io.leglock.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.message.client.HaltReply;
 import java.util.List;
@@ -59,6 +60,19 @@ class ShardHaltsTest {
                 new HaltReply(2, List.of(), List.of(secondHalt))));
 
     assertThat(halts.mergeHistories()).containsExactly(firstHalt, lift, secondHalt);
+  }
+
+  @Test
+  void findsTheAuthorOfAHaltThatOnlySomeShardsHaveLifted() {
+    HaltChange halt = createChange(true, 1_000);
+    ShardHalts halts =
+        new ShardHalts(
+            List.of(
+                new HaltReply(
+                    1, List.of(), List.of(createChange(true, 1_001), createChange(false, 9_000))),
+                new HaltReply(2, List.of(new Halt(7, 1)), List.of(halt))));
+
+    assertThat(halts.findHaltingChanges()).containsOnlyKeys(7).containsValue(halt);
   }
 
   private static HaltChange createChange(boolean halted, long unixTimeMs) {

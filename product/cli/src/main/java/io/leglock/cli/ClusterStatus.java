@@ -12,6 +12,7 @@ import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.monitor.Diagnosis;
 import io.leglock.runtime.monitor.LockReport;
 import io.leglock.runtime.monitor.NodeStatus;
+import io.leglock.runtime.monitor.ProcessMonitor;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The output of {@code cluster status}. */
@@ -34,6 +36,10 @@ record ClusterStatus(
     List<ShardHealth> shards,
     Diagnosis diagnosis) {
   private static final int MAX_PRINTED_LOCKS = 10;
+  private static final int MAX_PRINTED_HALTS = 10;
+  private static final Duration ERROR_TIMEOUT =
+      Duration.ofSeconds(ProcessMonitor.WINDOW_SECONDS + 2);
+  private static final Duration ERROR_POLL_INTERVAL = Duration.ofMillis(500);
 
   /** The state of a process, as seen from this machine. */
   enum State {
@@ -69,8 +75,22 @@ record ClusterStatus(
     return describeHealth(cluster, fetchHealth(cluster), startTime);
   }
 
-  /** Returns the first status in which all processes and shards are ready. It may have alerts. */
+  /**
+   * Waits until all processes and shards are ready. It then gives an error time to clear, since the
+   * window of the commit ratio can include refusals from before they were ready.
+   */
   static ClusterStatus waitUntilReady(LocalCluster cluster, Duration timeout) {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    ClusterStatus status = waitForFirstReadyStatus(cluster, timeout);
+    long windowEndNs = System.nanoTime() + ERROR_TIMEOUT.toNanos();
+    while (!status.healthy && System.nanoTime() < Math.min(deadlineNs, windowEndNs)) {
+      LockSupport.parkNanos(ERROR_POLL_INTERVAL.toNanos());
+      status = fetchStatus(cluster);
+    }
+    return status;
+  }
+
+  private static ClusterStatus waitForFirstReadyStatus(LocalCluster cluster, Duration timeout) {
     AtomicReference<ClusterStatus> readyStatus = new AtomicReference<>();
     Polling.waitUntilClear(
         timeout,
@@ -107,7 +127,8 @@ record ClusterStatus(
         .reports()
         .forEach((name, report) -> statuses.compute(name, (key, absent) -> report.status()));
     Diagnosis diagnosis =
-        Diagnosis.analyzeStatuses(statuses, readNames(cluster), startTime, Instant.now());
+        Diagnosis.analyzeStatuses(
+            statuses, config.shards().size(), readNames(cluster), startTime, Instant.now());
     return new ClusterStatus(
         config.clusterId(),
         config.revision(),
@@ -174,6 +195,12 @@ record ClusterStatus(
     processProblems.forEach((problem, names) -> lines.add("Processes " + names + ": " + problem));
     shardProblems.forEach((problem, indexes) -> lines.add("Shards " + indexes + ": " + problem));
     diagnosis.alerts().forEach(alert -> lines.add(alert.level() + ": " + alert.text()));
+    diagnosis.halts().stream()
+        .limit(MAX_PRINTED_HALTS)
+        .forEach(halt -> lines.add(halt.formatAuthor()));
+    if (diagnosis.halts().size() > MAX_PRINTED_HALTS) {
+      lines.add("--json lists " + diagnosis.halts().size() + " kill switches.");
+    }
     diagnosis.overdueLocks().stream()
         .limit(MAX_PRINTED_LOCKS)
         .forEach(lock -> lines.add(formatLock(lock)));

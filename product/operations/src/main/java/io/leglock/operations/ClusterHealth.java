@@ -83,7 +83,8 @@ public record ClusterHealth(
             .filter(node -> !node.drained())
             .map(node -> reports.getOrDefault(node.name(), new ProcessReport(null, null)))
             .toList();
-    return !nodeReports.isEmpty() && nodeReports.stream().allMatch(ProcessReport::isConfigRolledBack)
+    return !nodeReports.isEmpty()
+            && nodeReports.stream().allMatch(ProcessReport::isConfigRolledBack)
         ? nodeReports.get(0).waitReason()
         : null;
   }

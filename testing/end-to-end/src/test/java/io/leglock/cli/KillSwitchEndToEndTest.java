@@ -132,7 +132,10 @@ class KillSwitchEndToEndTest {
         .contains("INVALID", "noon");
     assertHalted("retried");
     assertThat(exchangeText(formatRequest("GET", PATH, "")))
-        .contains("[{\"account\":null,\"halted\":true,\"haltId\":" + haltId + "}]");
+        .containsPattern(
+            "\\[\\{\"account\":null,\"halted\":true,\"haltId\":"
+                + haltId
+                + ",\"author\":\"admin\",\"changedAt\":\"[^\"]+Z\"}]");
     assertThat(exchangeText(formatDelete(haltId) + formatRequest("GET", PATH, "")))
         .contains("{\"halts\":[]}");
   }
@@ -206,6 +209,31 @@ class KillSwitchEndToEndTest {
 
     assertThat(cluster.runCommand("cluster history"))
         .containsSubsequence("\tadmin for carol\tkill switch", "\tcarol\tkill switch");
+  }
+
+  @Test
+  void statusIsHealthyWhileClientsSubmitIntoTheSwitch() throws IOException {
+    cluster.runCommand("kill-switch on");
+    for (int index = 0; index < 100; index++) {
+      assertHalted("refused-" + index);
+    }
+
+    assertThat(cluster.runCommand("cluster status"))
+        .contains("Kill switch for all accounts: set by admin at ", "The cluster is healthy.");
+  }
+
+  @Test
+  void statusWaitsOutTheRefusalsFromBeforeTheClusterWasReady() throws IOException {
+    cluster.runCommand("cluster down --only V00");
+    for (int index = 0; index < 10; index++) {
+      String group = GROUP.formatted("unavailable-" + index).replace("30000", "50");
+      assertThat(exchangeText(formatRequest("POST", "/v1/groups", group)))
+          .doesNotContain("COMMITTED");
+    }
+    cluster.runCommand("kill-switch on");
+    cluster.runCommand("cluster up");
+
+    assertThat(cluster.runCommand("cluster status --wait")).contains("The cluster is healthy.");
   }
 
   private static CliProcess.Result runWithToken(String token, String command) {

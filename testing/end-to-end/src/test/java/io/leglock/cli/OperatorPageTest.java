@@ -26,8 +26,10 @@ class OperatorPageTest {
          {"name": "C0", "role": "coordinator", "status": {"shards": [], "uptimeMs": 1, "metrics": [
            {"name": "groups_refused", "labels": {"reason": "NO_QUORUM"}, "value": 9}]}},
          {"name": "V00", "role": "venue", "status": %s}],
-       "diagnosis": {"alerts": [], "failingVenues": [], "haltedAccounts": ["A0007"],
-         "partialHalts": [{"account": null, "unhaltedShards": [1, 2]}],
+       "diagnosis": {"alerts": [], "failingVenues": [], "halts": [
+           {"account": null, "unhaltedShards": [1, 2], "unavailableShards": [3]},
+           {"account": "A0007", "unhaltedShards": [], "unavailableShards": [], "author": "first",
+            "changedAt": "1970-01-01T00:00:00Z"}],
          "overdueLocks": [{"venue": "V00", "account": "A0007", "groupId": "a", "state": "IN_DOUBT",
            "overdueAt": "1970-01-01T00:01:00Z", "nextStep": "Wait."}]}}
       """;
@@ -45,7 +47,6 @@ class OperatorPageTest {
   @BeforeEach
   void startServer() throws IOException {
     responsesByPath.put("/v1/cluster", CLUSTER.formatted(RESTARTED_VENUE));
-    setHalt(1, "first");
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::sendResponse);
     server.start();
@@ -76,16 +77,38 @@ class OperatorPageTest {
   }
 
   @Test
+  void numbersTheLegsAndKeepsLongValuesInTheirCard() throws IOException {
+    String leg =
+        """
+        {"venue": "NASDAQ", "symbol": "BTCUSD-PERP", "side": "SELL_SHORT", "quantity": 123456789012345678.123456789,
+         "limitPrice": "123456789012345.00000001",
+         "fills": [{"quantity": 123456789012345678.123456789, "price": "123456789012345.00000001"}]}
+        """;
+    responsesByPath.put(
+        "/v1/groups",
+        "{\"id\": \"a\", \"account\": \"A0007\", \"status\": \"COMMITTED\", \"legs\": [%s, %s]}"
+            .formatted(leg, leg));
+    try (HeadlessBrowser browser = new HeadlessBrowser()) {
+      openPage(browser);
+      browser.typeText("[name=account]", "A0007");
+      browser.typeText("[name=id]", "a\n");
+      browser.waitForText("#lookup-result", "COMMITTED");
+      browser.saveScreenshot("long-values");
+      assertThat(readText(browser, "lookup-result")).contains("0 NASDAQ", "1 NASDAQ");
+    }
+  }
+
+  @Test
   void showsAReplacedHaltWithinAFewRefreshes() {
     try (HeadlessBrowser browser = new HeadlessBrowser()) {
       openPage(browser);
-      browser.waitForText("#halted-accounts", "(?s)not halted: 1, 2.*A0007 first");
-      // With the page's clock stopped, no cached history expires.
-      browser.driver.executeScript(
-          "const nowMs = performance.now(); performance.now = () => nowMs");
-
-      setHalt(2, "second");
-
+      browser.waitForText(
+          "#halted-accounts",
+          "(?s)Not halted: shards 1, 2\nUnknown, may still trade: shard 3.*A0007 first");
+      assertThat(readText(browser, "halted-accounts")).contains("9:00:00", "GMT+9");
+      assertThat(readText(browser, "updated")).contains("GMT+9");
+      responsesByPath.put(
+          "/v1/cluster", CLUSTER.formatted(RESTARTED_VENUE).replace("first", "second"));
       browser.waitForText("#halted-accounts", "A0007 second");
     }
   }
@@ -106,6 +129,8 @@ class OperatorPageTest {
   }
 
   private void openPage(HeadlessBrowser browser) {
+    browser.driver.executeCdpCommand(
+        "Emulation.setTimezoneOverride", Map.of("timezoneId", "Asia/Tokyo"));
     browser.driver.get("http://127.0.0.1:" + server.getAddress().getPort() + "/operator.html");
     browser.typeText("#token", "token\n");
     browser.waitForText("#reasons", "NO_QUORUM");
@@ -113,16 +138,6 @@ class OperatorPageTest {
 
   private static String readText(HeadlessBrowser browser, String elementId) {
     return browser.driver.findElement(By.id(elementId)).getText();
-  }
-
-  private void setHalt(int haltId, String author) {
-    responsesByPath.put(
-        "/v1/kill-switch/history",
-        "{\"changes\": [{\"account\": \"A0007\", \"halted\": true, \"author\": \"%s\", \"changedAt\": 0}]}"
-            .formatted(author));
-    responsesByPath.put(
-        "/v1/kill-switch",
-        "{\"halts\": [{\"account\": \"A0007\", \"haltId\": %d}]}".formatted(haltId));
   }
 
   private void sendResponse(HttpExchange exchange) throws IOException {

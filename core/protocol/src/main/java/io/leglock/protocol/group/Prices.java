@@ -30,6 +30,11 @@ public final class Prices {
 
   static InvalidGroupException createRangeError(BigDecimal limitPrice) {
     return new InvalidGroupException(
-        "limitPrice " + Decimals.format(limitPrice) + " is outside " + MIN_PRICE + " to " + MAX_PRICE);
+        "limitPrice "
+            + Decimals.format(limitPrice)
+            + " is outside "
+            + MIN_PRICE
+            + " to "
+            + MAX_PRICE);
   }
 }

@@ -1,6 +1,5 @@
 package io.leglock.runtime.control;
 
-import io.leglock.runtime.http.ProblemException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.client.RequestFailedException;
 import io.leglock.protocol.access.PolicySource;
@@ -11,6 +10,7 @@ import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.FixedSettings;
 import io.leglock.runtime.config.YamlFiles;
 import io.leglock.runtime.http.NodeInfo;
+import io.leglock.runtime.http.ProblemException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Map;

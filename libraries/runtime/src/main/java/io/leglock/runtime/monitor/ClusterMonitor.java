@@ -109,7 +109,8 @@ public final class ClusterMonitor {
     Set<String> unreachableVenues = new HashSet<>(venueNames.values());
     statuses.keySet().forEach(name -> unreachableVenues.remove(venueNames.get(name)));
     Diagnosis diagnosis =
-        Diagnosis.analyzeStatuses(statuses, names, startTime, Instant.now())
+        Diagnosis.analyzeStatuses(
+                statuses, current.placement.size(), names, startTime, Instant.now())
             .withLastKnownLocks(previousLocks, unreachableVenues);
     previousLocks = diagnosis.overdueLocks();
     return new Overview(processes, current.placement, venueNames, diagnosis);

@@ -20,7 +20,8 @@ import java.util.stream.Collectors;
  *
  * @param alerts errors first
  * @param haltedAccounts the accounts whose own kill switch is on at every shard
- * @param partialHalts the kill switches that are on at only some shards
+ * @param partialHalts the kill switches that only some shards confirm
+ * @param halts every kill switch that is on at any shard
  * @param failingVenues the process names of the venues that fail most of their groups
  * @param overdueLocks the open locks, and then the finished ones, each newest first
  */
@@ -29,6 +30,7 @@ public record Diagnosis(
     boolean allAccountsHalted,
     List<String> haltedAccounts,
     List<HaltReport> partialHalts,
+    List<HaltReport> halts,
     List<String> failingVenues,
     List<LockReport> overdueLocks) {
   private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
@@ -44,7 +46,11 @@ public record Diagnosis(
 
   /** The statuses were requested at {@code startTime}, and had all arrived at {@code endTime}. */
   public static Diagnosis analyzeStatuses(
-      Map<String, NodeStatus> statusesByName, Markets markets, Instant startTime, Instant endTime) {
+      Map<String, NodeStatus> statusesByName,
+      int shardCount,
+      Markets markets,
+      Instant startTime,
+      Instant endTime) {
     List<NodeStatus> nodes = new ArrayList<>();
     statusesByName.forEach(
         (name, status) -> {
@@ -93,28 +99,9 @@ public record Diagnosis(
               "Revocations and changes of limits or markets wait for the former nodes of a moved shard. Start them once, even if they are drained: `leglock cluster apply` names them."));
     }
 
-    boolean allAccountsHalted = false;
-    List<String> haltedAccounts = new ArrayList<>();
-    List<HaltReport> partialHalts = new ArrayList<>();
-    for (HaltReport halt : HaltReport.listHalts(replicas, markets)) {
-      if (!halt.unhaltedShards().isEmpty()) {
-        partialHalts.add(halt);
-        addAlert(
-            alerts,
-            Alert.Level.ERROR,
-            "The kill switch for %s is on at only some shards, so turn it on or off again. Shards that can still trade"
-                .formatted(Objects.requireNonNullElse(halt.account(), "all accounts")),
-            halt.unhaltedShards().stream().map(String::valueOf).toList());
-      } else if (halt.account() == null) {
-        allAccountsHalted = true;
-      } else {
-        haltedAccounts.add(halt.account());
-      }
-    }
-    if (allAccountsHalted) {
-      alerts.add(new Alert(Alert.Level.WARNING, "The kill switch for all accounts is on."));
-    }
-    addAlert(alerts, Alert.Level.WARNING, "Halted accounts", haltedAccounts);
+    List<HaltReport> halts = HaltReport.listHalts(replicas, shardCount, markets);
+    alerts.addAll(HaltReport.listAlerts(halts));
+    List<HaltReport> completeHalts = halts.stream().filter(HaltReport::coversEveryShard).toList();
 
     addAlert(
         alerts,
@@ -138,9 +125,10 @@ public record Diagnosis(
     alerts.sort(Comparator.comparing(Alert::level));
     return new Diagnosis(
         alerts,
-        allAccountsHalted,
-        haltedAccounts,
-        partialHalts,
+        completeHalts.stream().anyMatch(halt -> halt.account() == null),
+        completeHalts.stream().map(HaltReport::account).filter(Objects::nonNull).toList(),
+        halts.stream().filter(halt -> !halt.coversEveryShard()).toList(),
+        halts,
         failingVenues,
         listLocks(statusesByName, replicas, markets));
   }
@@ -198,7 +186,7 @@ public record Diagnosis(
         .forEach(locks::add);
     locks.sort(LOCK_ORDER);
     return new Diagnosis(
-        alerts, allAccountsHalted, haltedAccounts, partialHalts, failingVenues, locks);
+        alerts, allAccountsHalted, haltedAccounts, partialHalts, halts, failingVenues, locks);
   }
 
   public boolean hasError() {

@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /** Samples one process every second, on a thread of its own. */
 public final class ProcessMonitor implements AutoCloseable {
-  static final int WINDOW_SECONDS = 10;
+  /** The period that {@link #listRecentCounts} covers. */
+  public static final int WINDOW_SECONDS = 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(ProcessMonitor.class);
 

@@ -15,12 +15,14 @@ record RecentResults(List<NodeStatus.Sample> counts) {
   private static final int WARNING_PERCENT = 90;
   private static final int ERROR_PERCENT = 50;
 
-  /** The abort reasons and error codes that a group's own terms cause in a healthy cluster. */
-  private static final Set<String> TRADER_REASONS =
+  /** The abort reasons and error codes that a group's terms or an operator's controls cause. */
+  private static final Set<String> EXPECTED_REASONS =
       Set.of(
           "NO_LIQUIDITY",
           "NET_LIMIT_EXCEEDED",
           "LIMIT_EXCEEDED",
+          "NOT_TRADABLE",
+          "HALTED",
           "INVALID",
           "TRADE_DATE_CLOSED",
           "TRADE_DATE_DROPPED");
@@ -54,7 +56,7 @@ record RecentResults(List<NodeStatus.Sample> counts) {
     long failureCount = 0;
     for (String name : List.of("groups_aborted", "groups_refused")) {
       Map<String, Long> failuresByReason = sumByLabel(name, "reason");
-      failuresByReason.keySet().removeAll(TRADER_REASONS);
+      failuresByReason.keySet().removeAll(EXPECTED_REASONS);
       failureCount += sumValues(failuresByReason);
     }
     return failureCount >= MIN_FAILURE_COUNT

@@ -7,6 +7,7 @@ import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.market.TradingStatus;
+import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.metrics.Metrics;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiagnosisTest {
   private static final Instant NOW = Instant.parse("2030-01-01T00:00:00Z");
@@ -182,7 +184,7 @@ class DiagnosisTest {
     Diagnosis before = analyzeWithVenue(List.of(new LockHistory.Entry(lock, 1, 0)));
 
     Diagnosis after =
-        Diagnosis.analyzeStatuses(Map.of(), NAMED_MARKETS, NOW, NOW)
+        Diagnosis.analyzeStatuses(Map.of(), 1, NAMED_MARKETS, NOW, NOW)
             .withLastKnownLocks(before.overdueLocks(), Set.of("NASDAQ"));
 
     assertThat(before.alerts())
@@ -205,7 +207,7 @@ class DiagnosisTest {
         new NodeStatus("C0", true, null, 0, replicas, List.of(), List.of(), List.of());
 
     Diagnosis diagnosis =
-        Diagnosis.analyzeStatuses(Map.of("C0", status), Markets.NUMBERED, NOW, NOW);
+        Diagnosis.analyzeStatuses(Map.of("C0", status), 2, Markets.NUMBERED, NOW, NOW);
 
     assertThat(diagnosis.allAccountsHalted()).isFalse();
     assertThat(diagnosis.haltedAccounts()).containsExactly("A0007");
@@ -213,8 +215,60 @@ class DiagnosisTest {
         .filteredOn(alert -> alert.level() == Alert.Level.ERROR)
         .map(Alert::text)
         .containsExactly(
-            "The kill switch for all accounts is on at only some shards, so turn it on or off again. Shards that can still trade: 1",
-            "The kill switch for A0008 is on at only some shards, so turn it on or off again. Shards that can still trade: 1");
+            "The kill switch for all accounts is on at only some shards, so turn it on or off again. Can still trade: shard 1",
+            "The kill switch for A0008 is on at only some shards, so turn it on or off again. Can still trade: shard 1");
+  }
+
+  @Test
+  void neverReportsAnUnreachableShardAsHalted() {
+    Diagnosis diagnosis =
+        analyzeReplicas(createReplica(0, 9, List.of(-1, 7)), createReplica(1, 9, List.of(-1, 7)));
+
+    assertThat(diagnosis.allAccountsHalted()).isFalse();
+    assertThat(diagnosis.haltedAccounts()).isEmpty();
+    assertThat(diagnosis.partialHalts())
+        .map(HaltReport::unavailableShards)
+        .containsExactly(List.of(2), List.of(2));
+    assertThat(diagnosis.alerts())
+        .containsExactly(
+            new Alert(
+                Alert.Level.ERROR,
+                "The kill switch for all accounts, A0007 is not confirmed at every shard. No reachable leader, so may still trade: shard 2"));
+  }
+
+  /** The majority of shard 1 can be partitioned from the caller, and have lifted the halt. */
+  @Test
+  void keepsTheAuthorOfAHaltThatOnlyAReplicaWithoutALeaderHas() {
+    ShardStatus follower =
+        new ShardStatus(1, 0, -1, 1, 9, List.of(0, 1, 2), "no leader", List.of(), null, List.of())
+            .withHaltedAccounts(List.of(-1))
+            .withHaltChanges(account -> new HaltChange(account, true, "risk", 1_000));
+
+    Diagnosis diagnosis = analyzeReplicas(createReplica(0, 9, List.of()), follower);
+
+    assertThat(diagnosis.halts())
+        .containsExactly(
+            new HaltReport(null, List.of(0), List.of(1, 2), "risk", "1970-01-01T00:00:01Z"));
+    assertThat(diagnosis.alerts())
+        .map(Alert::text)
+        .containsExactly(
+            "The kill switch for all accounts is on at only some shards, so turn it on or off again. Can still trade: shard 0. No reachable leader, so may still trade: shards 1, 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HALTED", "NOT_TRADABLE"})
+  void staysHealthyWhileAControlRefusesEveryGroup(String reason) {
+    metrics.getCounter("groups_refused", "reason", reason, "cause", reason).set(100);
+
+    assertThat(listAlerts()).map(Alert::level).containsExactly(Alert.Level.WARNING);
+  }
+
+  /** The cluster has three shards. */
+  private static Diagnosis analyzeReplicas(ShardStatus... replicas) {
+    NodeStatus status =
+        new NodeStatus("C0", true, null, 0, List.of(replicas), List.of(), List.of(), List.of());
+    return Diagnosis.analyzeStatuses(
+        Map.of("C0", StatusJson.decodeStatus(status.toJson())), 3, Markets.NUMBERED, NOW, NOW);
   }
 
   @Test
@@ -275,6 +329,7 @@ class DiagnosisTest {
             createStatus("C0", metrics, List.of()),
             "V00",
             createStatus("V00", venueMetrics, locks)),
+        1,
         NAMED_MARKETS,
         NOW.minusSeconds(3),
         NOW);
@@ -289,7 +344,7 @@ class DiagnosisTest {
   private List<Alert> listAlerts() {
     NodeStatus status = createStatus("C0", metrics, List.of());
     return Diagnosis.analyzeStatuses(
-            Map.of("C0", status), Markets.NUMBERED, NOW.minusSeconds(3), NOW)
+            Map.of("C0", status), 1, Markets.NUMBERED, NOW.minusSeconds(3), NOW)
         .alerts();
   }
 }

@@ -243,7 +243,11 @@ final class CsvGroupReader {
         groupRows.stream().map(LegRow::maxNetCost).filter(Objects::nonNull).distinct().toList();
     if (values.size() > 1) {
       throw new InvalidGroupException(
-          "maxNetCost is both " + Decimals.format(values.get(0)) + " and " + Decimals.format(values.get(1)) + " in one group");
+          "maxNetCost is both "
+              + Decimals.format(values.get(0))
+              + " and "
+              + Decimals.format(values.get(1))
+              + " in one group");
     }
     return values.isEmpty() ? null : values.get(0);
   }

@@ -240,7 +240,8 @@ final class MultilegOrder extends OrderMessage {
     BigDecimal quantity =
         readQuantity(leg, LegRatioQty.FIELD).multiply(readQuantity(body, OrderQty.FIELD));
     if (leg.hasTag(LegQty.FIELD) && readQuantity(leg, LegQty.FIELD).compareTo(quantity) != 0) {
-      throw leg.createError(LegQty.FIELD, Decimals.format(quantity) + ", LegRatioQty(623) times OrderQty(38)");
+      throw leg.createError(
+          LegQty.FIELD, Decimals.format(quantity) + ", LegRatioQty(623) times OrderQty(38)");
     }
     return quantity;
   }

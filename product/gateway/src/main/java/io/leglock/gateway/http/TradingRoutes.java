@@ -288,14 +288,23 @@ final class TradingRoutes {
       List<Integer> unhaltedShards =
           list.unhaltedShardsByAccount().getOrDefault(halt.account(), List.of());
       out.writeStartObject();
-      writeSwitchState(out, halt.account(), unhaltedShards.isEmpty());
+      writeSwitchState(out, halt.account(), list.isHaltedOnEveryShard(halt.account()));
       out.writeNumberField("haltId", halt.haltId());
       writeShards(out, "unhaltedShards", unhaltedShards);
+      HaltChange change = list.changeByAccount().get(halt.account());
+      if (change != null) {
+        writeHaltAuthor(out, change);
+      }
       out.writeEndObject();
     }
     out.writeEndArray();
     writeShards(out, "unavailableShards", list.unavailableShards());
     out.writeEndObject();
+  }
+
+  private static void writeHaltAuthor(JsonGenerator out, HaltChange change) throws IOException {
+    out.writeStringField("author", change.author());
+    out.writeStringField("changedAt", Instant.ofEpochMilli(change.unixTimeMs()).toString());
   }
 
   private static void writeShards(JsonGenerator out, String field, List<Integer> shards)
@@ -322,8 +331,7 @@ final class TradingRoutes {
     for (HaltChange change : changes) {
       out.writeStartObject();
       writeSwitchState(out, change.account(), change.halted());
-      out.writeStringField("author", change.author());
-      out.writeStringField("changedAt", Instant.ofEpochMilli(change.unixTimeMs()).toString());
+      writeHaltAuthor(out, change);
       out.writeEndObject();
     }
     out.writeEndArray();

@@ -203,8 +203,11 @@ components:
       required: [account, halted, haltId]
       properties:
         account: {type: [string, "null"]}
-        halted: {type: boolean}
+        halted: {type: boolean, description: True only if every shard confirmed that the switch is on.}
         haltId: {type: integer, format: int64}
+        unhaltedShards: {type: array, items: {type: integer}, description: "In a list: the shards that answered without it."}
+        author: {type: string, description: "In a list: who last turned it on, if recorded."}
+        changedAt: {type: string, format: date-time}
     Id: {type: string, pattern: "^[ -~]{1,64}$", description: Unique within the account.}
     Price: {type: string, description: An exact multiple of the tick size., examples: ["100.25"]}
     Leg:

@@ -6,7 +6,6 @@ const REFRESH_INTERVAL_MS = 1000;
 const STALE_TIMEOUT_MS = 1300;
 const REFRESH_TIMEOUT_MS = 5000;
 const LOOKUP_TIMEOUT_MS = 15_000;
-const HALT_PLACEHOLDER = "waiting for every shard to answer";
 const MAX_PROBLEM_VENUES = 8;
 const TOKEN_KEY = "leglock-token";
 const MAX_LOCK_ROWS = 200;
@@ -14,12 +13,11 @@ const STATUS_LEVELS = {COMMITTED: "ok", ABORTED: "warning", PENDING: "info"};
 
 const getElement = (id) => document.getElementById(id);
 const setContent = (id, ...children) => getElement(id).replaceChildren(...children);
-const formatTime = (time) => new Date(time).toLocaleString([], {dateStyle: "short", timeStyle: "medium"});
+const formatTime = (time) => new Date(time).toLocaleString([], {dateStyle: "short", timeStyle: "long"});
 
 let previousResponse = null;
 let chartPoints = [];
 let coordinators = [];
-let haltRequest = null;
 
 async function fetchJson(path, timeoutMs) {
   const response = await fetch(path, {
@@ -135,43 +133,21 @@ function createLookupButton({account, groupId, tradeDate}) {
   return button;
 }
 
-/** The switches are known without a quorum, but their history needs every shard, so it loads separately. */
-async function renderHalts({allAccountsHalted, haltedAccounts, partialHalts}) {
-  const unhaltedShardsByAccount = new Map(partialHalts.map((halt) => [halt.account ?? null, halt.unhaltedShards]));
-  const accounts = [...(allAccountsHalted ? [null] : []), ...unhaltedShardsByAccount.keys(), ...haltedAccounts];
-  const key = JSON.stringify([accounts, partialHalts]);
-  const isUnchanged = key === haltRequest?.key;
-  if (isUnchanged && haltRequest.isPending) return;
-  if (!isUnchanged) haltRequest = {key};
-  const request = haltRequest;
-  getElement("halts").hidden = accounts.length === 0;
-  if (accounts.length === 0) return;
-  const renderRows = (changes, placeholder) => {
-    if (haltRequest !== request) return;
-    const lastChanges = new Map(changes.map((change) => [change.account, change]));
-    setContent("halted-accounts", createTable([
-      ["Account", (row) => createBadge("warning", row.account ?? "all accounts")],
-      ["Set by", (row) => (row.halted ? row.author : placeholder)],
-      ["Set at", (row) => (row.halted ? formatTime(row.changedAt) : "–")],
-      ["Shards", (row) => (unhaltedShardsByAccount.has(row.account)
-        ? createElement("span", "error", `not halted: ${unhaltedShardsByAccount.get(row.account).join(", ")}`) : "all")],
-    ], accounts.map((account) => lastChanges.get(account) ?? {account}), ""));
-  };
-  if (!isUnchanged) renderRows([], HALT_PLACEHOLDER);
-  request.isPending = true;
-  try {
-    // A switch that was lifted and set again between two refreshes differs only in its haltId.
-    const haltsJson = JSON.stringify((await fetchJson("v1/kill-switch", LOOKUP_TIMEOUT_MS)).halts);
-    if (haltsJson === request.haltsJson) return;
-    request.haltsJson = null;
-    renderRows([], HALT_PLACEHOLDER);
-    renderRows((await fetchJson("v1/kill-switch/history", LOOKUP_TIMEOUT_MS)).changes, "not recorded");
-    request.haltsJson = haltsJson;
-  } catch {
-    // The rows stay as they are, and the next refresh asks again.
-  } finally {
-    request.isPending = false;
-  }
+function describeHaltedShards({unhaltedShards, unavailableShards}) {
+  const createLine = (text, shards) => (shards.length === 0 ? ""
+    : createElement("div", "error", `${text} ${shards.length === 1 ? "shard" : "shards"} ${shards.join(", ")}`));
+  return unhaltedShards.length + unavailableShards.length === 0 ? "all halted" : createElement("div", "",
+    createLine("Not halted:", unhaltedShards), createLine("Unknown, may still trade:", unavailableShards));
+}
+
+function renderHalts(halts) {
+  getElement("halts").hidden = halts.length === 0;
+  setContent("halted-accounts", createTable([
+    ["Account", (halt) => createBadge("warning", halt.account ?? "all accounts")],
+    ["Set by", (halt) => halt.author ?? "not recorded"],
+    ["Set at", (halt) => (halt.changedAt ? formatTime(halt.changedAt) : "–")],
+    ["Shards", describeHaltedShards],
+  ], halts, ""));
 }
 
 function renderOverdueLocks(overdueLocks) {
@@ -209,15 +185,15 @@ function renderOtherNodes() {
 function renderCluster(response) {
   const model = buildModel(response, previousResponse);
   // Rebuilding an unchanged table would take the focus from its buttons.
-  const formatRows = (cluster) => JSON.stringify(cluster?.diagnosis.overdueLocks);
-  if (formatRows(response) !== formatRows(previousResponse)) renderOverdueLocks(response.diagnosis.overdueLocks);
-  renderHalts(response.diagnosis);
+  const hasChanged = (field) => JSON.stringify(response.diagnosis[field]) !== JSON.stringify(previousResponse?.diagnosis[field]);
+  if (hasChanged("overdueLocks")) renderOverdueLocks(response.diagnosis.overdueLocks);
+  if (hasChanged("halts")) renderHalts(response.diagnosis.halts);
   previousResponse = response;
   coordinators = model.coordinators;
   getElement("dashboard").hidden = false;
   getElement("dashboard").classList.remove("stale");
   getElement("other-nodes").hidden = true;
-  setContent("updated", `Updated ${new Date().toLocaleTimeString()}`);
+  setContent("updated", `Updated ${new Date().toLocaleTimeString([], {timeStyle: "long"})}`);
   renderAlerts(model.alerts, model.alerts.length ? "Needs attention" : "Healthy");
   renderTotals(model);
   renderCharts(model.rates);
@@ -265,12 +241,14 @@ function createGroupView(group) {
     .filter(([, amount]) => amount)
     .map(([title, amount]) => createElement("p", "", `${title} `, createElement("strong", "", amount)));
   return [summary, ...costs, createTable([
+    ["Leg", (leg) => group.legs.indexOf(leg)],
     ["Venue", (leg) => leg.venue],
     ["Symbol", (leg) => leg.symbol],
     ["Side", (leg) => leg.side],
     ["Quantity", (leg) => leg.quantity, "numeric"],
     ["Limit", (leg) => leg.limitPrice ?? "–", "numeric"],
-    ["Fills", (leg) => leg.fills.map((fill) => `${fill.quantity}\u00a0@\u00a0${fill.price}`).join(", ") || "–", "numeric"],
+    ["Fills", (leg) => (leg.fills.length === 0 ? "–"
+      : createElement("div", "", ...leg.fills.map((fill) => createElement("div", "", `${fill.quantity} @ ${fill.price}`)))), "numeric"],
   ], group.legs, "")];
 }
 

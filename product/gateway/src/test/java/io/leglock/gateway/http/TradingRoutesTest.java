@@ -156,7 +156,9 @@ class TradingRoutesTest extends GatewayFixture {
 
   @Test
   void listsHaltsWhileOneShardHasNoQuorum() throws IOException {
-    assertThat(sendGet("/v1/kill-switch", ADMIN).body()).doesNotContain("unavailableShards");
+    assertThat(sendGet("/v1/kill-switch", ADMIN).body())
+        .contains("\"halted\":true")
+        .doesNotContain("unavailableShards");
 
     coordinator.haltErrorsByShard.put(1, ErrorCode.NO_QUORUM);
     HttpResponse<String> response = sendGet("/v1/kill-switch", ADMIN);
@@ -164,6 +166,9 @@ class TradingRoutesTest extends GatewayFixture {
     JsonNode list = parseJson(response.body());
     assertThat(list.at("/halts/0/haltId").asLong()).isEqualTo(FakeCoordinator.HALT_ID);
     assertThat(list.get("unavailableShards")).hasToString("[1]");
+    assertThat(list.at("/halts/0/halted")).hasToString("false");
+    assertThat(list.at("/halts/0/author").asText()).isEqualTo("risk");
+    assertThat(list.at("/halts/0/changedAt").asText()).isEqualTo("1970-01-01T00:00:01Z");
   }
 
   @Test
