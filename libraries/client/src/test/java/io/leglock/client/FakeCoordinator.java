@@ -129,7 +129,7 @@ public final class FakeCoordinator implements Actor, AutoCloseable {
       long requestId = ((ClientRequest) message).requestId();
       host.send(
           sender, new Rejection(requestId, ErrorCode.UNAUTHENTICATED, "the token is unknown"));
-    } else if (message instanceof Submit submit) {
+    } else if (message.toRecord() instanceof Submit submit) {
       onSubmit(sender, submit);
       submissions.release();
     } else {

@@ -281,7 +281,7 @@ public final class Participant implements Actor {
       return acceptor.answerIntentRequest(shard, sender, request);
     } else if (message instanceof IntentReport report) {
       witnessLink.onReport(shard, report, nowNs);
-    } else if (message instanceof Resolved resolved) {
+    } else if (message.toRecord() instanceof Resolved resolved) {
       learner.adoptVerdict(shard, resolved.sequence(), resolved.verdict(), nowNs);
     } else if (message instanceof Forgotten forgotten) {
       learner.onForgotten(shard, forgotten.sequence(), nowNs);

@@ -9,7 +9,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Catalog;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.market.MarketTable;
@@ -26,7 +26,7 @@ import io.leglock.protocol.message.client.MarketTableReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.StatusQuery;
-import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.client.Welcome;
@@ -64,7 +64,8 @@ final class ClientConnections {
         requester.sendError(ErrorCode.INVALID, Objects.requireNonNull(e.getMessage()));
       } catch (CorruptLogException e) {
         // The archive has recorded the damage. Another replica answers while it is repaired.
-        boolean hasOutcome = request instanceof Submit submit && hasOutcome(submit.group().id());
+        boolean hasOutcome =
+            request instanceof SubmitView submit && hasOutcome(submit.getGroup().id());
         requester.sendReply(
             new Redirect(requester.requestId(), getReadShard(request), -1, hasOutcome));
       }
@@ -76,8 +77,10 @@ final class ClientConnections {
     if (request instanceof FeedQuery query) {
       return query.shard();
     }
-    GroupId id =
-        request instanceof Submit submit ? submit.group().id() : ((StatusQuery) request).id();
+    GroupKey id =
+        request instanceof SubmitView submit
+            ? submit.getGroup().id()
+            : ((StatusQuery) request).id();
     return computeShard(id);
   }
 
@@ -138,14 +141,14 @@ final class ClientConnections {
 
   private void routeRequest(Requester requester, Grant grant, ClientRequest request) {
     Catalog catalog = lane.topology.catalog();
-    if (request instanceof Submit submit) {
+    if (request instanceof SubmitView submit) {
       if (isPolicyExpired()) {
-        redirectSubmission(requester, grant, submit.group().id());
+        redirectSubmission(requester, grant, submit.getGroup().id());
         return;
       }
-      catalog.validateGroup(submit.group());
-      lane.policy.markets().validateDefinitions(submit.group());
-      ShardReplica shard = findShardOrReply(requester, grant, submit.group().id());
+      catalog.validateGroup(submit.getGroup());
+      lane.policy.markets().validateDefinitions(submit.getGroup());
+      ShardReplica shard = findShardOrReply(requester, grant, submit.getGroup().id());
       if (shard != null) {
         submitGroup(shard, requester, grant, submit);
       }
@@ -225,27 +228,28 @@ final class ClientConnections {
   }
 
   /** An expired policy may list a revoked token, so the reply holds no outcome. */
-  private void redirectSubmission(Requester requester, Grant grant, GroupId id) {
+  private void redirectSubmission(Requester requester, Grant grant, GroupKey id) {
     LeaderMetrics.countNoQuorum(lane.getMetrics());
     boolean hasOutcome = grant.mayRead(id.account()) && hasOutcome(id);
     requester.sendReply(new Redirect(requester.requestId(), computeShard(id), -1, hasOutcome));
   }
 
-  boolean hasOutcome(GroupId id) {
+  boolean hasOutcome(GroupKey id) {
     ShardReplica shard = shards.get(computeShard(id));
     return shard != null && shard.hasOutcome(id);
   }
 
-  private int computeShard(GroupId id) {
+  private int computeShard(GroupKey id) {
     return id.computeShard(lane.topology.shards().size());
   }
 
   /** A gateway names the token of its caller. */
-  private void submitGroup(ShardReplica shard, Requester requester, Grant grant, Submit submit) {
-    String tokenName = submit.submitter().tokenName();
+  private void submitGroup(
+      ShardReplica shard, Requester requester, Grant grant, SubmitView submit) {
+    String tokenName = submit.getTokenName();
     if (grant.gateway()) {
       Grant caller = lane.policy.findGrantByName(tokenName);
-      GroupId id = submit.group().id();
+      GroupKey id = submit.getGroup().id();
       if (caller == null) {
         // The gateway may have a new token before this node, so it tries again.
         redirectSubmission(requester, grant, id);
@@ -255,7 +259,7 @@ final class ClientConnections {
         sendAccountError(requester, caller, id);
       }
     } else if (tokenName.isEmpty()) {
-      shard.submitGroup(requester, submit.withTokenName(grant.name()));
+      shard.submitGroup(requester, submit.setTokenName(grant.name()));
     } else if (grant.admin()) {
       requireInRange("the length of tokenName", tokenName.length(), 1, Submitter.MAX_NAME_LENGTH);
       shard.submitGroup(requester, submit);
@@ -286,7 +290,7 @@ final class ClientConnections {
     }
   }
 
-  private @Nullable ShardReplica findShardOrReply(Requester requester, Grant grant, GroupId id) {
+  private @Nullable ShardReplica findShardOrReply(Requester requester, Grant grant, GroupKey id) {
     if (!grant.mayRead(id.account()) && !isPolicyExpired()) {
       sendAccountError(requester, grant, id);
       return null;
@@ -294,7 +298,7 @@ final class ClientConnections {
     return findShardOrReply(requester, computeShard(id));
   }
 
-  private void sendAccountError(Requester requester, Grant grant, GroupId id) {
+  private void sendAccountError(Requester requester, Grant grant, GroupKey id) {
     requester.sendError(
         ErrorCode.FORBIDDEN,
         "token \""

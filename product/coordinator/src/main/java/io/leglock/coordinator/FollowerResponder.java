@@ -39,10 +39,10 @@ record FollowerResponder(int shard, LaneContext lane, ShardState state) {
   }
 
   private @Nullable GroupMessage findOutcome(int venue, long sequence) {
-    if (state.isClosed(sequence)) {
+    if (state.getGroups().isClosed(sequence)) {
       return new Forgotten(shard, sequence);
     }
-    OpenGroup open = state.findOpenGroup(sequence);
+    OpenGroup open = state.getGroups().findOpenGroup(sequence);
     return open != null
             && open.getPhase() == OpenGroup.Phase.COMMITTED
             && open.getGroup().listVenues().contains(venue)

@@ -5,7 +5,7 @@ import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
@@ -47,7 +47,7 @@ public final class LaneContext {
   LongSupplier clockNs = () -> nowNs;
 
   /** A test replaces it to get collisions. */
-  ToLongFunction<GroupId> idHasher = GroupId::computeSeededHash;
+  ToLongFunction<GroupKey> idHasher = GroupKey::computeSeededHash;
 
   /** Messages between the shards of this lane, which its next poll delivers. */
   final ArrayDeque<ShardMessage> localMessages = new ArrayDeque<>();
@@ -101,7 +101,7 @@ public final class LaneContext {
     return settings.computeRingSize(topology.shards().size());
   }
 
-  public ToLongFunction<GroupId> getIdHasher() {
+  public ToLongFunction<GroupKey> getIdHasher() {
     return idHasher;
   }
 

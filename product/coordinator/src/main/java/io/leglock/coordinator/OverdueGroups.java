@@ -46,7 +46,7 @@ final class OverdueGroups {
             + TimeUnit.SECONDS.toNanos(OVERDUE_AFTER_TTL_S);
     Map<Long, Long> scannedNsBySequence = new HashMap<>();
     List<OpenGroup> overdueGroups = new ArrayList<>();
-    for (OpenGroup open : state.listOpenGroups()) {
+    for (OpenGroup open : state.getGroups().listOpenGroups()) {
       long firstSeenNs = firstSeenNsBySequence.getOrDefault(open.getSequence(), lane.nowNs);
       scannedNsBySequence.put(open.getSequence(), firstSeenNs);
       if (lane.nowNs - firstSeenNs >= maxAgeNs) {

@@ -59,7 +59,7 @@ final class PeerArchives {
       return false;
     }
     long undatedCount = state.getOutcomeCount();
-    for (TradeDateStatus date : state.listTradeDates()) {
+    for (TradeDateStatus date : state.getControls().listTradeDates()) {
       undatedCount -= date.outcomeCount();
       removeIfApplied(date.epochDay(), date.outcomeCount());
     }

@@ -110,7 +110,7 @@ record RecoveryService(ShardContext context) {
     List<FinalGroup> openGroups = new ArrayList<>();
     int answeredIdCount = findGroups(request.ids(), groups, openGroups);
     if (request.stopsShard()) {
-      state.listOpenGroups().stream()
+      state.getGroups().listOpenGroups().stream()
           .filter(open -> open.getPhase() != OpenGroup.Phase.COMMITTED)
           .map(
               open ->
@@ -127,14 +127,15 @@ record RecoveryService(ShardContext context) {
             requester.requestId(),
             state.getStop(),
             readsControls
-                ? new ShardControls(state.listHalts(), state.listTradeDates())
+                ? new ShardControls(
+                    state.getControls().listHalts(), state.getControls().listTradeDates())
                 : ShardControls.NONE,
             groups,
             openGroups,
             answeredIdCount,
             page.nextPosition(),
             state.getNextSequence(),
-            state.listOpenGroups().stream()
+            state.getGroups().listOpenGroups().stream()
                 .filter(open -> open.getPhase() != OpenGroup.Phase.COMMITTED)
                 .mapToLong(OpenGroup::getSequence)
                 .min()
@@ -152,7 +153,9 @@ record RecoveryService(ShardContext context) {
       GroupId id = ids.get(idCount++);
       FinalGroup archived = context.archive().find(id);
       OpenGroup open =
-          sequenceById.containsKey(id) ? context.state().findOpenGroup(sequenceById.get(id)) : null;
+          sequenceById.containsKey(id)
+              ? context.state().getGroups().findOpenGroup(sequenceById.get(id))
+              : null;
       if (archived != null) {
         FinalGroup group = context.state().getCompletedGroups().resolveGroup(archived);
         archivedGroups.add(group);
@@ -218,7 +221,7 @@ record RecoveryService(ShardContext context) {
    */
   private List<FinalGroup> listOpenGroupsToDrop(RecoveryChange change) {
     Set<Integer> droppedEpochDays = change.controls().listDroppedEpochDays();
-    return context.state().listOpenGroups().stream()
+    return context.state().getGroups().listOpenGroups().stream()
         .filter(open -> droppedEpochDays.contains(open.getId().epochDay()))
         .map(open -> new FinalGroup(open.getSequence(), open.getGroup(), PLACEHOLDER_OUTCOME))
         .toList();
@@ -246,6 +249,7 @@ record RecoveryService(ShardContext context) {
     Map<GroupId, Long> sequenceById = new HashMap<>();
     context
         .state()
+        .getGroups()
         .listOpenGroups()
         .forEach(open -> sequenceById.put(open.getId(), open.getSequence()));
     return sequenceById;

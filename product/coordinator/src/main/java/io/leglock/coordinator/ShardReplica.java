@@ -8,16 +8,17 @@ import io.leglock.coordinator.leader.ShardLeader;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
+import io.leglock.coordinator.state.SnapshotCodec;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.ShardStop;
-import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.market.Resubmissions;
 import io.leglock.protocol.message.ShardMessage;
@@ -29,7 +30,7 @@ import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
-import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.replica.ArchivePage;
@@ -152,13 +153,14 @@ final class ShardReplica implements ReplicatedStateMachine {
     }
   }
 
-  void submitGroup(Requester requester, Submit submit) {
-    FinalGroup archived = findArchived(submit.group().id());
+  void submitGroup(Requester requester, SubmitView submit) {
+    GroupKey id = submit.getGroup().id();
+    FinalGroup archived = findArchived(id);
     ShardLeader localLeader = getServingLeader();
     if (archived == null && localLeader != null) {
       localLeader.submitGroup(requester, submit);
     } else if (archived == null) {
-      boolean hasOutcome = !caughtUp && hasOutcome(submit.group().id());
+      boolean hasOutcome = !caughtUp && hasOutcome(id);
       requester.sendReply(
           new Redirect(requester.requestId(), index, getRemoteLeaderNode(), hasOutcome));
       if (getRemoteLeaderNode() < 0) {
@@ -166,7 +168,7 @@ final class ShardReplica implements ReplicatedStateMachine {
         LeaderMetrics.countNoQuorum(lane.getMetrics());
       }
     } else {
-      answerResubmission(requester, archived, submit.group());
+      answerResubmission(requester, archived, submit.getGroup().toGroup());
     }
   }
 
@@ -246,7 +248,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   /** Searches the archive even before this replica has caught up. A damaged record counts. */
-  boolean hasOutcome(GroupId id) {
+  boolean hasOutcome(GroupKey id) {
     try {
       return replica != null && archive.find(id) != null;
     } catch (CorruptLogException e) {
@@ -254,7 +256,7 @@ final class ShardReplica implements ReplicatedStateMachine {
     }
   }
 
-  private @Nullable FinalGroup findArchived(GroupId id) {
+  private @Nullable FinalGroup findArchived(GroupKey id) {
     FinalGroup archived = leader != null || caughtUp ? archive.find(id) : null;
     return archived == null ? null : state.getCompletedGroups().resolveGroup(archived);
   }
@@ -362,11 +364,14 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   ShardStatus runMaintenance(boolean isWarmingUp) {
-    state.timestampLastHalt(lane.getNowNs());
+    state.getControls().timestampLastHalt(lane.getNowNs());
     updateColdStart();
     ShardStatus status =
         replica == null ? ShardStatus.ofOpening(index, lane.getNode()) : replica.getStatus();
-    status = status.withHaltedAccounts(state.listHalts().stream().map(Halt::account).toList());
+    status =
+        status.withHaltedAccounts(
+            state.getControls().listHalts().stream().map(Halt::account).toList());
+    status = status.withHaltChanges(state.getControls().getHaltHistory()::findLastChange);
     status = status.withOverdueGroups(overdueGroups.describeGroups(leader != null));
     caughtUp |= status.waitReason() == null;
     if (status.appliedIndex() > Replica.EMPTY_LOG_INDEX) {
@@ -397,7 +402,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   }
 
   private boolean hasDivergedArchive() {
-    return state.hasDivergedArchive() || archive.hasSkippedAbsentId();
+    return state.getGroups().hasDivergedArchive() || archive.hasSkippedAbsentId();
   }
 
   /**
@@ -446,7 +451,7 @@ final class ShardReplica implements ReplicatedStateMachine {
 
   @Override
   public void apply(byte[] entry) {
-    state.applyBatch(CommandBatch.decode(new Decoder(entry)));
+    state.applyEntry(entry);
     updateColdStart();
     updateStop();
     if (leader != null) {
@@ -457,7 +462,7 @@ final class ShardReplica implements ReplicatedStateMachine {
   @Override
   public Snapshot takeSnapshot() {
     byte[] data = state.encodeSnapshot();
-    Map<Integer, Long> partitionSizes = ShardState.readPartitionSizes(data);
+    Map<Integer, Long> partitionSizes = SnapshotCodec.readPartitionSizes(data);
     archive.flush();
     // Without a snapshot, a restart finds a divergence again.
     return new Snapshot(data, () -> !hasDivergedArchive() && archive.isDurable(partitionSizes));
@@ -465,7 +470,7 @@ final class ShardReplica implements ReplicatedStateMachine {
 
   @Override
   public boolean prepareSnapshot(byte[] data, int sourceNode) {
-    return archiveTransfer.fetchOutcomes(ShardState.readPartitionSizes(data), sourceNode);
+    return archiveTransfer.fetchOutcomes(SnapshotCodec.readPartitionSizes(data), sourceNode);
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.Inquiry;
@@ -102,7 +103,7 @@ class AddedVenueTest {
   private void requestOutcome() {
     script.shard.submitGroup(
         script.createRequester(),
-        new Submit(1, GROUP, script.lane.nowNs - 1, true, ScriptedShard.SUBMITTER));
+        SubmitView.of(new Submit(1, GROUP, script.lane.nowNs - 1, true, ScriptedShard.SUBMITTER)));
     script.commitLog();
   }
 }

@@ -14,6 +14,7 @@ import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.WaiverReply;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.session.ShardProgress;
@@ -52,7 +53,9 @@ class ColdStartWaitTest {
   void refusalNamesTheVenueAndClaimsNoLookup() {
     script.shard.submitGroup(
         script.createRequester(),
-        new Submit(1, createGroup(0, "lost"), script.lane.nowNs, true, ScriptedShard.SUBMITTER));
+        SubmitView.of(
+            new Submit(
+                1, createGroup(0, "lost"), script.lane.nowNs, true, ScriptedShard.SUBMITTER)));
     script.advanceTime(1);
     script.commitLog();
 

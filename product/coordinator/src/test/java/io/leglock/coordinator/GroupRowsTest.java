@@ -13,6 +13,7 @@ import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
@@ -258,7 +259,7 @@ class GroupRowsTest {
 
   private static ScriptedShard createLeaderWithUnkeyedHash() {
     ScriptedShard shard = new ScriptedShard();
-    shard.lane.idHasher = GroupId::computeHash;
+    shard.lane.idHasher = GroupKey::computeHash;
     return shard.electLeader();
   }
 

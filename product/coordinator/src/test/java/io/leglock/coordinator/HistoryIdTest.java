@@ -7,6 +7,7 @@ import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus.State;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.HistoryPath;
@@ -113,7 +114,9 @@ class HistoryIdTest {
     applyEntry(restored, new Command.StartHistory(3), new Command.BeginRecovery(0));
     applyRecovery(restored, backup);
 
-    assertThat(restored.listHalts()).extracting(Halt::account).containsExactly(2, 3, 4);
+    assertThat(restored.getControls().listHalts())
+        .extracting(Halt::account)
+        .containsExactly(2, 3, 4);
     assertThat(readBackup(restored).controls().listClosedEpochDays())
         .containsExactlyInAnyOrder(FIRST_EPOCH_DAY + 2, FIRST_EPOCH_DAY + 3, FIRST_EPOCH_DAY + 4);
   }
@@ -128,8 +131,8 @@ class HistoryIdTest {
     applyEntry(state, new Command.BeginRecovery(0));
     applyRecovery(state, backup);
 
-    assertThat(state.listHalts()).extracting(Halt::account).containsExactly(1);
-    assertThat(state.getTradeDateState(FIRST_EPOCH_DAY + 1)).isEqualTo(State.CLOSED);
+    assertThat(state.getControls().listHalts()).extracting(Halt::account).containsExactly(1);
+    assertThat(state.getControls().getTradeDateState(FIRST_EPOCH_DAY + 1)).isEqualTo(State.CLOSED);
   }
 
   private ScriptedShard startCopy(long seed) {
@@ -187,7 +190,8 @@ class HistoryIdTest {
 
   private static RecoveryChange readBackup(ShardState state) {
     return RecoveryChange.ofBackupControls(
-        new ShardControls(state.listHalts(), state.listTradeDates()), state.getHistory().getPath());
+        new ShardControls(state.getControls().listHalts(), state.getControls().listTradeDates()),
+        state.getHistory().getPath());
   }
 
   private static void applyRecovery(ShardState state, RecoveryChange change) {
@@ -195,6 +199,6 @@ class HistoryIdTest {
   }
 
   private static void applyEntry(ShardState state, Command... commands) {
-    state.applyBatch(new CommandBatch(1, 1, List.of(commands)));
+    state.applyEntry(new Encoder().write(new CommandBatch(1, 1, List.of(commands))).toByteArray());
   }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.storage.archive.ArchiveSettings;
@@ -33,7 +33,7 @@ class LowDiskTransferTest {
                 new MemoryDisk().getRoot(),
                 faults,
                 new ArchiveSettings(
-                    100, GroupId::computeHash, new Random(1), name -> new InlineExecutor()))
+                    100, GroupKey::computeHash, new Random(1), name -> new InlineExecutor()))
             .openArchive(0);
     ShardArchive sourceArchive = ArchiveStore.createInMemory().openArchive(0);
     ScriptedShard source = new ScriptedShard(sourceArchive).electLeader();

@@ -13,6 +13,7 @@ import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.StatusReply;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitView;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +51,13 @@ class OrderDetailsTest {
   void detailsOfAnUnpricedLegAreInThePendingStatusAndInTheArchivedOutcome() {
     script.shard.submitGroup(
         script.createRequester(),
-        new Submit(
-            1,
-            GROUP,
-            script.lane.nowNs + 1_000_000_000,
-            false,
-            new Submitter("desk", 7, SECOND_LEG_UNPRICED)));
+        SubmitView.of(
+            new Submit(
+                1,
+                GROUP,
+                script.lane.nowNs + 1_000_000_000,
+                false,
+                new Submitter("desk", 7, SECOND_LEG_UNPRICED))));
     script.commitLog();
     assertThat(readStatus().pendingDetails()).isEqualTo(SECOND_LEG_UNPRICED);
 

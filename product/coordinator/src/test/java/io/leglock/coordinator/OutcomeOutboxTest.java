@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.client.FeedPage;
@@ -40,7 +40,7 @@ class OutcomeOutboxTest {
   @BeforeEach
   void electLeader() throws IOException {
     ArchiveSettings settings =
-        new ArchiveSettings(100, GroupId::computeHash, new Random(0), name -> disk);
+        new ArchiveSettings(100, GroupKey::computeHash, new Random(0), name -> disk);
     ArchiveStore store = new ArchiveStore(new MemoryDisk().getRoot(), new DiskFaults(), settings);
     script = new ScriptedShard(store.openArchive(0)).electLeader();
   }

@@ -11,6 +11,7 @@ import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.commit.Reserve;
 import java.util.List;
 import java.util.Map;
@@ -55,12 +56,13 @@ class PolicyExpiryTest {
     long deadlineNs = script.lane.nowNs + 1_000 * ScriptedShard.MILLISECOND_NS;
     clients.onRequest(
         CLIENT,
-        new Submit(
-            account,
-            ScriptedShard.createGroup(account, "a"),
-            deadlineNs,
-            false,
-            new Submitter("", 1)));
+        SubmitView.of(
+            new Submit(
+                account,
+                ScriptedShard.createGroup(account, "a"),
+                deadlineNs,
+                false,
+                new Submitter("", 1))));
     script.commitLog();
   }
 }

@@ -13,6 +13,8 @@ import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.cluster.TradeDateChange;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
@@ -22,10 +24,13 @@ import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageReader;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.Logon;
@@ -152,7 +157,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   void submitGroup(Group group) {
     shard.submitGroup(
         createRequester(),
-        new Submit(1, group, lane.nowNs + 1_000 * MILLISECOND_NS, false, SUBMITTER));
+        SubmitView.of(new Submit(1, group, lane.nowNs + 1_000 * MILLISECOND_NS, false, SUBMITTER)));
     while (!lane.localMessages.isEmpty()) {
       shard.onNodeMessage(lane.getSelf(), lane.localMessages.remove());
     }
@@ -164,7 +169,14 @@ final class ScriptedShard implements ReplicaHost, Replica {
   }
 
   void receiveFrom(int venue, ShardMessage message) {
-    shard.onNodeMessage(Address.ofVenue(venue), message);
+    shard.onNodeMessage(Address.ofVenue(venue), toReceivedForm(message));
+  }
+
+  /** Returns {@code message} as a socket delivers it. */
+  static ShardMessage toReceivedForm(ShardMessage message) {
+    Encoder bytes = new Encoder();
+    MessageType.encodeMessage(message, bytes);
+    return (ShardMessage) new MessageReader().readMessage(new Decoder(bytes.toByteArray()));
   }
 
   void receiveYesVote(int venue, long sequence) {
@@ -223,7 +235,10 @@ final class ScriptedShard implements ReplicaHost, Replica {
     } else {
       messagesByReceiver
           .computeIfAbsent(receiver, unused -> new ArrayList<>())
-          .add((message instanceof SessionMessage envelope ? envelope.body() : message).toRecord());
+          .add(
+              message.toRecord() instanceof SessionMessage envelope
+                  ? envelope.body()
+                  : message.toRecord());
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.commit.Inquiry;
@@ -55,7 +56,7 @@ class ShardStopTest {
   void replicaWithARecordThatNoOtherHasLeadsWithoutServing() throws IOException {
     Path root = new MemoryDisk().getRoot();
     ArchiveSettings settings =
-        new ArchiveSettings(8, GroupId::computeHash, new Random(0), name -> new InlineExecutor());
+        new ArchiveSettings(8, GroupKey::computeHash, new Random(0), name -> new InlineExecutor());
     ShardArchive archive = new ArchiveStore(root, new DiskFaults(), settings).openArchive(0);
     ScriptedShard damaged = new ScriptedShard(archive).electLeader();
     damaged.submitGroup(createGroup(0, "damaged"));

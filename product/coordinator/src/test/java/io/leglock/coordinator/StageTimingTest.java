@@ -5,7 +5,7 @@ import static io.leglock.coordinator.ScriptedShard.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.coordinator.OutcomeOutboxTest.QueuedExecutor;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.client.LeaderTiming;
 import io.leglock.protocol.message.client.SubmitReply;
@@ -33,7 +33,7 @@ class StageTimingTest {
   @BeforeEach
   void skipUnsampledSequences() throws IOException {
     ArchiveSettings settings =
-        new ArchiveSettings(1_000, GroupId::computeHash, new Random(0), name -> disk);
+        new ArchiveSettings(1_000, GroupKey::computeHash, new Random(0), name -> disk);
     ArchiveStore store = new ArchiveStore(new MemoryDisk().getRoot(), new DiskFaults(), settings);
     script = new ScriptedShard(store.openArchive(0)).electLeader();
     for (int sequence = 0; sequence < SAMPLED_SEQUENCE; sequence++) {

@@ -13,6 +13,7 @@ import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Vote;
 import java.util.List;
@@ -68,7 +69,8 @@ class StartSchedulingTest {
     for (boolean needsOutcome : List.of(false, true)) {
       script.shard.submitGroup(
           script.createRequester(),
-          new Submit(1, group, Long.MAX_VALUE, needsOutcome, new Submitter("new", 8)));
+          SubmitView.of(
+              new Submit(1, group, Long.MAX_VALUE, needsOutcome, new Submitter("new", 8))));
     }
 
     script.lane.setPolicy(new AccessPolicy(Map.of(), List.of()));
@@ -113,7 +115,8 @@ class StartSchedulingTest {
     long deadlineNs = script.lane.nowNs + 1_000 * ScriptedShard.MILLISECOND_NS;
     script.submitGroup(group);
     script.shard.submitGroup(
-        script.createRequester(), new Submit(1, group, deadlineNs, true, ScriptedShard.SUBMITTER));
+        script.createRequester(),
+        SubmitView.of(new Submit(1, group, deadlineNs, true, ScriptedShard.SUBMITTER)));
     advanceIdleShard(1_020);
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.OVERLOADED, ErrorCode.OVERLOADED);
   }

@@ -22,6 +22,7 @@ import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
+import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.TradeDateReply;
 import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.commit.Vote;
@@ -256,7 +257,8 @@ class TradeDateTest {
   private void submitNeedingOutcome(String id) {
     script.shard.submitGroup(
         script.createRequester(),
-        new Submit(1, createGroup(id, DATE), Long.MAX_VALUE, true, ScriptedShard.SUBMITTER));
+        SubmitView.of(
+            new Submit(1, createGroup(id, DATE), Long.MAX_VALUE, true, ScriptedShard.SUBMITTER)));
   }
 
   private void abortGroup(String id, LocalDate date) {

@@ -131,7 +131,7 @@ final class ScriptedNode implements AutoCloseable {
       if (message instanceof PeerHeartbeat heartbeat && !heartbeat.isReply()) {
         network.send(sender, new PeerHeartbeat(heartbeat.sentNs(), true, heartbeat.windowLimit()));
       }
-      inbox.offer(message);
+      inbox.offer(message.toRecord());
     }
 
     @Override

@@ -208,7 +208,7 @@ class FileFixtureTest {
             new Command.ChangeTradeDate(
                 new TradeDateChange(epochDay, TradeDateStatus.State.CLOSED, 0)),
             new Command.SetStop(new ShardStop(ShardStop.Cause.DATA_LOST, "detail")));
-    state.applyBatch(new CommandBatch(5, TIME_MS, commands));
+    state.applyEntry(new Encoder().write(new CommandBatch(5, TIME_MS, commands)).toByteArray());
     ShardState restored = new ShardState(archive, 4, new Metrics());
     restored.restoreSnapshot(state.encodeSnapshot());
 

@@ -13,6 +13,7 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageBuffer;
 import io.leglock.protocol.message.MessageReader;
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.commit.InstructionView;
 import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.commit.ReserveWriter;
@@ -45,7 +46,8 @@ class ValueFixtureTest {
           VoteView.class,
           InstructionView.class,
           ResolvedView.class,
-          SessionMessageView.class);
+          SessionMessageView.class,
+          SubmitView.class);
 
   /** The classes of all the values that {@link #describeValue} has visited. */
   private final Set<Class<?>> visitedTypes = new HashSet<>();
@@ -92,6 +94,7 @@ class ValueFixtureTest {
 
         // These only carry the bytes of other messages, and have no format of their own.
         .filteredOn(type -> type != EncodedMessage.class && type != ReserveWriter.class)
+        .filteredOn(type -> !type.getSimpleName().equals("OutcomeReplies"))
         .filteredOn(type -> !VIEW_TYPES.contains(type))
         .as("types without a line in values.txt")
         .isEmpty();

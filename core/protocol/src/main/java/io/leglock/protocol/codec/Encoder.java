@@ -85,7 +85,37 @@ public final class Encoder {
   }
 
   public Encoder writeString(String value) {
-    return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    int start = length;
+    int offset = writeInt(value.length()).claimBytes(value.length());
+    for (int index = 0; index < value.length(); index++) {
+      char character = value.charAt(index);
+      if (character > Byte.MAX_VALUE) {
+        length = start;
+        return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+      }
+      buffer[offset + index] = (byte) character;
+    }
+    return this;
+  }
+
+  /** Starts what {@link #writeBytes} writes, and returns the argument of the finishing call. */
+  public int startLengthPrefix() {
+    return claimBytes(1) + 1;
+  }
+
+  /** Prefixes the bytes since {@code start} with their count. */
+  public Encoder finishLengthPrefix(int start) {
+    int byteCount = length - start;
+    if (byteCount <= Byte.MAX_VALUE) {
+      buffer[start - 1] = (byte) byteCount;
+      return this;
+    }
+    int extraBytes = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(byteCount)) / 7;
+    claimBytes(extraBytes);
+    System.arraycopy(buffer, start, buffer, start + extraBytes, byteCount);
+    length = start - 1;
+    writeInt(byteCount).length += byteCount;
+    return this;
   }
 
   public Encoder writeBytes(byte[] value) {

@@ -26,9 +26,9 @@ public record Catalog(int venueCount, int symbolCount, int accountCount, Manifes
   }
 
   /** Throws {@link InvalidGroupException} for the first invalid field of {@code group}. */
-  public void validateGroup(Group group) {
+  public void validateGroup(GroupTerms group) {
     validateId(group.id());
-    int legCount = group.legs().size();
+    int legCount = group.getLegCount();
     if (legCount < Group.MIN_LEG_COUNT || legCount > Group.MAX_LEG_COUNT) {
       throw new InvalidGroupException(
           "legs has "
@@ -40,19 +40,23 @@ public record Catalog(int venueCount, int symbolCount, int accountCount, Manifes
     }
     for (int index = 0; index < legCount; index++) {
       try {
-        validateLeg(group.legs().get(index));
+        validateLeg(
+            group.getVenue(index),
+            group.getSymbol(index),
+            group.getQuantity(index),
+            group.getLimitTicks(index));
       } catch (InvalidGroupException e) {
         throw e.withLegIndex(index);
       }
     }
   }
 
-  public void validateId(GroupId id) {
+  public void validateId(GroupKey id) {
     validateIndex(NameFormat.ACCOUNT, id.account(), accountCount);
     if (id.isUuid()) {
       return;
     }
-    String text = id.text();
+    CharSequence text = id.getChars();
     if (text.isEmpty() || text.length() > GroupId.MAX_LENGTH) {
       throw new InvalidGroupException(
           "id has " + text.length() + " characters: expected 1 to " + GroupId.MAX_LENGTH);
@@ -67,21 +71,21 @@ public record Catalog(int venueCount, int symbolCount, int accountCount, Manifes
     }
   }
 
-  private void validateLeg(Leg leg) {
-    NameFormat.VENUE.requireKnown(leg.venue(), venueCount);
-    validateIndex(NameFormat.SYMBOL, leg.symbol(), symbolCount);
-    if (leg.quantity() < 1 || leg.quantity() > Leg.MAX_QUANTITY) {
+  private void validateLeg(int venue, int symbol, long quantity, long limitTicks) {
+    NameFormat.VENUE.requireKnown(venue, venueCount);
+    validateIndex(NameFormat.SYMBOL, symbol, symbolCount);
+    if (quantity < 1 || quantity > Leg.MAX_QUANTITY) {
       throw new InvalidGroupException(
-          "quantity " + leg.quantity() + " is outside 1 to " + Leg.MAX_QUANTITY);
+          "quantity " + quantity + " is outside 1 to " + Leg.MAX_QUANTITY);
     }
-    if (isNamed(leg.symbol())) {
-      if (leg.limitTicks() < -Units.MAX_TICKS || leg.limitTicks() > Units.MAX_TICKS) {
+    if (isNamed(symbol)) {
+      if (limitTicks < -Units.MAX_TICKS || limitTicks > Units.MAX_TICKS) {
         throw new InvalidGroupException(
             "limitTicks %d is outside %d to %d"
-                .formatted(leg.limitTicks(), -Units.MAX_TICKS, Units.MAX_TICKS));
+                .formatted(limitTicks, -Units.MAX_TICKS, Units.MAX_TICKS));
       }
-    } else if (leg.limitTicks() < 1 || leg.limitTicks() > Prices.MAX_TICKS) {
-      throw Prices.createRangeError(Prices.toDecimal(leg.limitTicks()));
+    } else if (limitTicks < 1 || limitTicks > Prices.MAX_TICKS) {
+      throw Prices.createRangeError(Prices.toDecimal(limitTicks));
     }
   }
 

@@ -17,6 +17,11 @@ public record Fill(int legIndex, long quantity, long priceTicks, Units units) im
   /** Set in the encoded leg index if the units follow. */
   private static final int UNITS_FLAG = 1 << 6;
 
+  /** The unscaled value and the scale of each of three decimals. */
+  private static final int UNITS_VARINT_COUNT = 6;
+
+  private static final byte[] NO_SUFFIX = new byte[0];
+
   public Fill(int legIndex, long quantity, long priceTicks) {
     this(legIndex, quantity, priceTicks, Units.NUMBERED);
   }
@@ -35,7 +40,7 @@ public record Fill(int legIndex, long quantity, long priceTicks, Units units) im
 
   /** Returns quantity x multiplier x price, exactly. */
   public BigDecimal computeValue() {
-    return getQuantity().multiply(units.multiplier()).multiply(getPrice());
+    return units.computeValue(quantity, priceTicks);
   }
 
   @Override
@@ -46,12 +51,33 @@ public record Fill(int legIndex, long quantity, long priceTicks, Units units) im
 
   @Override
   public void encode(Encoder out) {
-    boolean hasUnits = !Objects.equals(units, Units.NUMBERED);
-    out.writeInt(hasUnits ? legIndex | UNITS_FLAG : legIndex)
+    writeFields(out, legIndex, quantity, priceTicks, encodeSuffix(units));
+  }
+
+  /** Returns the bytes that end each fill with {@code units}. */
+  public static byte[] encodeSuffix(Units units) {
+    return Objects.equals(units, Units.NUMBERED)
+        ? NO_SUFFIX
+        : new Encoder().write(units).toByteArray();
+  }
+
+  /** Writes what {@link #encode} would, given the result of {@link #encodeSuffix}. */
+  public static void writeFields(
+      Encoder out, int legIndex, long quantity, long priceTicks, byte[] suffix) {
+    out.writeInt(suffix.length == 0 ? legIndex : legIndex | UNITS_FLAG)
         .writeLong(quantity)
         .writeLong(priceTicks);
-    if (hasUnits) {
-      out.write(units);
+    if (suffix.length > 0) {
+      out.writeRaw(suffix, 0, suffix.length);
+    }
+  }
+
+  /** Consumes the next fill of {@code in}, and writes its {@link FillLayout}. */
+  public static void decodeToLayout(Decoder in, Encoder out) {
+    int header = in.readInt();
+    FillLayout.writeFill(out, header & ~UNITS_FLAG, in.readLong(), in.readLong());
+    for (int count = (header & UNITS_FLAG) == 0 ? 0 : UNITS_VARINT_COUNT; count > 0; count--) {
+      in.readLong();
     }
   }
 

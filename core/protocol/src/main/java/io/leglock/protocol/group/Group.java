@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxNetCost bounds the sum over fills of quantity x multiplier x price, with sells negative
  */
 public record Group(GroupId id, List<Leg> legs, @Nullable BigDecimal maxNetCost)
-    implements Encodable {
+    implements GroupTerms, Encodable {
   public static final int MIN_LEG_COUNT = 2;
   public static final int MAX_LEG_COUNT = 6;
 
@@ -91,7 +91,7 @@ public record Group(GroupId id, List<Leg> legs, @Nullable BigDecimal maxNetCost)
 
   @Override
   public void encode(Encoder out) {
-    out.write(id).writeInt(maxNetCost == null ? legs.size() : legs.size() | NET_COST_FLAG);
+    writeHeader(out, this);
     for (int index = 0; index < legs.size(); index++) {
       legs.get(index).encode(out);
     }
@@ -100,7 +100,50 @@ public record Group(GroupId id, List<Leg> legs, @Nullable BigDecimal maxNetCost)
     }
   }
 
+  static void writeHeader(Encoder out, GroupTerms group) {
+    group.id().encode(out);
+    out.writeInt(group.getLegCount() | (group.hasMaxNetCost() ? NET_COST_FLAG : 0));
+  }
+
   public static Group decode(Decoder in) {
-    return new GroupView().wrap(in).toGroup();
+    GroupId id = GroupId.decode(in);
+    int header = in.readInt();
+    List<Leg> legs = in.readElements(header & ~NET_COST_FLAG, Leg::decode);
+    return new Group(id, legs, (header & NET_COST_FLAG) == 0 ? null : in.readDecimal());
+  }
+
+  @Override
+  public int getLegCount() {
+    return legs.size();
+  }
+
+  @Override
+  public int getVenue(int legIndex) {
+    return legs.get(legIndex).venue();
+  }
+
+  @Override
+  public int getSymbol(int legIndex) {
+    return legs.get(legIndex).symbol();
+  }
+
+  @Override
+  public long getQuantity(int legIndex) {
+    return legs.get(legIndex).quantity();
+  }
+
+  @Override
+  public long getLimitTicks(int legIndex) {
+    return legs.get(legIndex).limitTicks();
+  }
+
+  @Override
+  public boolean hasMaxNetCost() {
+    return maxNetCost != null;
+  }
+
+  @Override
+  public Group toGroup() {
+    return this;
   }
 }

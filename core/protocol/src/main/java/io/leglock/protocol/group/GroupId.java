@@ -1,11 +1,7 @@
 package io.leglock.protocol.group;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
-import java.security.SecureRandom;
 import java.time.LocalDate;
 import java.util.Comparator;
 import java.util.UUID;
@@ -18,19 +14,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A lower-case UUID, the usual choice, is stored and encoded as 16 bytes. Its text is formatted
  * on first use, which a venue never needs.
  */
-public final class GroupId implements Encodable, Comparable<GroupId> {
+public final class GroupId extends GroupKey implements Comparable<GroupId> {
   public static final int MAX_LENGTH = 64;
 
-  private static final Hasher64 HASHER = Hashing.komihash5_0();
-
-  private static final long PROCESS_KEY = new SecureRandom().nextLong();
   private static final Comparator<GroupId> ORDER =
       Comparator.comparingInt(GroupId::account)
           .thenComparingInt(GroupId::epochDay)
           .thenComparing(GroupId::isUuid)
           .thenComparing(GroupId::text);
-  private static final int UUID_FLAG = 1;
-  private static final int TRADE_DATE_FLAG = 2;
 
   private final int account;
   private final int epochDay;
@@ -84,34 +75,29 @@ public final class GroupId implements Encodable, Comparable<GroupId> {
     return epochDay == TradeDates.NONE ? null : LocalDate.ofEpochDay(epochDay);
   }
 
-  /** Returns the trade date as days since 1970-01-01, or {@link TradeDates#NONE}. */
+  @Override
   public int epochDay() {
     return epochDay;
   }
 
+  @Override
   public int account() {
     return account;
   }
 
+  @Override
   public boolean isUuid() {
     return isUuid;
   }
 
+  @Override
   long getHighBits() {
     return highBits;
   }
 
+  @Override
   long getLowBits() {
     return lowBits;
-  }
-
-  /**
-   * Returns whether a sender encoded a lower-case UUID as text. Such an ID differs from the UUID in
-   * its hash and its shard. Outcomes that are stored under one stay readable, but it begins no
-   * group.
-   */
-  public boolean isTextEncodedUuid() {
-    return !isUuid && UuidText.tryParse(text()) != null;
   }
 
   public String text() {
@@ -123,61 +109,24 @@ public final class GroupId implements Encodable, Comparable<GroupId> {
     return result;
   }
 
-  /** Returns the stable hash that selects the shard. A client can construct collisions of it. */
-  public long computeHash() {
-    return isUuid
-        ? HASHER.hashLongLongLongToLong(highBits, lowBits, getScope())
-        : HASHER.hashLongLongToLong(HASHER.hashCharsToLong(text()), getScope());
-  }
-
-  /**
-   * Returns a hash whose collisions depend on the secret {@code key}. The outcome index stores it.
-   */
-  public long computeHash(long key) {
-    SipHash hash = new SipHash(key, 0).addWord(getScope());
-    if (isUuid) {
-      return hash.addWord(-1).addWord(highBits).addWord(lowBits).finishHash();
-    }
-    String chars = text();
-    hash.addWord(chars.length());
-    long word = 0;
-    for (int index = 0; index < chars.length(); index++) {
-      word = (word << Character.SIZE) | chars.charAt(index);
-      if ((index + 1) % (Long.SIZE / Character.SIZE) == 0 || index + 1 == chars.length()) {
-        hash.addWord(word);
-      }
-    }
-    return hash.finishHash();
-  }
-
-  private long getScope() {
-    return account + ((long) epochDay << Integer.SIZE);
-  }
-
-  /**
-   * Returns a hash for tables in memory, whose key differs in each process. So no output of an
-   * actor may depend on its value, or on the order of such a table.
-   */
-  public long computeSeededHash() {
-    return computeHash(PROCESS_KEY);
-  }
-
-  public int computeShard(int shardCount) {
-    return Math.floorMod(computeHash(), shardCount);
+  @Override
+  public GroupId toId() {
+    return this;
   }
 
   @Override
-  public void encode(Encoder out) {
-    boolean isDated = epochDay != TradeDates.NONE;
-    out.writeInt(account).writeInt((isUuid ? UUID_FLAG : 0) | (isDated ? TRADE_DATE_FLAG : 0));
-    if (isDated) {
-      out.writeInt(epochDay);
-    }
-    if (isUuid) {
-      out.writeFixedLong(highBits).writeFixedLong(lowBits);
-    } else {
-      out.writeString(text());
-    }
+  CharSequence getChars() {
+    return text();
+  }
+
+  @Override
+  void writeText(Encoder out) {
+    out.writeString(text());
+  }
+
+  @Override
+  SipHash startHash(long key) {
+    return new SipHash(key, 0);
   }
 
   public static GroupId decode(Decoder in) {
@@ -191,11 +140,7 @@ public final class GroupId implements Encodable, Comparable<GroupId> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof GroupId id
-        && account == id.account
-        && epochDay == id.epochDay
-        && isUuid == id.isUuid
-        && (isUuid ? highBits == id.highBits && lowBits == id.lowBits : text().equals(id.text()));
+    return other instanceof GroupId id && isSameId(id);
   }
 
   @Override

@@ -89,8 +89,13 @@ public record Leg(int venue, int symbol, Side side, long quantity, long limitTic
 
   @Override
   public void encode(Encoder out) {
+    writeFields(out, venue, getSymbolCode(), getSideBit(), quantity, limitTicks);
+  }
+
+  static void writeFields(
+      Encoder out, int venue, int symbolCode, int sideBit, long quantity, long limitTicks) {
     out.writeInt(venue)
-        .writeInt((getSymbolCode() << 1) | getSideBit())
+        .writeInt((symbolCode << 1) | sideBit)
         .writeLong(quantity)
         .writeLong(limitTicks);
   }

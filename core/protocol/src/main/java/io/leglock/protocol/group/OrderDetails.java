@@ -27,6 +27,10 @@ public record OrderDetails(List<String> clientOrderIds, int unpricedLegMask) imp
     }
   }
 
+  public boolean isEmpty() {
+    return unpricedLegMask == 0 && clientOrderIds.isEmpty();
+  }
+
   public boolean isUnpriced(int legIndex) {
     return (unpricedLegMask & (1 << legIndex)) != 0;
   }

@@ -74,7 +74,15 @@ public record Outcome(
     if (provenance != null) {
       provenance.encode(out);
     }
-    out.writeNullable(abortReason).writeList(fills);
+    writeHeader(out, abortReason, fills.size());
+    for (int index = 0; index < fills.size(); index++) {
+      fills.get(index).encode(out);
+    }
+  }
+
+  /** Writes what follows the provenance and precedes the fills. */
+  public static void writeHeader(Encoder out, @Nullable AbortReason abortReason, int fillCount) {
+    out.writeNullable(abortReason).writeInt(fillCount);
   }
 
   public static Outcome decode(Decoder in) {

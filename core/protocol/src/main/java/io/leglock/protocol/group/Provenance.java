@@ -2,7 +2,6 @@ package io.leglock.protocol.group;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
-import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 
 /**
@@ -14,14 +13,14 @@ public record Provenance(long decidedAtMs, Submitter submitter) implements Encod
   /** Precedes a provenance. An outcome without one starts with 0 or 1. */
   static final int TAG = 2;
 
-  /** Writes what {@link #encode} would, given an encoded {@code submitter}. */
-  public static Encoder writeParts(Encoder out, long decidedAtMs, Encoded<Submitter> submitter) {
-    return submitter.copyTo(out.writeInt(TAG).writeLong(decidedAtMs));
+  /** Writes what precedes the submitter. */
+  public static Encoder writeHeader(Encoder out, long decidedAtMs) {
+    return out.writeInt(TAG).writeLong(decidedAtMs);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.writeInt(TAG).writeLong(decidedAtMs).write(submitter);
+    writeHeader(out, decidedAtMs).write(submitter);
   }
 
   static Provenance decodeAfterTag(Decoder in) {

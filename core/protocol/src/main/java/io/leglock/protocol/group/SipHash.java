@@ -12,10 +12,16 @@ final class SipHash {
   private long byteCount;
 
   SipHash(long firstKey, long secondKey) {
+    reset(firstKey, secondKey);
+  }
+
+  SipHash reset(long firstKey, long secondKey) {
+    byteCount = 0;
     v0 = firstKey ^ 0x736f6d6570736575L;
     v1 = secondKey ^ 0x646f72616e646f6dL;
     v2 = firstKey ^ 0x6c7967656e657261L;
     v3 = secondKey ^ 0x7465646279746573L;
+    return this;
   }
 
   SipHash addWord(long word) {

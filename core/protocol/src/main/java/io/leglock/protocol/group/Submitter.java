@@ -55,7 +55,11 @@ public record Submitter(String tokenName, int callId, OrderDetails details) impl
 
   @Override
   public void encode(Encoder out) {
-    if (details.equals(OrderDetails.NONE)) {
+    writeFields(out, tokenName, callId, details);
+  }
+
+  public static void writeFields(Encoder out, String tokenName, int callId, OrderDetails details) {
+    if (details.isEmpty()) {
       out.writeString(tokenName).writeInt(callId);
     } else {
       out.writeString(tokenName).writeLong(callId | DETAILS_FLAG).write(details);

@@ -34,6 +34,11 @@ public record Units(BigDecimal tickSize, BigDecimal lotSize, BigDecimal multipli
     return Decimals.stripZeros(lotSize.multiply(BigDecimal.valueOf(lots)));
   }
 
+  /** Returns quantity x multiplier x price, exactly. */
+  public BigDecimal computeValue(long lots, long ticks) {
+    return toQuantity(lots).multiply(multiplier).multiply(toPrice(ticks));
+  }
+
   /** Throws {@link InvalidGroupException} instead of rounding. */
   public long toTicks(String field, BigDecimal price) {
     return divideExactly(field, price, "tick size", tickSize, -MAX_TICKS, MAX_TICKS);

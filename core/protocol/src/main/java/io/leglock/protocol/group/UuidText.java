@@ -17,7 +17,7 @@ final class UuidText {
 
   private UuidText() {}
 
-  static @Nullable UUID tryParse(String text) {
+  static @Nullable UUID tryParse(CharSequence text) {
     if (text.length() != UUID_TEMPLATE.length) {
       return null;
     }
@@ -40,7 +40,7 @@ final class UuidText {
     return new UUID(high, low);
   }
 
-  private static int parseDigit(String text, int digitIndex) {
+  private static int parseDigit(CharSequence text, int digitIndex) {
     char digit = text.charAt(DIGIT_OFFSETS[digitIndex]);
     return digit < DIGIT_VALUES.length ? DIGIT_VALUES[digit] : -1;
   }

@@ -4,6 +4,7 @@ import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupTerms;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.NameFormat;
@@ -267,6 +268,10 @@ public final class Markets {
     return getInstrument(leg.venue(), leg.symbol());
   }
 
+  public Instrument getInstrument(GroupTerms group, int legIndex) {
+    return getInstrument(group.getVenue(legIndex), group.getSymbol(legIndex));
+  }
+
   public @Nullable Instrument findInstrument(int venue, int symbol) {
     return getInstruments(venue).findInstrument(symbol);
   }
@@ -314,24 +319,26 @@ public final class Markets {
   }
 
   /** Checks what {@link Catalog#validateGroup}, which {@code group} has passed, cannot. */
-  public void validateDefinitions(Group group) {
+  public void validateDefinitions(GroupTerms group) {
     int account = group.id().account();
     if (!hasAccount(account)) {
       throw new InvalidGroupException("account " + account + " is unknown");
     }
-    group.legs().forEach(this::getInstrument);
+    for (int index = 0; index < group.getLegCount(); index++) {
+      getInstrument(group, index);
+    }
     // If the legs once shared a currency, the ID may have an outcome, so its shard decides.
     String currencyError = findCurrencyError(group);
-    if (currencyError != null && !haveEverSharedCurrency(group.legs())) {
+    if (currencyError != null && !haveEverSharedCurrency(group.toGroup().legs())) {
       throw new InvalidGroupException(currencyError);
     }
   }
 
   /** Returns why the net limit of {@code group} has no single currency, or null. */
-  public @Nullable String findCurrencyError(Group group) {
-    for (int index = 1; group.maxNetCost() != null && index < group.legs().size(); index++) {
-      String currency = getInstrument(group.legs().get(0)).contract().currency();
-      String legCurrency = getInstrument(group.legs().get(index)).contract().currency();
+  public @Nullable String findCurrencyError(GroupTerms group) {
+    for (int index = 1; group.hasMaxNetCost() && index < group.getLegCount(); index++) {
+      String currency = getInstrument(group, 0).contract().currency();
+      String legCurrency = getInstrument(group, index).contract().currency();
       if (!legCurrency.equals(currency)) {
         return "maxNetCost needs one currency, but legs[0] is in %s and legs[%d] is in %s"
             .formatted(currency, index, legCurrency);

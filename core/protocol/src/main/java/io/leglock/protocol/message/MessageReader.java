@@ -2,27 +2,33 @@ package io.leglock.protocol.message;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.commit.ReserveView;
+import io.leglock.protocol.message.commit.ResolvedView;
+import io.leglock.protocol.message.commit.VoteView;
 import io.leglock.protocol.message.replica.Relay;
 import io.leglock.protocol.message.session.SessionMessage;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes messages for one thread: a RESERVE into a reused {@link ReserveView}, also as the body of
+ * Decodes messages for one thread: those of the normal path into reused views, also as the body of
  * an envelope, and any other type into a record.
  */
 public final class MessageReader {
   /** Has no view, so it returns only records and any thread may use it. */
-  public static final MessageReader RECORDS = new MessageReader(null);
+  public static final MessageReader RECORDS = new MessageReader(false);
 
-  private final @Nullable ReserveView reserveView;
+  private final boolean hasViews;
+  private final ReserveView reserveView = new ReserveView();
+  private final VoteView voteView = new VoteView();
+  private final ResolvedView resolvedView = new ResolvedView();
+  private final SubmitView submitView = new SubmitView();
 
   public MessageReader() {
-    this(new ReserveView());
+    this(true);
   }
 
-  private MessageReader(@Nullable ReserveView reserveView) {
-    this.reserveView = reserveView;
+  private MessageReader(boolean hasViews) {
+    this.hasViews = hasViews;
   }
 
   /**
@@ -47,7 +53,10 @@ public final class MessageReader {
 
   private Message readFields(MessageType type, Decoder in) {
     return switch (type) {
-      case RESERVE -> reserveView == null ? type.decodeRecord(in) : reserveView.wrap(in);
+      case RESERVE -> hasViews ? reserveView.wrap(in) : type.decodeRecord(in);
+      case VOTE -> hasViews ? voteView.wrap(in) : type.decodeRecord(in);
+      case RESOLVED -> hasViews ? resolvedView.wrap(in) : type.decodeRecord(in);
+      case SUBMIT -> hasViews ? submitView.wrap(in) : type.decodeRecord(in);
       case SESSION_MESSAGE -> SessionMessage.decode(in, this);
       case RELAY -> Relay.decode(in, this);
       default -> type.decodeRecord(in);

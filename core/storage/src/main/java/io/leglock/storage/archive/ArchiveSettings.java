@@ -1,6 +1,6 @@
 package io.leglock.storage.archive;
 
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.storage.disk.BackgroundExecutor;
 import io.leglock.storage.disk.BackgroundThread;
 import java.security.SecureRandom;
@@ -23,7 +23,7 @@ public record ArchiveSettings(
     FileCache fileCache) {
   /** Hashes an ID with the secret key of its group file. */
   public interface IdHasher {
-    long computeHash(GroupId id, long key);
+    long computeHash(GroupKey id, long key);
   }
 
   /** Just under what an {@link IndexBatch} holds in 8 MiB. */

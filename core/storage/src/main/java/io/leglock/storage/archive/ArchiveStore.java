@@ -1,6 +1,6 @@
 package io.leglock.storage.archive;
 
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.BackgroundExecutor;
 import io.leglock.storage.disk.DiskFaults;
@@ -100,7 +100,7 @@ public final class ArchiveStore implements AutoCloseable {
         path,
         clusterLabel,
         faults,
-        new ArchiveSettings(ArchiveSettings.DEFAULT_BATCH_KEY_COUNT, GroupId::computeHash));
+        new ArchiveSettings(ArchiveSettings.DEFAULT_BATCH_KEY_COUNT, GroupKey::computeHash));
   }
 
   /** Returns an empty store that uses no disk or thread, so it need not be closed. */
@@ -108,7 +108,7 @@ public final class ArchiveStore implements AutoCloseable {
     ArchiveSettings settings =
         new ArchiveSettings(
             ArchiveSettings.DEFAULT_BATCH_KEY_COUNT,
-            GroupId::computeHash,
+            GroupKey::computeHash,
             new Random(0),
             name -> new InlineExecutor());
     try {
@@ -189,7 +189,7 @@ public final class ArchiveStore implements AutoCloseable {
     }
   }
 
-  long computeHash(GroupId id, GroupFile file) {
+  long computeHash(GroupKey id, GroupFile file) {
     return settings.hashFunction().computeHash(id, file.getKeyMultiplier());
   }
 

@@ -5,7 +5,7 @@ import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -79,7 +79,7 @@ final class FileArchive implements OutcomeArchive {
   }
 
   @Override
-  public void append(GroupId id, Encodable payload) {
+  public void append(GroupKey id, Encodable payload) {
     requireUsable();
     lastGroup = null;
     long offset = getAppender().getEndOffset();
@@ -110,7 +110,7 @@ final class FileArchive implements OutcomeArchive {
   }
 
   @Override
-  public @Nullable FinalGroup find(GroupId id) {
+  public @Nullable FinalGroup find(GroupKey id) {
     requireUsable();
     LongArrayList offsets = index.findIdOffsets(store.computeHash(id, file));
     for (int candidate = 0; candidate < offsets.size(); candidate++) {
@@ -118,7 +118,7 @@ final class FileArchive implements OutcomeArchive {
           new RecordCursor(
               file.format, getAppender(), offsets.getLong(candidate), LOOKUP_BUFFER_BYTES);
       FinalGroup group = FinalGroup.decode(file.requirePayload(cursor));
-      if (group.group().id().equals(id)) {
+      if (group.group().id().isSameId(id)) {
         return group;
       }
       // After a misdirected write the checksum is valid, but the record is of another key.

@@ -3,7 +3,7 @@ package io.leglock.storage.archive;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +25,9 @@ public interface OutcomeArchive extends AutoCloseable {
   /**
    * Appends the group {@code id} without blocking. {@link ArchivedGroup} decodes {@code payload}.
    */
-  void append(GroupId id, Encodable payload);
+  void append(GroupKey id, Encodable payload);
 
-  @Nullable FinalGroup find(GroupId id);
+  @Nullable FinalGroup find(GroupKey id);
 
   /**
    * Returns a page of up to {@code maxCount} groups below {@code endPosition}, from the first that

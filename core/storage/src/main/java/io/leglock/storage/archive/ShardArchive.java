@@ -2,7 +2,7 @@ package io.leglock.storage.archive;
 
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.log.CorruptLogException;
 import java.util.ArrayList;
@@ -77,7 +77,7 @@ public final class ShardArchive {
    * restart or a transfer the archive is ahead of the log: it may have that record, or have dropped
    * it.
    */
-  public void appendIfAbsent(GroupId id, long recordIndex, Encodable payload) {
+  public void appendIfAbsent(GroupKey id, long recordIndex, Encodable payload) {
     if (id.epochDay() != currentEpochDay) {
       if (isDropped(id.epochDay())) {
         return;
@@ -99,7 +99,7 @@ public final class ShardArchive {
   }
 
   /** Returns whether {@link #appendIfAbsent} would skip the new {@code id}, or store it twice. */
-  public boolean contradictsIndex(GroupId id, long recordIndex) {
+  public boolean contradictsIndex(GroupKey id, long recordIndex) {
     OutcomeArchive partition = findPartition(id.epochDay());
     try {
       return partition != null
@@ -109,7 +109,7 @@ public final class ShardArchive {
     }
   }
 
-  public @Nullable FinalGroup find(GroupId id) {
+  public @Nullable FinalGroup find(GroupKey id) {
     OutcomeArchive partition = findPartition(id.epochDay());
     return partition == null ? null : partition.find(id);
   }

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.DiskFaults;
 import io.leglock.storage.disk.FileDamage;
@@ -133,7 +133,7 @@ class ArchiveRepairTest {
 
   private static ArchiveStore openStore(Path directory, int batchKeyCount) throws IOException {
     return new ArchiveStore(
-        directory, new DiskFaults(), new ArchiveSettings(batchKeyCount, GroupId::computeHash));
+        directory, new DiskFaults(), new ArchiveSettings(batchKeyCount, GroupKey::computeHash));
   }
 
   private static Path getGroupFile(Path directory) {

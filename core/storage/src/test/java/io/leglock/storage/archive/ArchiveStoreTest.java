@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.DiskFaults;
@@ -229,7 +229,7 @@ class ArchiveStoreTest {
   void mergesRunsThatTakeSeveralWriteSteps() throws IOException {
     List<FinalGroup> groups = createGroups(0, 80_000);
     try (ArchiveStore store =
-        new ArchiveStore(directory, faults, new ArchiveSettings(20_000, GroupId::computeHash))) {
+        new ArchiveStore(directory, faults, new ArchiveSettings(20_000, GroupKey::computeHash))) {
       OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       appendGroups(archive, groups);
       finishMerges(store);
@@ -373,7 +373,7 @@ class ArchiveStoreTest {
 
   private ArchiveStore openStore() throws IOException {
     return new ArchiveStore(
-        directory, faults, new ArchiveSettings(BATCH_KEY_COUNT, GroupId::computeHash));
+        directory, faults, new ArchiveSettings(BATCH_KEY_COUNT, GroupKey::computeHash));
   }
 
   private Path getGroupFile() {
@@ -390,7 +390,7 @@ class ArchiveStoreTest {
     faults.setDiskFull(true);
     try (ArchiveStore store =
         new ArchiveStore(
-            directory, faults, new ArchiveSettings(batchKeyCount, GroupId::computeHash))) {
+            directory, faults, new ArchiveSettings(batchKeyCount, GroupKey::computeHash))) {
       OutcomeArchive archive = store.openPartition(0, TradeDates.NONE);
       groups.forEach(group -> archive.append(group.group().id(), group));
     }

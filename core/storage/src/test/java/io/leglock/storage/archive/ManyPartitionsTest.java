@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.disk.BackgroundThread;
 import io.leglock.storage.disk.DiskFaults;
@@ -65,7 +65,7 @@ class ManyPartitionsTest {
     ArchiveSettings settings =
         new ArchiveSettings(
             100,
-            GroupId::computeHash,
+            GroupKey::computeHash,
             new Random(1),
             name -> new InlineExecutor(),
             new FileCache(CACHE_CAPACITY, CACHE_CAPACITY));
@@ -185,7 +185,7 @@ class ManyPartitionsTest {
         new DiskFaults(),
         new ArchiveSettings(
             100,
-            GroupId::computeHash,
+            GroupKey::computeHash,
             new Random(1),
             BackgroundThread::new,
             new FileCache(CACHE_CAPACITY, CACHE_CAPACITY)));

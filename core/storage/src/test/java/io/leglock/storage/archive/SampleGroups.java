@@ -4,6 +4,7 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
@@ -27,7 +28,7 @@ final class SampleGroups {
   /** Returns settings under which no thread runs, and so no scrub, rebuild or merge. */
   static ArchiveSettings createInlineSettings(int batchKeyCount) {
     return new ArchiveSettings(
-        batchKeyCount, GroupId::computeHash, new Random(1), name -> new InlineExecutor());
+        batchKeyCount, GroupKey::computeHash, new Random(1), name -> new InlineExecutor());
   }
 
   static FinalGroup createGroup(long sequence) {

@@ -3,23 +3,19 @@ package io.leglock.coordinator.leader;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
-import io.leglock.coordinator.leader.Attempt.Flag;
-import io.leglock.coordinator.leader.Attempt.Time;
+import io.leglock.coordinator.leader.LeaderGroupState.Flag;
 import io.leglock.coordinator.session.VenueLinks;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.ShardState;
-import io.leglock.protocol.codec.Encoded;
-import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
-import io.leglock.protocol.group.Submitter;
+import io.leglock.protocol.group.GroupKey;
+import io.leglock.protocol.group.GroupView;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Redirect;
-import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitView;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Takes a submitted group to its BEGIN, or refuses it before anything is logged or sent.
  *
  * <p>An ID is begun once ever. A leader has applied every entry of earlier terms, so each ID in the
- * log is either in the archive, which the caller has searched, or among the attempts. An ID that is
- * not in the log can belong to a waiting submission.
+ * log is either in the archive, which the caller has searched, or among the leader's groups. An ID
+ * that is not in the log can belong to a waiting submission.
  */
 final class Admission {
   private static final int MAX_REQUESTERS_PER_GROUP = 64;
@@ -46,7 +42,7 @@ final class Admission {
   private final CommandLog log;
   private final KillSwitches killSwitches;
   private final TradeDateAdmission tradeDates;
-  private final Attempts attempts;
+  private final LeaderGroups groups;
   private final VenueLinks venueLinks;
   private final LeaderMetrics metrics;
   private final RatePermits ratePermits;
@@ -54,7 +50,7 @@ final class Admission {
   private final RefusalSender refusalSender;
   private final FloodDetector floodDetector = new FloodDetector();
   private final StartScheduler scheduler;
-  private final Encoder groupBytes = new Encoder();
+  private final PreTradeLimits limits = new PreTradeLimits();
 
   /** The submissions that wait in a queue or for a rate permit. */
   private final Map<GroupId, Submission> waitingById = new LinkedHashMap<>();
@@ -64,7 +60,7 @@ final class Admission {
   Admission(
       ShardContext context,
       CommandLog log,
-      Attempts attempts,
+      LeaderGroups groups,
       VenueLinks venueLinks,
       RatePermits ratePermits,
       RollbackDetector rollbackDetector,
@@ -76,11 +72,11 @@ final class Admission {
     this.log = log;
     this.killSwitches = killSwitches;
     this.tradeDates = tradeDates;
-    this.attempts = attempts;
+    this.groups = groups;
     this.scheduler =
         new StartScheduler(
             context,
-            new ShardResource(context, log, attempts, rollbackDetector),
+            new ShardResource(context, log, groups, rollbackDetector),
             venueLinks,
             floodDetector,
             this::onWaitEnd);
@@ -91,22 +87,25 @@ final class Admission {
     this.refusalSender = new RefusalSender(context);
   }
 
-  void submitGroup(Requester requester, Submit submit) {
-    submitGroup(requester, submit, ratePermits.isLimited(submit.group().id().account()));
+  void submitGroup(Requester requester, SubmitView submit) {
+    submitGroup(requester, submit, ratePermits.isLimited(submit.getGroup().getAccount()));
   }
 
-  private void submitGroup(Requester requester, Submit submit, boolean needsPermit) {
-    Attempt attempt = attempts.findById(submit.group().id());
-    Submission waiting = waitingById.get(submit.group().id());
-    if (attempt != null) {
-      boolean hasBegun = attempt.hasFlag(Flag.BEGUN);
+  private void submitGroup(Requester requester, SubmitView submit, boolean needsPermit) {
+    GroupKey id = submit.getGroup().id();
+    long idHash = groups.computeIdHash(id);
+    LeaderGroupState group = groups.findById(id, idHash);
+    Submission waiting = waitingById.isEmpty() ? null : waitingById.get(id.toId());
+    if (group != null) {
+      boolean hasBegun = group.hasFlag(Flag.BEGUN);
       if (checkResubmission(
-          requester, submit, attempt.getGroup(), hasBegun, attempt.listRequesters())) {
-        attempt.addRequester(requester);
+          requester, submit, group.getTerms(), hasBegun, group.getRequesterCount())) {
+        group.addRequester(requester);
       }
     } else if (waiting == null) {
-      admitNewGroup(requester, submit, needsPermit);
-    } else if (checkResubmission(requester, submit, waiting.group, false, waiting.requesters)) {
+      admitNewGroup(requester, submit, idHash, needsPermit);
+    } else if (checkResubmission(
+        requester, submit, waiting.submit.getGroup(), false, waiting.requesters.size())) {
       waiting.addRequester(requester, submit);
     }
   }
@@ -116,15 +115,15 @@ final class Admission {
    */
   private boolean checkResubmission(
       Requester requester,
-      Submit submit,
-      Group known,
+      SubmitView submit,
+      GroupView known,
       boolean hasBegun,
-      List<Requester> requesters) {
-    if (!lane.getPolicy().markets().haveSameTerms(known, submit.group())) {
-      answerDifferentLegs(requester, known.id(), hasBegun);
+      int requesterCount) {
+    if (!lane.getPolicy().markets().haveSameTerms(known.toGroup(), submit.getGroup().toGroup())) {
+      answerDifferentLegs(requester, known.id().toId(), hasBegun);
       return false;
     }
-    if (requesters.size() >= MAX_REQUESTERS_PER_GROUP) {
+    if (requesterCount >= MAX_REQUESTERS_PER_GROUP) {
       requester.sendError(
           ErrorCode.UNKNOWN, MAX_REQUESTERS_PER_GROUP + " requests already wait for this group");
       return false;
@@ -155,9 +154,9 @@ final class Admission {
     }
   }
 
-  void onAbort(Attempt attempt, AbortReason reason) {
+  void onAbort(LeaderGroupState group, AbortReason reason) {
     if (reason.code() == AbortCode.NO_LIQUIDITY) {
-      floodDetector.countNoLiquidityAbort(attempt.getId().account());
+      floodDetector.countNoLiquidityAbort(group.getTerms().getAccount());
     }
   }
 
@@ -167,35 +166,40 @@ final class Admission {
     scheduler.poll(tickDelayNs);
   }
 
-  private void admitNewGroup(Requester requester, Submit submit, boolean needsPermit) {
+  private void admitNewGroup(
+      Requester requester, SubmitView submit, long idHash, boolean needsPermit) {
     if (suspended) {
       redirectRequester(requester);
       return;
     }
-    floodDetector.countRequest(submit.group().id().account());
-    Refusal refusal = findRefusal(submit.group(), submit.submitter(), submit.startDeadlineNs());
-    StartQueue queue = refusal == null ? scheduler.findQueue(submit.group()) : null;
+    GroupView terms = submit.getGroup();
+    floodDetector.countRequest(terms.getAccount());
+    Refusal refusal = findRefusal(submit);
+    StartQueue queue = refusal == null ? scheduler.findQueue(terms) : null;
     if (queue != null) {
       refusal = scheduler.requestEntry(queue);
     }
-    Submission submission = new Submission(requester, submit, lane.getNowNs());
-    if (refusal != null) {
-      refuseSubmission(submission, refusal);
-    } else if (needsPermit) {
-      waitingById.put(submit.group().id(), submission);
-      ratePermits.requestPermit(
-          submit.group().id().account(), result -> onPermitResult(submission, result));
-    } else if (queue != null) {
+    if (refusal != null && !shouldLogAbort(submit)) {
+      refuseRequest(requester, terms, refusal);
+    } else if (refusal == null && needsPermit) {
+      Submission submission = addWaitingSubmission(requester, submit);
+      ratePermits.requestPermit(terms.getAccount(), result -> onPermitResult(submission, result));
+    } else if (refusal == null && queue != null) {
       metrics.countQueuedGroup();
-      waitingById.put(submit.group().id(), submission);
-      scheduler.enqueueSubmission(queue, submission);
+      scheduler.enqueueSubmission(queue, addWaitingSubmission(requester, submit));
     } else {
-      scheduler.acquireCapacity(proposeBegin(submission));
+      proposeBegin(submit, idHash, lane.getNowNs(), refusal != null).addRequester(requester);
     }
   }
 
+  private Submission addWaitingSubmission(Requester requester, SubmitView submit) {
+    Submission submission = new Submission(requester, submit, lane.getNowNs());
+    waitingById.put(submission.id, submission);
+    return submission;
+  }
+
   private void onPermitResult(Submission submission, @Nullable Refusal refusal) {
-    waitingById.remove(submission.group.id());
+    waitingById.remove(submission.id);
     if (refusal != null) {
       refuseSubmission(submission, refusal);
       return;
@@ -207,35 +211,28 @@ final class Admission {
 
   /** Begins, refuses or redirects a submission that has left its queue. */
   private void onWaitEnd(Submission submission, @Nullable Refusal shortage) {
-    waitingById.remove(submission.group.id());
+    waitingById.remove(submission.id);
     if (suspended) {
       submission.requesters.forEach(this::redirectRequester);
       return;
     }
-    Refusal refusal =
-        shortage != null
-            ? shortage
-            : findRefusal(submission.group, submission.submitter, submission.startDeadlineNs);
+    Refusal refusal = shortage != null ? shortage : findRefusal(submission.submit);
     if (refusal == null) {
-      scheduler.acquireCapacity(proposeBegin(submission));
+      beginSubmission(submission, /* isRefused= */ false);
     } else {
       refuseSubmission(submission, refusal);
     }
   }
 
-  /**
-   * For a client that needs an outcome this logs an abort instead, which also stops any earlier
-   * request that is still on its way.
-   */
   private void refuseSubmission(Submission submission, Refusal refusal) {
-    if (submission.needsOutcome && canLogAbort(submission.group)) {
-      proposeBegin(submission).setFlag(Flag.REFUSED, true);
+    if (shouldLogAbort(submission.submit)) {
+      beginSubmission(submission, /* isRefused= */ true);
     } else {
       // Another call has its own token and deadline.
       submission.forEachRequest(
           (requester, submit) -> {
-            if (submit.submitter().equals(submission.submitter)) {
-              refuseRequest(requester, submission.group, refusal);
+            if (submit.hasSameSubmitter(submission.submit)) {
+              refuseRequest(requester, submission.submit.getGroup(), refusal);
             } else {
               submitGroup(requester, submit);
             }
@@ -243,16 +240,24 @@ final class Admission {
     }
   }
 
+  /**
+   * A client that needs an outcome gets a logged abort instead of a refusal, which also stops any
+   * earlier request that is still on its way.
+   */
+  private boolean shouldLogAbort(SubmitView submit) {
+    return submit.needsOutcome() && canLogAbort(submit.getGroup());
+  }
+
   /** While a venue is unverified, the ID may have an outcome that a rollback lost. */
-  private boolean canLogAbort(Group group) {
-    return attempts.size() < ShardState.MAX_OPEN_GROUPS
+  private boolean canLogAbort(GroupView group) {
+    return groups.size() < ShardState.MAX_OPEN_GROUPS
         && rollbackDetector.canTrustLookup(group)
         && tradeDates.findRefusal(group.id()) == null
         && lane.hasDiskSpace()
         && !context.archive().isBacklogged();
   }
 
-  private void refuseRequest(Requester requester, Group group, Refusal refusal) {
+  private void refuseRequest(Requester requester, GroupView group, Refusal refusal) {
     if (refusal.code() != ErrorCode.TRADE_DATE_DROPPED && rollbackDetector.canTrustLookup(group)) {
       metrics.countRefusal(refusal);
       refusalSender.sendAfterQuorumCheck(requester, refusal);
@@ -278,41 +283,53 @@ final class Admission {
     requester.sendReply(new Redirect(requester.requestId(), context.shard(), -1));
   }
 
-  private Attempt proposeBegin(Submission submission) {
-    tradeDates.onBeginProposed(submission.group.id());
-    attempts.skipSequences(rollbackDetector.skipLostSequences());
-    Encoded<Group> group = groupBytes.clear().write(submission.group).toEncoded();
-    log.append(new Command.Begin(group, Encoded.of(submission.submitter)));
-    Attempt attempt = attempts.addProposedGroup(submission.group, group);
-    attempt.setTimeNs(Time.RECEIVED, submission.receivedNs);
-    attempt.setTimeNs(Time.ADMITTED, lane.getNowNs());
-    attempt.setTimeNs(Time.START_DEADLINE, submission.startDeadlineNs);
-    submission.requesters.forEach(attempt::addRequester);
-    return attempt;
+  private void beginSubmission(Submission submission, boolean isRefused) {
+    long idHash = groups.computeIdHash(submission.id);
+    LeaderGroupState group =
+        proposeBegin(submission.submit, idHash, submission.receivedNs, isRefused);
+    submission.requesters.forEach(group::addRequester);
+  }
+
+  private LeaderGroupState proposeBegin(
+      SubmitView submit, long idHash, long receivedNs, boolean isRefused) {
+    tradeDates.onBeginProposed(submit.getGroup().id());
+    groups.skipSequences(rollbackDetector.skipLostSequences());
+    Command.Begin.writeFields(log.startCommand(), submit);
+    LeaderGroupState group = groups.addProposedGroup(submit.getGroup(), idHash);
+    group.receivedNs = receivedNs;
+    group.admittedNs = lane.getNowNs();
+    group.startDeadlineNs = submit.getStartDeadlineNs();
+    if (isRefused) {
+      group.setFlag(Flag.REFUSED, true);
+    } else {
+      scheduler.acquireCapacity(group);
+    }
+    return group;
   }
 
   /** Returns the first failed check that no wait would pass. */
-  private @Nullable Refusal findRefusal(Group group, Submitter submitter, long startDeadlineNs) {
+  private @Nullable Refusal findRefusal(SubmitView submit) {
+    GroupView group = submit.getGroup();
     Refusal dateRefusal = tradeDates.findRefusal(group.id());
     if (dateRefusal != null) {
       return dateRefusal;
     }
-    int account = group.id().account();
-    if (lane.isRevoked(submitter.tokenName(), account)) {
+    int account = group.getAccount();
+    if (lane.isRevoked(submit.getTokenName(), account)) {
       return new Refusal(
           ErrorCode.FORBIDDEN,
-          "token \"" + submitter.tokenName() + "\" is revoked, or does not cover the account");
+          "token \"" + submit.getTokenName() + "\" is revoked, or does not cover the account");
     }
     if (killSwitches.isHalted(account)) {
       return HALTED;
     }
-    if (lane.getNowNs() > startDeadlineNs) {
+    if (lane.getNowNs() > submit.getStartDeadlineNs()) {
       return START_TIMEOUT;
     }
     if (!lane.hasDiskSpace()) {
       return DISK_FULL;
     }
-    Refusal refusal = PreTradeLimits.checkGroup(group, submitter.details(), lane.getPolicy());
+    Refusal refusal = limits.checkGroup(group, submit.getDetails(), lane.getPolicy());
     return refusal != null ? refusal : scheduler.findOutage(group);
   }
 }

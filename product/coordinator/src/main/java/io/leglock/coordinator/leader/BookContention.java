@@ -2,8 +2,7 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.GroupView;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -30,29 +29,29 @@ final class BookContention {
   private long nextDecayNs;
 
   /** Counts a conflict if {@code refusal} says that other groups held the liquidity of a leg. */
-  void recordRefusal(Group group, AbortReason refusal) {
+  void recordRefusal(GroupView group, AbortReason refusal) {
     int legIndex = refusal.legIndex();
     if (refusal.code() != AbortCode.LIQUIDITY_LOCKED
         || legIndex < 0
-        || legIndex >= group.legs().size()) {
+        || legIndex >= group.getLegCount()) {
       return;
     }
-    Leg leg = group.legs().get(legIndex);
-    Book book = books.get(toBookKey(leg));
+
+    Book book = books.get(toBookKey(group, legIndex));
     if (book == null) {
       if (books.size() == MAX_BOOK_COUNT) {
         return;
       }
       book = new Book();
-      books.put(toBookKey(leg), book);
+      books.put(toBookKey(group, legIndex), book);
     }
     book.conflictCount++;
   }
 
   /** A deferral spends a part of the lease, so each expiry that it may cause cancels a conflict. */
-  void recordExpiredDeferral(Group group) {
-    for (Leg leg : group.legs()) {
-      Book book = books.get(toBookKey(leg));
+  void recordExpiredDeferral(GroupView group) {
+    for (int legIndex = 0; legIndex < group.getLegCount(); legIndex++) {
+      Book book = books.get(toBookKey(group, legIndex));
       if (book != null) {
         book.conflictCount = Math.max(0, book.conflictCount - 1);
       }
@@ -60,26 +59,26 @@ final class BookContention {
   }
 
   /** Counts the legs of {@code group}, and returns its most contended venue, or -1. */
-  int recordGroup(Group group) {
+  int recordGroup(GroupView group) {
     int venue = -1;
     double maxConflictShare = MIN_CONFLICT_SHARE;
-    for (Leg leg : group.legs()) {
-      double conflictShare = recordRequest(leg);
+    for (int legIndex = 0; legIndex < group.getLegCount(); legIndex++) {
+      double conflictShare = recordRequest(group, legIndex);
       if (conflictShare >= maxConflictShare) {
         maxConflictShare = conflictShare;
-        venue = leg.venue();
+        venue = group.getVenue(legIndex);
       }
     }
     return venue;
   }
 
-  /** Records a request for {@code leg}, and returns its share, by lots, of its book's conflicts. */
-  private double recordRequest(Leg leg) {
-    Book book = books.get(toBookKey(leg));
+  /** Records a request for a leg, and returns its share, by lots, of its book's conflicts. */
+  private double recordRequest(GroupView group, int legIndex) {
+    Book book = books.get(toBookKey(group, legIndex));
     if (book == null) {
       return 0;
     }
-    double lots = (double) leg.quantity();
+    double lots = (double) group.getQuantity(legIndex);
     book.requestedLots += lots;
     return book.conflictCount < MIN_CONFLICT_COUNT
         ? 0
@@ -98,7 +97,7 @@ final class BookContention {
     books.values().removeIf(book -> book.conflictCount < 0.5);
   }
 
-  private static long toBookKey(Leg leg) {
-    return ((long) leg.venue() << Integer.SIZE) | leg.symbol();
+  private static long toBookKey(GroupView group, int legIndex) {
+    return ((long) group.getVenue(legIndex) << Integer.SIZE) | group.getSymbol(legIndex);
   }
 }

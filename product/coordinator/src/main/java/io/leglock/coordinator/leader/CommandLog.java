@@ -73,8 +73,13 @@ final class CommandLog {
 
   /** Commands are applied in the order of this call, or not at all once the leadership ends. */
   void append(Command command) {
+    command.encode(startCommand());
+  }
+
+  /** Like {@link #append}, for a command that the caller now writes to the result. */
+  Encoder startCommand() {
     getOpenBatch().commandCount++;
-    command.encode(openCommands);
+    return openCommands;
   }
 
   void setLeaseChecker(LeaseChecker leaseChecker) {
@@ -82,12 +87,14 @@ final class CommandLog {
   }
 
   /**
-   * Like {@link #append}, but the {@link LeaseChecker} sees {@code commit} if its entry is late.
+   * Like {@link #startCommand} for a {@link Command.DecideCommit}, of which the caller writes the
+   * outcome with its length. The {@link LeaseChecker} sees it if its entry is late.
    */
-  void appendCommit(Command.DecideCommit commit, long leaseDeadlineNs) {
-    append(commit);
+  Encoder startCommit(long sequence, long leaseDeadlineNs) {
+    Encoder out = Command.DecideCommit.writeHeader(startCommand(), sequence);
     Batch batch = waitingBatches.getLast();
     batch.firstLeaseDeadlineNs = Math.min(batch.firstLeaseDeadlineNs, leaseDeadlineNs);
+    return out;
   }
 
   /** Runs {@code callback} once an entry proposed after this call is applied in this leadership. */

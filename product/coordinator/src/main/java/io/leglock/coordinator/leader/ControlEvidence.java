@@ -32,7 +32,7 @@ final class ControlEvidence {
 
   private final ShardContext context;
   private final CommandLog log;
-  private final Attempts attempts;
+  private final LeaderGroups groups;
   private final VenueLinks venueLinks;
   private final RollbackDetector rollbackDetector;
   private final ArrayDeque<PendingChange> pendingChanges = new ArrayDeque<>();
@@ -42,12 +42,12 @@ final class ControlEvidence {
   ControlEvidence(
       ShardContext context,
       CommandLog log,
-      Attempts attempts,
+      LeaderGroups groups,
       VenueLinks venueLinks,
       RollbackDetector rollbackDetector) {
     this.context = context;
     this.log = log;
-    this.attempts = attempts;
+    this.groups = groups;
     this.venueLinks = venueLinks;
     this.rollbackDetector = rollbackDetector;
   }
@@ -55,8 +55,8 @@ final class ControlEvidence {
   /** Appends the command that skips one sequence number, and returns that number. */
   long skipSequence() {
     log.append(new Command.SkipSequences(1));
-    attempts.skipSequences(1);
-    return attempts.getNextSequence() - 1;
+    groups.skipSequences(1);
+    return groups.getNextSequence() - 1;
   }
 
   /**

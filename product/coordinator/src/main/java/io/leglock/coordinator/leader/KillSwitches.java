@@ -47,17 +47,19 @@ final class KillSwitches {
     this.state = context.state();
     this.log = log;
     this.evidence = evidence;
-    calls = state.copyHaltCalls();
-    lastHaltId = state.getLastHaltId();
+    calls = state.getControls().copyHaltCalls();
+    lastHaltId = state.getControls().getLastHaltId();
     calls.streamLiftedHalts().forEach(this::raiseLastHaltId);
-    long lastHaltNs = state.timestampLastHalt(lane.getNowNs());
-    for (Halt halt : state.listHalts()) {
+    long lastHaltNs = state.getControls().timestampLastHalt(lane.getNowNs());
+    for (Halt halt : state.getControls().listHalts()) {
       haltByAccount.put(halt.account(), new ActiveHalt(halt.haltId(), lastHaltNs));
     }
   }
 
   boolean isHalted(int account) {
-    return haltByAccount.containsKey(ShardState.ALL_ACCOUNTS) || haltByAccount.containsKey(account);
+    return !haltByAccount.isEmpty()
+        && (haltByAccount.containsKey(ShardState.ALL_ACCOUNTS)
+            || haltByAccount.containsKey(account));
   }
 
   /**
@@ -115,11 +117,15 @@ final class KillSwitches {
       Requester requester, HaltRequest request, long assignedHaltId, boolean isConfirmed) {
     List<HaltChange> history =
         request.action() == HaltRequest.Action.READ_HISTORY
-            ? state.getHaltHistory().listChanges()
+            ? state.getControls().getHaltHistory().listChanges()
             : List.of();
     requester.sendReply(
         new HaltReply(
-            request.requestId(), state.listHalts(), history, assignedHaltId, isConfirmed));
+            request.requestId(),
+            state.getControls().listHalts(),
+            history,
+            assignedHaltId,
+            isConfirmed));
   }
 
   /** No two shards assign the same ID, so the highest that a call gets is that of no other call. */

@@ -3,8 +3,8 @@ package io.leglock.coordinator.leader;
 import io.leglock.consensus.Health;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
-import io.leglock.coordinator.leader.Attempt.Flag;
-import io.leglock.coordinator.leader.Attempt.Proposal;
+import io.leglock.coordinator.leader.LeaderGroupState.Flag;
+import io.leglock.coordinator.leader.LeaderGroupState.Proposal;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -38,7 +38,7 @@ final class LeadershipHandover {
   private final ShardContext context;
   private final LaneContext lane;
   private final CommandLog log;
-  private final Attempts attempts;
+  private final LeaderGroups groups;
   private final Admission admission;
   private final Runnable announcer;
   private Step step = Step.LEADING;
@@ -53,13 +53,13 @@ final class LeadershipHandover {
   LeadershipHandover(
       ShardContext context,
       CommandLog log,
-      Attempts attempts,
+      LeaderGroups groups,
       Admission admission,
       Runnable announcer) {
     this.context = context;
     this.lane = context.lane();
     this.log = log;
-    this.attempts = attempts;
+    this.groups = groups;
     this.admission = admission;
     this.announcer = announcer;
     lastHealthyNs = lane.getNowNs();
@@ -202,10 +202,8 @@ final class LeadershipHandover {
   }
 
   private long countUndecidedGroups() {
-    return attempts
-        .streamAttempts()
-        .filter(
-            attempt -> attempt.getProposal() == Proposal.BEGIN && !attempt.hasFlag(Flag.INHERITED))
+    return groups.listGroups().stream()
+        .filter(group -> group.getProposal() == Proposal.BEGIN && !group.hasFlag(Flag.INHERITED))
         .count();
   }
 

@@ -2,33 +2,39 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountLimits;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
-import io.leglock.protocol.group.Fill;
-import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.FillLayout;
+import io.leglock.protocol.group.GroupView;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.OrderDetails;
+import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Units;
-import io.leglock.protocol.market.Contract;
 import io.leglock.protocol.market.Instrument;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.market.TradingStatus;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a group against the markets, the limits of its account and its own net limit. */
 final class PreTradeLimits {
-  private PreTradeLimits() {}
+  private static final int PERCENT = 100;
+  private static final BigDecimal[] UNIT_BY_SCALE =
+      IntStream.rangeClosed(0, Decoder.MAX_DECIMAL_DIGITS)
+          .mapToObj(scale -> BigDecimal.valueOf(1, scale))
+          .toArray(BigDecimal[]::new);
+
+  private final DecimalSum sum = new DecimalSum();
+  private final Encoder limitFills = new Encoder();
 
   /** Checks a new group at its limit prices, and a net-priced leg at its reference price. */
-  static @Nullable Refusal checkGroup(Group group, OrderDetails details, AccessPolicy policy) {
+  @Nullable Refusal checkGroup(GroupView group, OrderDetails details, AccessPolicy policy) {
     Markets markets = policy.markets();
-    int account = group.id().account();
+    int account = group.getAccount();
     TradingStatus accountStatus = markets.getAccountStatus(account);
     if (accountStatus != TradingStatus.ACTIVE) {
       return createStatusRefusal("account", markets.formatAccount(account), accountStatus);
@@ -38,9 +44,8 @@ final class PreTradeLimits {
       return new Refusal(ErrorCode.INVALID, currencyError);
     }
     AccountLimits limits = policy.getLimits(account);
-    for (int index = 0; index < group.legs().size(); index++) {
-      Refusal refusal =
-          checkLeg(group.legs().get(index), details.isUnpriced(index), markets, limits);
+    for (int index = 0; index < group.getLegCount(); index++) {
+      Refusal refusal = checkLeg(group, index, details.isUnpriced(index), markets, limits);
       if (refusal != null) {
         return new Refusal(refusal.code(), "legs[" + index + "]." + refusal.detail());
       }
@@ -48,90 +53,129 @@ final class PreTradeLimits {
     if (limits.maxNotionalByCurrency().isEmpty()) {
       return null;
     }
-    List<Fill> limitFills = new ArrayList<>(group.legs().size());
-    for (Leg leg : group.legs()) {
+    limitFills.clear();
+    for (int index = 0; index < group.getLegCount(); index++) {
       long ticks =
-          details.isUnpriced(limitFills.size())
-              ? markets.getInstrument(leg).referenceTicks()
-              : leg.limitTicks();
-      limitFills.add(new Fill(limitFills.size(), leg.quantity(), ticks, markets.getUnits(leg)));
+          details.isUnpriced(index)
+              ? markets.getInstrument(group, index).referenceTicks()
+              : group.getLimitTicks(index);
+      FillLayout.writeFill(limitFills, index, group.getQuantity(index), ticks);
     }
     return checkNotional(group, limitFills, markets, limits);
   }
 
+  /** Returns false if {@link #checkFills} accepts any fills of {@code group}. */
+  static boolean limitsFills(GroupView group, AccessPolicy policy) {
+    return group.hasMaxNetCost()
+        || !policy.getLimits(group.getAccount()).maxNotionalByCurrency().isEmpty();
+  }
+
   /**
    * Checks what would really execute. The limit of a sell or of a net-priced leg does not bound
-   * that.
+   * that. {@code fills} holds a {@link FillLayout} for each.
    */
-  static @Nullable AbortCode checkFills(Group group, List<Fill> fills, AccessPolicy policy) {
-    AccountLimits limits = policy.getLimits(group.id().account());
+  @Nullable AbortCode checkFills(GroupView group, Encoder fills, AccessPolicy policy) {
+    Markets markets = policy.markets();
+    AccountLimits limits = policy.getLimits(group.getAccount());
     if (!limits.maxNotionalByCurrency().isEmpty()
-        && checkNotional(group, fills, policy.markets(), limits) != null) {
+        && checkNotional(group, fills, markets, limits) != null) {
       return AbortCode.LIMIT_EXCEEDED;
     }
-    if (group.maxNetCost() == null) {
+    if (!group.hasMaxNetCost()) {
       return null;
     }
-    for (Fill fill : fills) {
-      Leg leg = group.legs().get(fill.legIndex());
-      if (group.isNetPriced(leg)
-          && isOutsideCollar(fill.priceTicks(), policy.markets().getInstrument(leg), limits)) {
+    for (int offset = 0; offset < fills.getLength(); offset += FillLayout.BYTES) {
+      int legIndex = FillLayout.getLegIndex(fills.getBuffer(), offset);
+      long ticks = FillLayout.getPriceTicks(fills.getBuffer(), offset);
+      if (group.isNetPriced(legIndex)
+          && isOutsideCollar(ticks, markets.getInstrument(group, legIndex), limits)) {
         return AbortCode.LIMIT_EXCEEDED;
       }
     }
-    return group.computeNetCost(fills).compareTo(group.maxNetCost()) > 0
-        ? AbortCode.NET_LIMIT_EXCEEDED
-        : null;
+    return exceedsNetCost(group, fills, markets) ? AbortCode.NET_LIMIT_EXCEEDED : null;
   }
 
-  private static @Nullable Refusal checkLeg(
-      Leg leg, boolean isUnpriced, Markets markets, AccountLimits limits) {
-    TradingStatus venueStatus = markets.getVenueStatus(leg.venue());
+  private boolean exceedsNetCost(GroupView group, Encoder fills, Markets markets) {
+    sum.clear();
+    do {
+      sum.addProduct(-group.getUnscaledNetCost(), UNIT_BY_SCALE[group.getNetCostScale()]);
+      for (int offset = 0; offset < fills.getLength(); offset += FillLayout.BYTES) {
+        int legIndex = FillLayout.getLegIndex(fills.getBuffer(), offset);
+        long lots = FillLayout.getQuantity(fills.getBuffer(), offset);
+        sum.addValue(
+            group.getSide(legIndex) == Side.BUY ? lots : -lots,
+            FillLayout.getPriceTicks(fills.getBuffer(), offset),
+            markets.getInstrument(group, legIndex).contract().units());
+      }
+    } while (sum.needsExactPass());
+    return sum.isPositive();
+  }
+
+  private @Nullable Refusal checkLeg(
+      GroupView group, int legIndex, boolean isUnpriced, Markets markets, AccountLimits limits) {
+    TradingStatus venueStatus = markets.getVenueStatus(group.getVenue(legIndex));
     if (venueStatus != TradingStatus.ACTIVE) {
-      return createStatusRefusal("venue", markets.formatVenue(leg.venue()), venueStatus);
+      return createStatusRefusal(
+          "venue", markets.formatVenue(group.getVenue(legIndex)), venueStatus);
     }
-    Instrument instrument = markets.getInstrument(leg);
+    Instrument instrument = markets.getInstrument(group, legIndex);
+    Units units = instrument.contract().units();
     if (instrument.status() != TradingStatus.ACTIVE) {
-      return createInstrumentRefusal(leg, markets);
+      return createInstrumentRefusal(group.toLeg(legIndex), markets);
     }
     if (limits.maxLegQuantity() != null
-        && markets.getQuantity(leg).compareTo(limits.maxLegQuantity()) > 0) {
+        && exceedsProduct(
+            group.getQuantity(legIndex), units.lotSize(), 1, limits.maxLegQuantity())) {
       return new Refusal(
           ErrorCode.LIMIT_EXCEEDED,
           "quantity %s exceeds the account's limit of %s"
               .formatted(
-                  markets.getQuantity(leg).toPlainString(),
+                  units.toQuantity(group.getQuantity(legIndex)).toPlainString(),
                   limits.maxLegQuantity().toPlainString()));
     }
-    if (!isUnpriced && isOutsideCollar(leg.limitTicks(), instrument, limits)) {
+    if (!isUnpriced && isOutsideCollar(group.getLimitTicks(legIndex), instrument, limits)) {
       long collarTicks = computeCollarTicks(instrument, limits);
-      Units units = instrument.contract().units();
       return new Refusal(
           ErrorCode.LIMIT_EXCEEDED,
           "limitPrice %s is outside the price collar of %s to %s"
               .formatted(
-                  units.toPrice(leg.limitTicks()).toPlainString(),
+                  units.toPrice(group.getLimitTicks(legIndex)).toPlainString(),
                   units.toPrice(instrument.referenceTicks() - collarTicks).toPlainString(),
                   units.toPrice(instrument.referenceTicks() + collarTicks).toPlainString()));
     }
     return null;
   }
 
-  private static boolean isOutsideCollar(long ticks, Instrument instrument, AccountLimits limits) {
-    return Math.abs(ticks - instrument.referenceTicks()) > computeCollarTicks(instrument, limits);
+  /** Returns whether {@code count} x {@code unit} exceeds {@code maxCount} x {@code maxUnit}. */
+  private boolean exceedsProduct(long count, BigDecimal unit, long maxCount, BigDecimal maxUnit) {
+    sum.clear();
+    do {
+      sum.addProduct(count, unit);
+      sum.addProduct(-maxCount, maxUnit);
+    } while (sum.needsExactPass());
+    return sum.isPositive();
   }
 
   /**
    * An instrument's own collar takes precedence, since a percentage is useless near a price of 0.
    */
-  private static long computeCollarTicks(Instrument instrument, AccountLimits limits) {
+  private boolean isOutsideCollar(long ticks, Instrument instrument, AccountLimits limits) {
+    long distance = Math.abs(ticks - instrument.referenceTicks());
     if (instrument.collarTicks() != Instrument.NO_COLLAR) {
-      return instrument.collarTicks();
+      return distance > instrument.collarTicks();
     }
-    return limits.priceCollarPercent() == null
-        ? Long.MAX_VALUE
-        : limits
-            .priceCollarPercent()
+    BigDecimal percent = limits.priceCollarPercent();
+    return percent != null
+        && exceedsProduct(
+            distance * PERCENT, BigDecimal.ONE, Math.abs(instrument.referenceTicks()), percent);
+  }
+
+  /** Returns the width of the collar that {@link #isOutsideCollar} has applied, for an error. */
+  private static long computeCollarTicks(Instrument instrument, AccountLimits limits) {
+    BigDecimal percent = limits.priceCollarPercent();
+    return instrument.collarTicks() != Instrument.NO_COLLAR || percent == null
+        ? instrument.collarTicks()
+        : percent
             .multiply(BigDecimal.valueOf(Math.abs(instrument.referenceTicks()), 2))
             .longValue();
   }
@@ -157,25 +201,51 @@ final class PreTradeLimits {
         : new Refusal(ErrorCode.INVALID, field + " \"" + name + "\" is retired or not yet active");
   }
 
-  /** A negative price adds exposure too, so each fill counts with its absolute value. */
-  private static @Nullable Refusal checkNotional(
-      Group group, List<Fill> fills, Markets markets, AccountLimits limits) {
-    Map<String, BigDecimal> notionalByCurrency = new TreeMap<>();
-    for (Fill fill : fills) {
-      Contract contract = markets.getInstrument(group.legs().get(fill.legIndex())).contract();
-      notionalByCurrency.merge(contract.currency(), fill.computeValue().abs(), BigDecimal::add);
-    }
-    for (Map.Entry<String, BigDecimal> notional : notionalByCurrency.entrySet()) {
-      BigDecimal limit =
-          limits.maxNotionalByCurrency().getOrDefault(notional.getKey(), BigDecimal.ZERO);
-      if (notional.getValue().compareTo(limit) > 0) {
+  private @Nullable Refusal checkNotional(
+      GroupView group, Encoder fills, Markets markets, AccountLimits limits) {
+    int uncheckedLegMask = (1 << group.getLegCount()) - 1;
+    while (uncheckedLegMask != 0) {
+      String currency =
+          getCurrency(group, Integer.numberOfTrailingZeros(uncheckedLegMask), markets);
+      int legMask = 0;
+      for (int mask = uncheckedLegMask; mask != 0; mask &= mask - 1) {
+        if (getCurrency(group, Integer.numberOfTrailingZeros(mask), markets).equals(currency)) {
+          legMask |= Integer.lowestOneBit(mask);
+        }
+      }
+      uncheckedLegMask &= ~legMask;
+      BigDecimal limit = limits.maxNotionalByCurrency().getOrDefault(currency, BigDecimal.ZERO);
+      sum.clear();
+      do {
+        sum.addProduct(-1, limit);
+        addNotional(group, legMask, fills, markets);
+      } while (sum.needsExactPass());
+      if (sum.isPositive()) {
+        sum.startExactPass();
+        addNotional(group, legMask, fills, markets);
         return new Refusal(
             ErrorCode.LIMIT_EXCEEDED,
             "notional %s exceeds the account's limit of %s %s"
-                .formatted(
-                    notional.getValue().toPlainString(), limit.toPlainString(), notional.getKey()));
+                .formatted(sum.getExactSum().toPlainString(), limit.toPlainString(), currency));
       }
     }
     return null;
+  }
+
+  /** A negative price adds exposure too, so each fill counts with its absolute value. */
+  private void addNotional(GroupView group, int legMask, Encoder fills, Markets markets) {
+    for (int offset = 0; offset < fills.getLength(); offset += FillLayout.BYTES) {
+      int legIndex = FillLayout.getLegIndex(fills.getBuffer(), offset);
+      if ((legMask & (1 << legIndex)) != 0) {
+        sum.addValue(
+            FillLayout.getQuantity(fills.getBuffer(), offset),
+            Math.abs(FillLayout.getPriceTicks(fills.getBuffer(), offset)),
+            markets.getInstrument(group, legIndex).contract().units());
+      }
+    }
+  }
+
+  private static String getCurrency(GroupView group, int legIndex, Markets markets) {
+    return markets.getInstrument(group, legIndex).contract().currency();
   }
 }

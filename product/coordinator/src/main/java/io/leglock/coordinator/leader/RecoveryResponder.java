@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class RecoveryResponder {
   private final ShardContext context;
   private final CommandLog log;
-  private final Attempts attempts;
+  private final LeaderGroups groups;
   private final Voting voting;
   private final Settlement settlement;
   private final RollbackDetector rollbackDetector;
@@ -31,13 +31,13 @@ final class RecoveryResponder {
   RecoveryResponder(
       ShardContext context,
       CommandLog log,
-      Attempts attempts,
+      LeaderGroups groups,
       Voting voting,
       Settlement settlement,
       RollbackDetector rollbackDetector) {
     this.context = context;
     this.log = log;
-    this.attempts = attempts;
+    this.groups = groups;
     this.voting = voting;
     this.settlement = settlement;
     this.rollbackDetector = rollbackDetector;
@@ -64,23 +64,22 @@ final class RecoveryResponder {
       return;
     }
     Runnable replySender = () -> sendAppliedState(link, route, sequence, /* isBallot= */ true);
-    Attempt attempt = attempts.findBySequence(sequence);
-    int participant = attempt == null ? -1 : attempt.findParticipant(link.getVenue());
-    if (attempt != null && participant >= 0) {
-      settlement.onBallot(attempt, participant);
+    LeaderGroupState group = groups.findBySequence(sequence);
+    int participant = group == null ? -1 : group.findParticipant(link.getVenue());
+    if (group != null && participant >= 0) {
+      settlement.onBallot(group, participant);
     }
-    if (attempt == null || !changesState(attempt.getOpenGroup(), ballot, value)) {
+    if (group == null || !changesState(group.getOpenGroup(), ballot, value)) {
       replySender.run();
       return;
     }
     boolean canDecide =
-        attempt.getOpenGroup().getPhase() != OpenGroup.Phase.BEGUN
-            || rollbackDetector.canAbort(attempt);
+        group.getOpenGroup().getPhase() != OpenGroup.Phase.BEGUN
+            || rollbackDetector.canAbort(group);
     if (participant >= 0 && canDecide && log.hasCallbackCapacity()) {
       context.lane().getMetrics().countEvent(value == null ? "shard_prepare" : "shard_accept");
       // A shard never promises without a decision, so it cannot accept ballot 0 after a promise.
-      voting.abortIfUndecided(
-          attempt, attempt.createAbortReason(AbortCode.LOCK_EXPIRED, participant));
+      voting.abortIfUndecided(group, group.createAbortReason(AbortCode.LOCK_EXPIRED, participant));
       log.append(new Command.JoinBallot(sequence, ballot, value));
       log.runAfterApply(replySender);
     }
@@ -95,14 +94,14 @@ final class RecoveryResponder {
     }
     Runnable replySender =
         () -> sendAppliedState(link, route, report.sequence(), /* isBallot= */ false);
-    Attempt attempt = attempts.findBySequence(report.sequence());
-    if (attempt == null || attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED) {
+    LeaderGroupState group = groups.findBySequence(report.sequence());
+    if (group == null || group.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED) {
       replySender.run();
-    } else if (attempt.listVenues().equals(List.of(link.getVenue())) && log.hasCallbackCapacity()) {
+    } else if (group.listVenues().equals(List.of(link.getVenue())) && log.hasCallbackCapacity()) {
       if (report.hasAbortIntent()) {
-        voting.abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.LOCK_EXPIRED, 0));
+        voting.abortIfUndecided(group, group.createAbortReason(AbortCode.LOCK_EXPIRED, 0));
       }
-      settlement.proposeOutcome(attempt, 0, !report.hasAbortIntent());
+      settlement.proposeOutcome(group, 0, !report.hasAbortIntent());
       log.runAfterApply(replySender);
     }
   }
@@ -122,15 +121,15 @@ final class RecoveryResponder {
   }
 
   private void sendAppliedState(VenueLink link, Address route, long sequence, boolean isBallot) {
-    if (context.state().isClosed(sequence)) {
+    if (context.state().getGroups().isClosed(sequence)) {
       link.sendPaced(route, new Forgotten(context.shard(), sequence));
       return;
     }
-    Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt == null || !attempt.listVenues().contains(link.getVenue())) {
+    LeaderGroupState group = groups.findBySequence(sequence);
+    if (group == null || !group.listVenues().contains(link.getVenue())) {
       return;
     }
-    OpenGroup open = attempt.getOpenGroup();
+    OpenGroup open = group.getOpenGroup();
     if (open.getPhase() == OpenGroup.Phase.COMMIT_DECIDED && isBallot) {
       link.sendPaced(route, new BallotReply(context.shard(), sequence, open.getAcceptor(), false));
     } else if (open.getPhase() != OpenGroup.Phase.BEGUN) {

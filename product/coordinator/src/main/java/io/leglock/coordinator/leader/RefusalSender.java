@@ -19,6 +19,9 @@ final class RefusalSender {
 
   private final ArrayDeque<PendingRefusal> pendingRefusals = new ArrayDeque<>();
 
+  /** How many of the oldest refusals the running read confirms. The others await the next read. */
+  private int confirmingCount;
+
   RefusalSender(ShardContext context) {
     this.context = context;
   }
@@ -30,25 +33,35 @@ final class RefusalSender {
       return;
     }
     pendingRefusals.add(new PendingRefusal(requester, refusal));
-    context.replica().readLinearizably(this::sendOldestRefusal);
+    if (confirmingCount == 0) {
+      startRead();
+    }
   }
 
   /** Removes the unconfirmed refusals, and returns their requesters. */
   List<Requester> drainRequesters() {
     List<Requester> requesters = pendingRefusals.stream().map(PendingRefusal::requester).toList();
     pendingRefusals.clear();
+    confirmingCount = 0;
     return requesters;
   }
 
-  /** Reads run in the order of their calls, so the oldest refusal is the confirmed one. */
-  private void sendOldestRefusal() {
-    PendingRefusal pending = pendingRefusals.poll();
-    if (pending != null) {
+  private void startRead() {
+    confirmingCount = pendingRefusals.size();
+    context.replica().readLinearizably(this::sendConfirmedRefusals);
+  }
+
+  private void sendConfirmedRefusals() {
+    for (; confirmingCount > 0; confirmingCount--) {
+      PendingRefusal pending = pendingRefusals.remove();
       Refusal refusal = pending.refusal();
       Requester requester = pending.requester();
       requester.sendReply(
           new Rejection(
               requester.requestId(), refusal.code(), refusal.detail(), /* lookedUp= */ true));
+    }
+    if (!pendingRefusals.isEmpty()) {
+      startRead();
     }
   }
 }

@@ -1,7 +1,7 @@
 package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.ShardContext;
-import io.leglock.coordinator.leader.Attempt.Mark;
+import io.leglock.coordinator.leader.LeaderGroupState.Mark;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.ShardState;
@@ -28,14 +28,14 @@ final class ReplayResponder {
 
   private final ShardContext context;
   private final CommandLog log;
-  private final Attempts attempts;
+  private final LeaderGroups groups;
   private final Int2ObjectHashMap<PageRequest> latestRequestByVenue = new Int2ObjectHashMap<>();
   private final AtomicLong scannedGroupCounter;
 
-  ReplayResponder(ShardContext context, CommandLog log, Attempts attempts) {
+  ReplayResponder(ShardContext context, CommandLog log, LeaderGroups groups) {
     this.context = context;
     this.log = log;
-    this.attempts = attempts;
+    this.groups = groups;
     this.scannedGroupCounter = context.lane().getMetrics().getCounter("replay_scanned_groups");
     if (context.lane().getTopology().catalog().venueCount() > 1) {
       logAddedWitness();
@@ -79,17 +79,17 @@ final class ReplayResponder {
 
   private void voidAcknowledgements(VenueLink link) {
     link.advanceEpoch();
-    for (Attempt attempt : attempts.streamAttempts().toList()) {
-      int participant = attempt.findParticipant(link.getVenue());
+    for (LeaderGroupState group : groups.listGroups()) {
+      int participant = group.findParticipant(link.getVenue());
       if (participant >= 0) {
-        attempt.setMark(Mark.ACKNOWLEDGED, participant, false);
+        group.setMark(Mark.ACKNOWLEDGED, participant, false);
       }
     }
   }
 
   private ReplayPage readPage(VenueLink link, ReplayRequest request) {
     ShardState state = context.state();
-    long endPosition = state.getReplayEnd(link.getVenue());
+    long endPosition = state.getGroups().getReplayEnd(link.getVenue());
     long position = request.position() >= 0 ? request.position() : computeStartPosition(request);
     Set<Long> pendingSequences = new HashSet<>(request.pendingSequences());
     List<Execution> executions = new ArrayList<>();
@@ -139,8 +139,8 @@ final class ReplayResponder {
   private long computeStartPosition(ReplayRequest request) {
     ShardState state = context.state();
     return request.pendingSequences().stream()
-        .map(sequence -> state.getPendingReplayStart(sequence, request.watermark()))
-        .reduce(state.getReplayStart(request.watermark()), Math::min);
+        .map(sequence -> state.getGroups().getPendingReplayStart(sequence, request.watermark()))
+        .reduce(state.getGroups().getReplayStart(request.watermark()), Math::min);
   }
 
   /** A request and its page, which is read from the archive once. */

@@ -2,14 +2,12 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
-import io.leglock.coordinator.leader.Attempt.Mark;
-import io.leglock.coordinator.leader.Attempt.Proposal;
-import io.leglock.coordinator.leader.Attempt.Time;
+import io.leglock.coordinator.leader.LeaderGroupState.Mark;
+import io.leglock.coordinator.leader.LeaderGroupState.Proposal;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.VenueOrder;
-import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.group.GroupView;
+import io.leglock.protocol.message.commit.ReserveWriter;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -30,17 +28,18 @@ final class ReserveSender {
 
   private final int shard;
   private final LaneContext lane;
-  private final Attempts attempts;
+  private final LeaderGroups groups;
   private final long leaseNs;
   private final BookContention contention = new BookContention();
   private final TimeoutQueue deferrals;
   private final TimeoutQueue firstChecks;
   private final TimeoutQueue laterChecks;
+  private final ReserveWriter reserve = new ReserveWriter();
 
-  ReserveSender(ShardContext context, Attempts attempts) {
+  ReserveSender(ShardContext context, LeaderGroups groups) {
     this.shard = context.shard();
     this.lane = context.lane();
-    this.attempts = attempts;
+    this.groups = groups;
     this.leaseNs = lane.getSettings().getLeaseNs();
     this.deferrals = new TimeoutQueue((long) (leaseNs * DEFERRAL_LEASE_SHARE), this::onDeferralEnd);
     this.firstChecks =
@@ -51,56 +50,58 @@ final class ReserveSender {
   }
 
   /** Call it at the start of the lease. */
-  void sendReserves(Attempt attempt) {
-    Group group = attempt.getGroup();
-    int contendedParticipant = attempt.findParticipant(contention.recordGroup(group));
-    attempt.setDeferredParticipant(attempt.getParticipantCount() > 1 ? contendedParticipant : -1);
-    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
-      if (participant != attempt.getDeferredParticipant()) {
-        sendReserve(attempt, group, participant);
+  void sendReserves(LeaderGroupState group) {
+
+    int contendedParticipant = group.findParticipant(contention.recordGroup(group.getTerms()));
+    selectGroup(group);
+    group.setDeferredParticipant(group.getParticipantCount() > 1 ? contendedParticipant : -1);
+    for (int participant = 0; participant < group.getParticipantCount(); participant++) {
+      if (participant != group.getDeferredParticipant()) {
+        sendReserve(group, participant);
       }
     }
-    if (attempt.getDeferredParticipant() >= 0) {
-      deferrals.startTimer(attempt.getSequence(), lane.getNowNs());
+    if (group.getDeferredParticipant() >= 0) {
+      deferrals.startTimer(group.getSequence(), lane.getNowNs());
     }
-    firstChecks.startTimer(attempt.getSequence(), lane.getNowNs());
+    firstChecks.startTimer(group.getSequence(), lane.getNowNs());
   }
 
-  void sendDeferredReserve(Attempt attempt) {
-    if (!attempt.hasMarkForAll(Mark.RESERVE_SENT)) {
-      attempt.setTimeNs(Time.DEFERRED_RESERVE_SENT, lane.getNowNs());
-      sendReserve(attempt, attempt.getGroup(), attempt.getDeferredParticipant());
+  void sendDeferredReserve(LeaderGroupState group) {
+    if (!group.hasMarkForAll(Mark.RESERVE_SENT)) {
+      group.deferredReserveSentNs = lane.getNowNs();
+      selectGroup(group);
+      sendReserve(group, group.getDeferredParticipant());
     }
   }
 
   /** Returns when {@code participant} was sent its first RESERVE. */
-  long getSentNs(Attempt attempt, int participant) {
-    return participant == attempt.getDeferredParticipant()
-        ? attempt.getTimeNs(Time.DEFERRED_RESERVE_SENT)
-        : attempt.getTimeNs(Time.LEASE_DEADLINE) - leaseNs;
+  long getSentNs(LeaderGroupState group, int participant) {
+    return participant == group.getDeferredParticipant()
+        ? group.deferredReserveSentNs
+        : group.leaseDeadlineNs - leaseNs;
   }
 
   /**
    * Returns true, once per repeated RESERVE, for a refusal that may answer the second copy. That
    * copy found the group aborted, and the vote on the first copy says why.
    */
-  static boolean takeRepeatRefusal(Attempt attempt, int participant, AbortReason refusal) {
+  static boolean takeRepeatRefusal(LeaderGroupState group, int participant, AbortReason refusal) {
     if (refusal.code() != AbortCode.LOCK_EXPIRED
-        || !attempt.hasMark(Mark.RESERVE_REPEATED, participant)
-        || attempt.hasMark(Mark.REFUSAL_IGNORED, participant)) {
+        || !group.hasMark(Mark.RESERVE_REPEATED, participant)
+        || group.hasMark(Mark.REFUSAL_IGNORED, participant)) {
       return false;
     }
-    attempt.setMark(Mark.REFUSAL_IGNORED, participant, true);
+    group.setMark(Mark.REFUSAL_IGNORED, participant, true);
     return true;
   }
 
-  void recordAbort(Attempt attempt, AbortReason reason) {
-    contention.recordRefusal(attempt.getGroup(), reason);
+  void recordAbort(LeaderGroupState group, AbortReason reason) {
+    contention.recordRefusal(group.getTerms(), reason);
     if (reason.code() == AbortCode.LEASE_EXPIRED
-        && attempt.getDeferredParticipant() >= 0
-        && (attempt.getMask(Mark.VOTED_YES) | (1 << attempt.getDeferredParticipant()))
-            == attempt.getFullMask()) {
-      contention.recordExpiredDeferral(attempt.getGroup());
+        && group.getDeferredParticipant() >= 0
+        && (group.getMask(Mark.VOTED_YES) | (1 << group.getDeferredParticipant()))
+            == group.getFullMask()) {
+      contention.recordExpiredDeferral(group.getTerms());
     }
   }
 
@@ -112,49 +113,55 @@ final class ReserveSender {
   }
 
   private void onDeferralEnd(long sequence) {
-    Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt != null && attempt.getProposal() == Proposal.BEGIN) {
-      sendDeferredReserve(attempt);
+    LeaderGroupState group = groups.findBySequence(sequence);
+    if (group != null && group.getProposal() == Proposal.BEGIN) {
+      sendDeferredReserve(group);
     }
   }
 
-  private void sendReserve(Attempt attempt, Group group, int participant) {
-    attempt.setMark(Mark.RESERVE_SENT, participant, true);
-    attempt.getLink(participant).sendBudgeted(createReserve(attempt, group, participant));
+  private void sendReserve(LeaderGroupState group, int participant) {
+    group.setMark(Mark.RESERVE_SENT, participant, true);
+    group.getLink(participant).sendBudgeted(selectVenue(group, participant));
   }
 
   private void repeatOvertakenReserves(long sequence) {
-    Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt == null || attempt.getProposal() != Proposal.BEGIN) {
+    LeaderGroupState group = groups.findBySequence(sequence);
+    if (group == null || group.getProposal() != Proposal.BEGIN) {
       return;
     }
-    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
-      if (!attempt.hasMark(Mark.VOTED_YES, participant)
-          && !attempt.hasMark(Mark.RESERVE_REPEATED, participant)
-          && attempt.getLink(participant).shouldRepeatReserve(getSentNs(attempt, participant))) {
-        attempt.setMark(Mark.RESERVE_REPEATED, participant, true);
-        attempt
-            .getLink(participant)
-            .repeatReserve(createReserve(attempt, attempt.getGroup(), participant));
+    for (int participant = 0; participant < group.getParticipantCount(); participant++) {
+      if (!group.hasMark(Mark.VOTED_YES, participant)
+          && !group.hasMark(Mark.RESERVE_REPEATED, participant)
+          && group.getLink(participant).shouldRepeatReserve(getSentNs(group, participant))) {
+        group.setMark(Mark.RESERVE_REPEATED, participant, true);
+        selectGroup(group);
+        group.getLink(participant).repeatReserve(selectVenue(group, participant));
       }
     }
-    if ((attempt.getMask(Mark.VOTED_YES) | attempt.getMask(Mark.RESERVE_REPEATED))
-        != attempt.getFullMask()) {
+    if ((group.getMask(Mark.VOTED_YES) | group.getMask(Mark.RESERVE_REPEATED))
+        != group.getFullMask()) {
       laterChecks.startTimer(sequence, lane.getNowNs());
     }
   }
 
-  private Reserve createReserve(Attempt attempt, Group group, int participant) {
-    VenueOrder order = group.toVenueOrder(attempt.getVenue(participant));
-    long leaseLeftNs = Math.max(0, attempt.getTimeNs(Time.LEASE_DEADLINE) - lane.getNowNs());
-    int leaseLeftMs = (int) TimeUnit.NANOSECONDS.toMillis(leaseLeftNs) + 1;
-    return new Reserve(
+  private void selectGroup(LeaderGroupState group) {
+    GroupView terms = group.getTerms();
+    reserve.setGroup(
         shard,
-        attempt.getSequence(),
-        order,
+        group.getSequence(),
+        terms.getBuffer(),
+        terms.getIdOffset(),
+        terms.getLegOffset(0),
+        terms.getLegCount());
+  }
+
+  /** Returns the RESERVE of {@code participant}. {@link #selectGroup} must precede it. */
+  private ReserveWriter selectVenue(LeaderGroupState group, int participant) {
+    long leaseLeftNs = Math.max(0, group.leaseDeadlineNs - lane.getNowNs());
+    return reserve.setVenue(
+        group.getVenue(participant),
         lane.getSettings().lockTtlMs(),
         TimeUnit.NANOSECONDS.toMillis(lane.getNowNs()),
-        leaseLeftMs,
-        attempt.listVenues());
+        (int) TimeUnit.NANOSECONDS.toMillis(leaseLeftNs) + 1);
   }
 }

@@ -6,7 +6,7 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.coordinator.state.SequenceGaps;
 import io.leglock.protocol.cluster.ShardStop;
-import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupTerms;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.WaiverReply;
@@ -97,13 +97,13 @@ final class RollbackDetector {
     long nextSequence = context.state().getNextSequence();
     // The log can name a venue that this node's config does not list yet.
     int venueCount =
-        context.state().listOpenGroups().stream()
+        context.state().getGroups().listOpenGroups().stream()
             .flatMap(open -> open.getGroup().listVenues().stream())
             .map(venue -> venue + 1)
             .reduce(context.lane().getTopology().catalog().venueCount(), Math::max);
     long[] watermarks = new long[venueCount];
     Arrays.fill(watermarks, nextSequence);
-    for (OpenGroup open : context.state().listOpenGroups()) {
+    for (OpenGroup open : context.state().getGroups().listOpenGroups()) {
       if (open.getPhase() != OpenGroup.Phase.COMMITTED) {
         for (int venue : open.getGroup().listVenues()) {
           watermarks[venue] = Math.min(watermarks[venue], open.getSequence());
@@ -152,7 +152,7 @@ final class RollbackDetector {
   }
 
   /** Returns whether an ID that the shard lacks counts as new, for the legs of {@code group}. */
-  boolean canTrustLookup(Group group) {
+  boolean canTrustLookup(GroupTerms group) {
     return awaitedVenues.isEmpty() && hasVerifiedVenue(group);
   }
 
@@ -185,20 +185,21 @@ final class RollbackDetector {
         });
   }
 
-  private boolean hasVerifiedVenue(Group group) {
-    return boundByVenue.isEmpty() || group.listVenues().stream().anyMatch(this::isVerified);
+  private boolean hasVerifiedVenue(GroupTerms group) {
+    return boundByVenue.isEmpty()
+        || group.toGroup().listVenues().stream().anyMatch(this::isVerified);
   }
 
-  /** Returns whether a rollback may have lost an outcome of the begun {@code attempt}. */
-  boolean precedesColdStart(Attempt attempt) {
-    return attempt.getSequence() < coldStartSequence;
+  /** Returns whether a rollback may have lost an outcome of the begun {@code group}. */
+  boolean precedesColdStart(LeaderGroupState group) {
+    return group.getSequence() < coldStartSequence;
   }
 
   /** Any venue of an undecided group may have executed it, so each gets time to say so. */
-  boolean canAbort(Attempt attempt) {
+  boolean canAbort(LeaderGroupState group) {
     return isAwaitingLogons
-        ? attempt.listVenues().stream().allMatch(this::isVerified)
-        : hasVerifiedVenue(attempt.getGroup());
+        ? group.listVenues().stream().allMatch(this::isVerified)
+        : hasVerifiedVenue(group.getTerms());
   }
 
   void poll() {

@@ -2,10 +2,9 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
-import io.leglock.coordinator.leader.Attempt.Flag;
-import io.leglock.coordinator.leader.Attempt.Mark;
-import io.leglock.coordinator.leader.Attempt.Proposal;
-import io.leglock.coordinator.leader.Attempt.Time;
+import io.leglock.coordinator.leader.LeaderGroupState.Flag;
+import io.leglock.coordinator.leader.LeaderGroupState.Mark;
+import io.leglock.coordinator.leader.LeaderGroupState.Proposal;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.session.Watermarks;
 import io.leglock.coordinator.state.Command;
@@ -14,8 +13,10 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Verdict;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.commit.Confirm;
-import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.commit.InstructionView;
+import io.leglock.protocol.message.commit.ResolvedView;
 import java.util.concurrent.TimeUnit;
 
 /** The second phase: CONFIRM, the outcome, and resending until every venue has acknowledged. */
@@ -33,54 +34,55 @@ final class Settlement {
   private final int shard;
   private final LaneContext lane;
   private final CommandLog log;
-  private final Attempts attempts;
+  private final LeaderGroups groups;
   private final TimeoutQueue resends;
   private final TimeoutQueue outcomeQueries;
+  private final InstructionView confirm = new InstructionView();
 
-  Settlement(ShardContext context, CommandLog log, Attempts attempts) {
+  Settlement(ShardContext context, CommandLog log, LeaderGroups groups) {
     this.shard = context.shard();
     this.lane = context.lane();
     this.log = log;
-    this.attempts = attempts;
+    this.groups = groups;
     this.resends = new TimeoutQueue(RESEND_INTERVAL_NS, this::resendCommit);
     this.outcomeQueries = new TimeoutQueue(OUTCOME_QUERY_INTERVAL_NS, this::queryOutcome);
   }
 
   /** Confirms a group whose COMMIT decision this leader proposed and has now applied. */
-  void sendConfirms(Attempt attempt) {
-    Confirm confirm = new Confirm(shard, attempt.getSequence());
-    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
-      attempt.getLink(participant).sendBudgeted(confirm);
+  void sendConfirms(LeaderGroupState group) {
+    confirm.set(MessageType.CONFIRM, shard, group.getSequence());
+    for (int participant = 0; participant < group.getParticipantCount(); participant++) {
+      group.getLink(participant).sendBudgeted(confirm);
     }
-    resends.startTimer(attempt.getSequence(), lane.getNowNs());
+    resends.startTimer(group.getSequence(), lane.getNowNs());
   }
 
   /** Takes over an earlier leader's COMMIT decision. Each link sends it once it has logged on. */
-  void resumeCommit(Attempt attempt) {
+  void resumeCommit(LeaderGroupState group) {
     lane.getMetrics().countEvent("commit_decision_inherited");
-    boolean hasOutcome = attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED;
-    attempt.setProposal(hasOutcome ? Proposal.OUTCOME : Proposal.COMMIT);
-    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
-      VenueLink link = attempt.getLink(participant);
-      sendCommit(attempt.getOpenGroup(), link, link.getAddress());
+    boolean hasOutcome = group.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED;
+    group.setProposal(hasOutcome ? Proposal.OUTCOME : Proposal.COMMIT);
+    for (int participant = 0; participant < group.getParticipantCount(); participant++) {
+      VenueLink link = group.getLink(participant);
+      sendCommit(group.getOpenGroup(), link, link.getAddress());
     }
-    resends.startTimer(attempt.getSequence(), lane.getNowNs());
+    resends.startTimer(group.getSequence(), lane.getNowNs());
   }
 
-  void onBallot(Attempt attempt, int participant) {
-    if (attempt.getMask(Mark.RUNS_BALLOTS) == 0) {
-      outcomeQueries.startTimer(attempt.getSequence(), lane.getNowNs());
+  void onBallot(LeaderGroupState group, int participant) {
+    if (group.getMask(Mark.RUNS_BALLOTS) == 0) {
+      outcomeQueries.startTimer(group.getSequence(), lane.getNowNs());
     }
-    attempt.setMark(Mark.RUNS_BALLOTS, participant, true);
+    group.setMark(Mark.RUNS_BALLOTS, participant, true);
   }
 
   /** Logs the first outcome that a venue reports, and closes the group after the last. */
-  void onResolved(Attempt attempt, int participant, Resolved resolved) {
-    boolean isExecuted = resolved.verdict() == Verdict.COMMIT;
-    proposeOutcome(attempt, participant, isExecuted);
-    boolean isCurrentEpoch = resolved.epoch() == attempt.getLink(participant).getEpoch();
-    if (attempt.getProposal() == Proposal.OUTCOME && isExecuted && isCurrentEpoch) {
-      acknowledgeCommit(attempt, participant);
+  void onResolved(LeaderGroupState group, int participant, ResolvedView resolved) {
+    boolean isExecuted = resolved.getVerdict() == Verdict.COMMIT;
+    proposeOutcome(group, participant, isExecuted);
+    boolean isCurrentEpoch = resolved.getEpoch() == group.getLink(participant).getEpoch();
+    if (group.getProposal() == Proposal.OUTCOME && isExecuted && isCurrentEpoch) {
+      acknowledgeCommit(group, participant);
     }
   }
 
@@ -88,28 +90,28 @@ final class Settlement {
    * A recovery can leave a committed group open that a lost log had closed. FORGOTTEN needs no
    * epoch: the group was archived before any watermark passed it, so every later replay has it.
    */
-  void onForgotten(Attempt attempt, int participant) {
-    if (attempt.getProposal() == Proposal.OUTCOME
-        && attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED) {
-      acknowledgeCommit(attempt, participant);
+  void onForgotten(LeaderGroupState group, int participant) {
+    if (group.getProposal() == Proposal.OUTCOME
+        && group.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED) {
+      acknowledgeCommit(group, participant);
     }
   }
 
-  private void acknowledgeCommit(Attempt attempt, int participant) {
-    attempt.setMark(Mark.ACKNOWLEDGED, participant, true);
-    if (attempt.hasMarkForAll(Mark.ACKNOWLEDGED)) {
-      attempt.setProposal(Proposal.CLOSE);
-      log.append(new Command.Settle(attempt.getSequence()));
+  private void acknowledgeCommit(LeaderGroupState group, int participant) {
+    group.setMark(Mark.ACKNOWLEDGED, participant, true);
+    if (group.hasMarkForAll(Mark.ACKNOWLEDGED)) {
+      group.setProposal(Proposal.CLOSE);
+      Command.Settle.writeFields(log.startCommand(), group.getSequence());
     }
   }
 
   /** Proposes the outcome of a COMMIT decision, unless one is already proposed. */
-  void proposeOutcome(Attempt attempt, int participant, boolean isCommitted) {
-    if (attempt.getProposal() == Proposal.COMMIT) {
-      attempt.setProposal(isCommitted ? Proposal.OUTCOME : Proposal.CLOSE);
+  void proposeOutcome(LeaderGroupState group, int participant, boolean isCommitted) {
+    if (group.getProposal() == Proposal.COMMIT) {
+      group.setProposal(isCommitted ? Proposal.OUTCOME : Proposal.CLOSE);
       AbortReason reason =
-          isCommitted ? null : attempt.createAbortReason(AbortCode.LOCK_EXPIRED, participant);
-      log.append(new Command.RecordOutcome(attempt.getSequence(), reason));
+          isCommitted ? null : group.createAbortReason(AbortCode.LOCK_EXPIRED, participant);
+      Command.RecordOutcome.writeFields(log.startCommand(), group.getSequence(), reason);
     }
   }
 
@@ -123,32 +125,35 @@ final class Settlement {
   }
 
   void addOpenGroups(Watermarks watermarks) {
-    attempts
-        .streamAttempts()
-        .filter(attempt -> attempt.hasFlag(Flag.BEGUN))
-        .forEach(attempt -> addOpenGroup(watermarks, attempt));
+    groups.forEachGroup(
+        group -> {
+          if (group.hasFlag(Flag.BEGUN)) {
+            addOpenGroup(watermarks, group);
+          }
+        });
   }
 
-  private void addOpenGroup(Watermarks watermarks, Attempt attempt) {
-    boolean isOld = lane.getNowNs() - attempt.getTimeNs(Time.ADMITTED) >= MIN_UNSETTLED_AGE_NS;
-    boolean hasOutcome = attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED;
+  private void addOpenGroup(Watermarks watermarks, LeaderGroupState group) {
+    boolean isOld = lane.getNowNs() - group.admittedNs >= MIN_UNSETTLED_AGE_NS;
     // The first logon lists an inherited group, so that a venue can report having forgotten it.
-    boolean isPending = !hasOutcome && (isOld || attempt.hasFlag(Flag.INHERITED));
-    if (attempt.getParticipantCount() == 1) {
-      watermarks.addWitnessedGroup(attempt.getVenue(0), attempt.getSequence(), isOld);
+    boolean isPending =
+        (isOld || group.hasFlag(Flag.INHERITED))
+            && group.getOpenGroup().getPhase() != OpenGroup.Phase.COMMITTED;
+    if (group.getParticipantCount() == 1) {
+      watermarks.addWitnessedGroup(group.getVenue(0), group.getSequence(), isOld);
     }
-    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
-      int venue = attempt.getVenue(participant);
-      if (attempt.hasFlag(Flag.INHERITED)
-          && attempt.getOpenGroup().getPhase() == OpenGroup.Phase.BEGUN) {
-        watermarks.addUndecidedGroup(venue, attempt.getSequence());
+    for (int participant = 0; participant < group.getParticipantCount(); participant++) {
+      int venue = group.getVenue(participant);
+      if (group.hasFlag(Flag.INHERITED)
+          && group.getOpenGroup().getPhase() == OpenGroup.Phase.BEGUN) {
+        watermarks.addUndecidedGroup(venue, group.getSequence());
       }
       if (isPending) {
-        watermarks.addPendingGroup(venue, attempt.getSequence());
-      } else if (isOld && hasOutcome && attempt.hasMark(Mark.ACKNOWLEDGED, participant)) {
-        watermarks.addUnsettledGroup(venue, attempt.getSequence());
+        watermarks.addPendingGroup(venue, group.getSequence());
+      } else if (isOld && group.hasMark(Mark.ACKNOWLEDGED, participant)) {
+        watermarks.addUnsettledGroup(venue, group.getSequence());
       } else {
-        watermarks.addOpenGroup(venue, attempt.getSequence());
+        watermarks.addOpenGroup(venue, group.getSequence());
       }
     }
   }
@@ -159,32 +164,32 @@ final class Settlement {
   }
 
   private void resendCommit(long sequence) {
-    Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt != null) {
-      boolean hasOutcome = attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED;
+    LeaderGroupState group = groups.findBySequence(sequence);
+    if (group != null) {
+      boolean hasOutcome = group.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED;
       resendToParticipants(
-          attempt, hasOutcome ? attempt.getFullMask() : ~attempt.getMask(Mark.RUNS_BALLOTS));
+          group, hasOutcome ? group.getFullMask() : ~group.getMask(Mark.RUNS_BALLOTS));
       resends.startTimer(sequence, lane.getNowNs());
     }
   }
 
   private void queryOutcome(long sequence) {
-    Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt != null) {
-      if (attempt.getOpenGroup().getPhase() == OpenGroup.Phase.COMMIT_DECIDED) {
-        resendToParticipants(attempt, attempt.getMask(Mark.RUNS_BALLOTS));
+    LeaderGroupState group = groups.findBySequence(sequence);
+    if (group != null) {
+      if (group.getOpenGroup().getPhase() == OpenGroup.Phase.COMMIT_DECIDED) {
+        resendToParticipants(group, group.getMask(Mark.RUNS_BALLOTS));
       }
       outcomeQueries.startTimer(sequence, lane.getNowNs());
     }
   }
 
-  private void resendToParticipants(Attempt attempt, int participantMask) {
-    int receiverMask = participantMask & ~attempt.getMask(Mark.ACKNOWLEDGED);
-    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
-      VenueLink link = attempt.getLink(participant);
+  private void resendToParticipants(LeaderGroupState group, int participantMask) {
+    int receiverMask = participantMask & ~group.getMask(Mark.ACKNOWLEDGED);
+    for (int participant = 0; participant < group.getParticipantCount(); participant++) {
+      VenueLink link = group.getLink(participant);
       if ((receiverMask & (1 << participant)) != 0 && link.isReadyForResend()) {
         lane.getMetrics().countEvent("commit_resent");
-        sendCommit(attempt.getOpenGroup(), link, link.getAddress());
+        sendCommit(group.getOpenGroup(), link, link.getAddress());
       }
     }
   }

@@ -3,9 +3,8 @@ package io.leglock.coordinator.leader;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
-import io.leglock.coordinator.leader.Attempt.Flag;
-import io.leglock.coordinator.leader.Attempt.Proposal;
-import io.leglock.coordinator.leader.Attempt.Time;
+import io.leglock.coordinator.leader.LeaderGroupState.Flag;
+import io.leglock.coordinator.leader.LeaderGroupState.Proposal;
 import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.session.VenueLinks;
 import io.leglock.coordinator.session.Watermarks;
@@ -13,20 +12,15 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.GroupListener;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.codec.Encoded;
-import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.GroupId;
-import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.Verdict;
-import io.leglock.protocol.message.EncodedMessage;
-import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.HaltRequest;
-import io.leglock.protocol.message.client.Submit;
-import io.leglock.protocol.message.client.SubmitReply;
+import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.commit.Accept;
@@ -35,9 +29,9 @@ import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.Prepare;
-import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.commit.ResolvedView;
 import io.leglock.protocol.message.commit.Throttled;
-import io.leglock.protocol.message.commit.Vote;
+import io.leglock.protocol.message.commit.VoteView;
 import io.leglock.protocol.message.replica.RatePermitReply;
 import io.leglock.protocol.message.replica.RatePermitRequest;
 import io.leglock.protocol.message.session.LogonReply;
@@ -57,7 +51,7 @@ public final class ShardLeader implements GroupListener {
   private final ShardContext context;
   private final LaneContext lane;
   private final int term;
-  private final Attempts attempts;
+  private final LeaderGroups groups;
   private final CommandLog log;
   private final RollbackDetector rollbackDetector;
   private final VenueLinks venueLinks;
@@ -75,8 +69,7 @@ public final class ShardLeader implements GroupListener {
   private final ReplayResponder replay;
   private final LeadershipHandover handover;
   private final StatusReader statusReader;
-  private final Encoder replyFields = new Encoder();
-  private final EncodedMessage encodedReply = new EncodedMessage();
+  private final OutcomeReplies replies;
   private long nextTickNs;
   private long nextHeartbeatNs;
   private long pollDeadlineNs = Long.MAX_VALUE;
@@ -98,19 +91,18 @@ public final class ShardLeader implements GroupListener {
       log.append(Command.StartHistory.createRandom(lane.getRandom()));
     }
     this.venueLinks = new VenueLinks(context, term, rollbackDetector::listUnverifiedVenues);
-    this.attempts = new Attempts(context, venueLinks);
+    this.groups = new LeaderGroups(context, venueLinks);
     this.metrics = new LeaderMetrics(lane.getMetrics(), context.shard());
     this.rateCounter = new RateCounter(lane);
     this.ratePermits = new RatePermits(context, term);
-    this.controlEvidence =
-        new ControlEvidence(context, log, attempts, venueLinks, rollbackDetector);
+    this.controlEvidence = new ControlEvidence(context, log, groups, venueLinks, rollbackDetector);
     this.killSwitches = new KillSwitches(context, log, controlEvidence);
     this.tradeDates = new TradeDateAdmission(context, log, controlEvidence);
     this.admission =
         new Admission(
             context,
             log,
-            attempts,
+            groups,
             venueLinks,
             ratePermits,
             rollbackDetector,
@@ -118,101 +110,95 @@ public final class ShardLeader implements GroupListener {
             tradeDates,
             metrics);
     this.stageTimer = new StageTimer(lane, context.outcomeOutbox());
-    this.voting = new Voting(context, log, attempts);
-    this.settlement = new Settlement(context, log, attempts);
+    this.voting = new Voting(context, log, groups);
+    this.settlement = new Settlement(context, log, groups);
     this.recovery =
-        new RecoveryResponder(context, log, attempts, voting, settlement, rollbackDetector);
-    this.replay = new ReplayResponder(context, log, attempts);
-    this.handover = new LeadershipHandover(context, log, attempts, admission, announcer);
-    this.statusReader = new StatusReader(context, attempts, rollbackDetector);
-    context.state().listOpenGroups().forEach(this::inheritGroup);
+        new RecoveryResponder(context, log, groups, voting, settlement, rollbackDetector);
+    this.replay = new ReplayResponder(context, log, groups);
+    this.handover = new LeadershipHandover(context, log, groups, admission, announcer);
+    this.statusReader = new StatusReader(context, groups, rollbackDetector);
+    this.replies = new OutcomeReplies(context.outcomeOutbox());
+    context.state().getGroups().listOpenGroups().forEach(this::inheritGroup);
     abortInheritedGroups();
-    context.state().setListener(this);
+    context.state().getGroups().setListener(this);
   }
 
   /** Finishes an earlier leader's group, for which this leader never sends RESERVE. */
   private void inheritGroup(OpenGroup open) {
-    Attempt attempt = attempts.addInheritedGroup(open);
-    attempt.setTimeNs(Time.ADMITTED, lane.getNowNs());
+    LeaderGroupState group = groups.addInheritedGroup(open);
+    group.admittedNs = lane.getNowNs();
     if (open.getPhase() != OpenGroup.Phase.BEGUN) {
-      settlement.resumeCommit(attempt);
+      settlement.resumeCommit(group);
     }
   }
 
   /** Without a verified venue, an undecided group may have a decision that a rollback lost. */
   private void abortInheritedGroups() {
-    for (OpenGroup open : context.state().listOpenGroups()) {
-      Attempt attempt = attempts.getAttempt(open.getSequence());
-      if (attempt.hasFlag(Flag.INHERITED)
-          && attempt.getProposal() == Proposal.BEGIN
-          && rollbackDetector.canAbort(attempt)) {
-        voting.abortIfUndecided(attempt, AbortReason.of(AbortCode.LEADER_CHANGED));
+    for (OpenGroup open : context.state().getGroups().listOpenGroups()) {
+      LeaderGroupState group = groups.getGroup(open.getSequence());
+      if (group.hasFlag(Flag.INHERITED)
+          && group.getProposal() == Proposal.BEGIN
+          && rollbackDetector.canAbort(group)) {
+        voting.abortIfUndecided(group, AbortReason.of(AbortCode.LEADER_CHANGED));
       }
     }
   }
 
   /** Handles a submission whose ID is not in the archive. */
-  public void submitGroup(Requester requester, Submit submit) {
-    if (checkIdEncoding(requester, submit.group().id())) {
+  public void submitGroup(Requester requester, SubmitView submit) {
+    if (checkIdEncoding(requester, submit.getGroup().id())) {
       admission.submitGroup(requester, submit);
     }
   }
 
   /** Returns whether {@code id}, which is not in the archive, may be used, and else answers. */
-  private boolean checkIdEncoding(Requester requester, GroupId id) {
-    if (!id.isTextEncodedUuid() || attempts.findById(id) != null) {
+  private boolean checkIdEncoding(Requester requester, GroupKey id) {
+    if (!id.isTextEncodedUuid() || groups.findById(id) != null) {
       return true;
     }
     requester.sendError(
         ErrorCode.INVALID,
         "id \"%s\" is a UUID that is encoded as text: expected its 16 bytes, under which it may have traded"
-            .formatted(id.text()));
+            .formatted(id.toId().text()));
     return false;
   }
 
   @Override
   public void onBegun(OpenGroup open) {
-    Attempt attempt = attempts.markBegun(open);
-    stageTimer.onBegun(attempt);
-    voting.startVote(attempt);
+    LeaderGroupState group = groups.markBegun(open);
+    stageTimer.onBegun(group);
+    voting.startVote(group);
   }
 
   @Override
   public void onCommitDecided(OpenGroup open) {
-    Attempt attempt = attempts.getAttempt(open.getSequence());
-    stageTimer.onCommitDecided(attempt);
-    settlement.sendConfirms(attempt);
+    LeaderGroupState group = groups.getGroup(open.getSequence());
+    stageTimer.onCommitDecided(group);
+    settlement.sendConfirms(group);
   }
 
   @Override
   public void onOutcome(
-      OpenGroup open, @Nullable AbortReason abortReason, Encoded<Outcome> outcome) {
-    Attempt attempt = attempts.getAttempt(open.getSequence());
+      OpenGroup open, @Nullable AbortReason abortReason, byte[] buffer, int offset, int length) {
+    LeaderGroupState group = groups.getGroup(open.getSequence());
     if (abortReason == null) {
-      stageTimer.onCommitted(attempt);
-      metrics.countCommit(lane.getNowNs() - attempt.getTimeNs(Time.ADMITTED));
+      stageTimer.onCommitted(group);
+      metrics.countCommit(lane.getNowNs() - group.admittedNs);
     } else {
-      admission.onAbort(attempt, abortReason);
+      admission.onAbort(group, abortReason);
       metrics.countAbort(abortReason);
     }
-    for (Requester requester : attempt.takeRequesters()) {
-      SubmitReply.writeFields(replyFields.clear(), requester.requestId(), outcome);
-      context
-          .outcomeOutbox()
-          .addReply(
-              requester.client(),
-              encodedReply.wrap(MessageType.SUBMIT_REPLY, EncodedMessage.NO_SHARD, replyFields));
-    }
+    replies.sendOutcome(group, buffer, offset, length);
   }
 
   @Override
   public void onClosed(OpenGroup open) {
-    attempts.removeAttempt(attempts.getAttempt(open.getSequence()));
+    groups.removeGroup(groups.getGroup(open.getSequence()));
   }
 
   @Override
   public int prefetchGroup(long sequence) {
-    return attempts.rows.prefetchRow(sequence);
+    return groups.prefetchGroup(sequence);
   }
 
   public void onBatchApplied() {
@@ -235,7 +221,11 @@ public final class ShardLeader implements GroupListener {
       return;
     }
     GroupMessage answer = message.asGroupMessage();
-    if (message instanceof Inquiry inquiry) {
+    if (message instanceof VoteView vote) {
+      onVenueAnswer(venue, vote);
+    } else if (message instanceof ResolvedView resolved) {
+      onVenueAnswer(venue, resolved);
+    } else if (message instanceof Inquiry inquiry) {
       recovery.onInquiry(link, route, inquiry.sequence());
     } else if (message instanceof Prepare prepare) {
       recovery.onBallot(link, route, prepare.sequence(), prepare.ballot(), null);
@@ -248,34 +238,34 @@ public final class ShardLeader implements GroupListener {
     } else if (answer != null) {
       onVenueAnswer(venue, answer);
     } else if (message instanceof VenueTiming timing) {
-      stageTimer.onVenueTiming(attempts.findBySequence(timing.sequence()), timing);
+      stageTimer.onVenueTiming(groups.findBySequence(timing.sequence()), timing);
     }
   }
 
   private void onVenueAnswer(int venue, GroupMessage answer) {
     if (controlEvidence.hasPendingChanges()
-        && (answer instanceof Resolved || answer instanceof Forgotten)) {
+        && (answer instanceof ResolvedView || answer instanceof Forgotten)) {
       controlEvidence.onSequenceStored(venue, answer.sequence());
     }
-    Attempt attempt = attempts.findBySequence(answer.sequence());
-    int participant = attempt == null ? -1 : attempt.findParticipant(venue);
-    if (attempt == null || participant < 0) {
+    LeaderGroupState group = groups.findBySequence(answer.sequence());
+    int participant = group == null ? -1 : group.findParticipant(venue);
+    if (group == null || participant < 0) {
       return;
     }
-    if (answer instanceof Vote vote) {
-      voting.onVote(attempt, participant, vote);
-    } else if (answer instanceof Resolved resolved) {
-      if (resolved.verdict() == Verdict.ABORT) {
+    if (answer instanceof VoteView vote) {
+      voting.onVote(group, participant, vote);
+    } else if (answer instanceof ResolvedView resolved) {
+      if (resolved.getVerdict() == Verdict.ABORT) {
         voting.abortIfUndecided(
-            attempt, attempt.createAbortReason(AbortCode.LOCK_EXPIRED, participant));
+            group, group.createAbortReason(AbortCode.LOCK_EXPIRED, participant));
       }
-      settlement.onResolved(attempt, participant, resolved);
+      settlement.onResolved(group, participant, resolved);
     } else if (answer instanceof Forgotten) {
-      settlement.onForgotten(attempt, participant);
+      settlement.onForgotten(group, participant);
     } else if (answer instanceof Throttled) {
-      voting.abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.THROTTLED, participant));
+      voting.abortIfUndecided(group, group.createAbortReason(AbortCode.THROTTLED, participant));
     }
-    stageTimer.onAnswerHandled(attempt);
+    stageTimer.onAnswerHandled(group);
   }
 
   public void onVenueDisconnect(int venue) {
@@ -336,7 +326,7 @@ public final class ShardLeader implements GroupListener {
     }
     log.poll();
     boolean isIdle =
-        attempts.size() == 0
+        groups.size() == 0
             && !admission.hasWaitingSubmissions()
             && !controlEvidence.hasPendingChanges()
             && log.isEmpty()
@@ -355,7 +345,8 @@ public final class ShardLeader implements GroupListener {
     lane.getMetrics()
         .getGauge("stored_trade_dates", "shard", Integer.toString(context.shard()))
         .set(tradeDates.getStoredDateCount());
-    metrics.setGauges(attempts.size(), log.getDelayNs(), context.state().getKillSwitchCount());
+    metrics.setGauges(
+        groups.size(), log.getDelayNs(), context.state().getControls().getKillSwitchCount());
   }
 
   /** Admits no more groups, decides those that have begun, and ends this leadership. */
@@ -373,12 +364,14 @@ public final class ShardLeader implements GroupListener {
 
   /** Ends this leadership. A proposed BEGIN may still commit, so its clients are never refused. */
   public void close() {
-    context.state().setListener(GroupListener.NONE);
+    context.state().getGroups().setListener(GroupListener.NONE);
     metrics.setGauges(0, 0, 0);
     admission.close();
-    attempts
-        .streamAttempts()
-        .flatMap(attempt -> attempt.takeRequesters().stream())
-        .forEach(requester -> requester.sendError(ErrorCode.UNKNOWN, "the shard's leader changed"));
+    groups.forEachGroup(group -> group.drainRequesters(this::sendLeaderChange));
+  }
+
+  private void sendLeaderChange(Address client, long requestId) {
+    new Requester(lane.getNetwork(), client, requestId)
+        .sendError(ErrorCode.UNKNOWN, "the shard's leader changed");
   }
 }

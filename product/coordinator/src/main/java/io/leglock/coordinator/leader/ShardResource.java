@@ -34,7 +34,7 @@ final class ShardResource implements Resource {
 
   private final ShardContext context;
   private final CommandLog log;
-  private final Attempts attempts;
+  private final LeaderGroups groups;
   private final RollbackDetector rollbackDetector;
   private final StartRateLimit rateLimit;
   private double usualLogDelayNs;
@@ -42,10 +42,13 @@ final class ShardResource implements Resource {
   private long lastPollNs;
 
   ShardResource(
-      ShardContext context, CommandLog log, Attempts attempts, RollbackDetector rollbackDetector) {
+      ShardContext context,
+      CommandLog log,
+      LeaderGroups groups,
+      RollbackDetector rollbackDetector) {
     this.context = context;
     this.log = log;
-    this.attempts = attempts;
+    this.groups = groups;
     this.rollbackDetector = rollbackDetector;
     this.lastPollNs = context.lane().getNowNs();
     this.rateLimit =
@@ -64,7 +67,7 @@ final class ShardResource implements Resource {
         || context.archive().isBacklogged()) {
       return LOG_DELAYED;
     }
-    if (attempts.size() >= ShardState.MAX_OPEN_GROUPS) {
+    if (groups.size() >= ShardState.MAX_OPEN_GROUPS) {
       return SHARD_FULL;
     }
     return rateLimit.allowsStart(priority) ? null : SHARD_CONGESTED;

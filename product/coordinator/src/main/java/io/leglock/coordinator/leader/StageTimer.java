@@ -3,7 +3,6 @@ package io.leglock.coordinator.leader;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.OutcomeOutbox;
 import io.leglock.coordinator.Requester;
-import io.leglock.coordinator.leader.Attempt.Time;
 import io.leglock.protocol.message.client.LeaderTiming;
 import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Stage;
@@ -47,60 +46,61 @@ final class StageTimer {
     }
   }
 
-  void onBegun(Attempt attempt) {
-    if (Stage.isSampled(attempt.getSequence())) {
+  void onBegun(LeaderGroupState group) {
+    if (Stage.isSampled(group.getSequence())) {
       Sample sample = new Sample();
       sample.begunNs = lane.getNowNs();
-      attempt.setSample(sample);
+      group.sample = sample;
     }
   }
 
-  void onVenueTiming(@Nullable Attempt attempt, VenueTiming timing) {
-    Sample sample = attempt == null ? null : attempt.findSample();
+  void onVenueTiming(@Nullable LeaderGroupState group, VenueTiming timing) {
+    Sample sample = group == null ? null : group.sample;
     if (sample != null) {
       sample.latestTiming = timing;
     }
   }
 
   /** Follows each answer of a venue, which may have completed a round trip. */
-  void onAnswerHandled(Attempt attempt) {
-    Sample sample = attempt.findSample();
+  void onAnswerHandled(LeaderGroupState group) {
+    Sample sample = group.sample;
     if (sample == null) {
       return;
     }
-    if (sample.votedNs == 0 && attempt.getProposal() == Attempt.Proposal.COMMIT) {
+    if (sample.votedNs == 0 && group.getProposal() == LeaderGroupState.Proposal.COMMIT) {
       sample.votedNs = lane.getNowNs();
       sample.voteTiming = sample.latestTiming;
     } else if (sample.decidedNs != 0
         && sample.executedNs == 0
-        && attempt.getProposal() != Attempt.Proposal.COMMIT) {
+        && group.getProposal() != LeaderGroupState.Proposal.COMMIT) {
       sample.executedNs = lane.getNowNs();
       sample.confirmTiming = sample.latestTiming;
     }
     sample.latestTiming = null;
   }
 
-  void onCommitDecided(Attempt attempt) {
-    Sample sample = attempt.findSample();
+  void onCommitDecided(LeaderGroupState group) {
+    Sample sample = group.sample;
     if (sample != null) {
       sample.decidedNs = lane.getNowNs();
     }
   }
 
-  /** Precedes the replies of {@code attempt}, of which the first is timed. */
-  void onCommitted(Attempt attempt) {
-    Sample sample = attempt.findSample();
-    if (sample == null || sample.executedNs == 0 || attempt.listRequesters().isEmpty()) {
+  /** Precedes the replies of {@code group}, of which the first is timed. */
+  void onCommitted(LeaderGroupState group) {
+    Sample sample = group.sample;
+    Requester requester = sample == null ? null : group.findFirstRequester();
+    if (sample == null || sample.executedNs == 0 || requester == null) {
       return;
     }
-    recordStage(Stage.QUEUE, attempt.getTimeNs(Time.ADMITTED) - attempt.getTimeNs(Time.RECEIVED));
-    recordStage(Stage.BEGIN_LOG, sample.begunNs - attempt.getTimeNs(Time.ADMITTED));
+    recordStage(Stage.QUEUE, group.admittedNs - group.receivedNs);
+    recordStage(Stage.BEGIN_LOG, sample.begunNs - group.admittedNs);
     recordRoundTrip(VOTE_STAGES, sample.votedNs - sample.begunNs, sample.voteTiming);
     recordStage(Stage.DECISION_LOG, sample.decidedNs - sample.votedNs);
     recordRoundTrip(CONFIRM_STAGES, sample.executedNs - sample.decidedNs, sample.confirmTiming);
     recordStage(Stage.OUTCOME_LOG, lane.getNowNs() - sample.executedNs);
-    Requester requester = attempt.listRequesters().get(0);
-    long receivedNs = attempt.getTimeNs(Time.RECEIVED);
+
+    long receivedNs = group.receivedNs;
     long outcomeNs = lane.getNowNs();
     outbox.addSyncListener(
         () -> {

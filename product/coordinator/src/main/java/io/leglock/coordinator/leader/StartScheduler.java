@@ -4,8 +4,7 @@ import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.session.VenueLinks;
 import io.leglock.coordinator.throttle.Priority;
-import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.GroupView;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,9 +49,9 @@ final class StartScheduler {
   }
 
   /** Returns why a venue of {@code group} is not worth waiting for, or null. */
-  @Nullable Refusal findOutage(Group group) {
-    for (Leg leg : group.legs()) {
-      Refusal outage = getVenue(leg.venue()).findOutage();
+  @Nullable Refusal findOutage(GroupView group) {
+    for (int legIndex = 0; legIndex < group.getLegCount(); legIndex++) {
+      Refusal outage = getVenue(group.getVenue(legIndex)).findOutage();
       if (outage != null) {
         return outage;
       }
@@ -61,12 +60,12 @@ final class StartScheduler {
   }
 
   /** Returns the queue in which a new {@code group} must wait, or null if it can start now. */
-  @Nullable StartQueue findQueue(Group group) {
+  @Nullable StartQueue findQueue(GroupView group) {
     return findQueue(group, Priority.NEW_GROUP);
   }
 
-  private @Nullable StartQueue findQueue(Group group, Priority ordinaryPriority) {
-    boolean isFlooding = floodDetector.isFlooding(group.id().account());
+  private @Nullable StartQueue findQueue(GroupView group, Priority ordinaryPriority) {
+    boolean isFlooding = floodDetector.isFlooding(group.getAccount());
     Resource resource =
         findFullResource(group, isFlooding ? Priority.FLOODING_ACCOUNT : ordinaryPriority);
     return resource == null ? null : getQueue(resource, isFlooding);
@@ -85,11 +84,11 @@ final class StartScheduler {
     queue.addSubmission(submission, lane.getNowNs());
   }
 
-  /** Takes the tokens and the session budget of an attempt that starts. */
-  void acquireCapacity(Attempt attempt) {
+  /** Takes the tokens and the session budget of a group that starts. */
+  void acquireCapacity(LeaderGroupState group) {
     shard.countStart();
-    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
-      attempt.getLink(participant).acquireGroupCapacity();
+    for (int participant = 0; participant < group.getParticipantCount(); participant++) {
+      group.getLink(participant).acquireGroupCapacity();
     }
   }
 
@@ -121,7 +120,7 @@ final class StartScheduler {
         && hasRoom(queue.getResource(), queue.getPriority())
         && hasRoom(shard, queue.getPriority())) {
       Submission submission = queue.takeNewestSubmission();
-      StartQueue nextQueue = findQueue(submission.group, Priority.QUEUED_GROUP);
+      StartQueue nextQueue = findQueue(submission.submit.getGroup(), Priority.QUEUED_GROUP);
       if (nextQueue == null) {
         endWait(submission, null);
       } else {
@@ -142,9 +141,9 @@ final class StartScheduler {
     return queues;
   }
 
-  private @Nullable Resource findFullResource(Group group, Priority priority) {
-    for (Leg leg : group.legs()) {
-      VenueResource venue = getVenue(leg.venue());
+  private @Nullable Resource findFullResource(GroupView group, Priority priority) {
+    for (int legIndex = 0; legIndex < group.getLegCount(); legIndex++) {
+      VenueResource venue = getVenue(group.getVenue(legIndex));
       if (!hasRoom(venue, priority)) {
         return venue;
       }

@@ -2,27 +2,26 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
-import io.leglock.coordinator.leader.Attempt.Flag;
+import io.leglock.coordinator.leader.LeaderGroupState.Flag;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.storage.log.CorruptLogException;
-import java.util.Objects;
 
 /** Reads groups linearizably, so that no client sees PENDING or NOT_FOUND after an outcome. */
 final class StatusReader {
   private static final int MAX_PENDING_READS = 16_384;
 
   private final ShardContext context;
-  private final Attempts attempts;
+  private final LeaderGroups groups;
   private final RollbackDetector rollbackDetector;
   private int pendingReadCount;
 
-  StatusReader(ShardContext context, Attempts attempts, RollbackDetector rollbackDetector) {
+  StatusReader(ShardContext context, LeaderGroups groups, RollbackDetector rollbackDetector) {
     this.context = context;
-    this.attempts = attempts;
+    this.groups = groups;
     this.rollbackDetector = rollbackDetector;
   }
 
@@ -65,7 +64,7 @@ final class StatusReader {
 
   private void sendStatus(Requester requester, GroupId id) {
     FinalGroup archived = context.archive().find(id);
-    Attempt attempt = attempts.findById(id);
+    LeaderGroupState group = groups.findById(id);
     if (archived != null) {
       context
           .outcomeOutbox()
@@ -73,15 +72,15 @@ final class StatusReader {
           .sendStatus(archived.group(), archived.outcome());
     } else if (context.archive().isDropped(id.epochDay())) {
       requester.sendError(ErrorCode.TRADE_DATE_DROPPED, TradeDateAdmission.describeDrop(id));
-    } else if (attempt != null
-        && attempt.hasFlag(Flag.BEGUN)
-        && rollbackDetector.precedesColdStart(attempt)) {
+    } else if (group != null
+        && group.hasFlag(Flag.BEGUN)
+        && rollbackDetector.precedesColdStart(group)) {
       requester.sendError(
           ErrorCode.UNKNOWN,
           "the group was open when the shard's replicas restarted, and its venues have not answered yet");
-    } else if (attempt != null && attempt.hasFlag(Flag.BEGUN)) {
-      OpenGroup open = Objects.requireNonNull(context.state().findOpenGroup(attempt.getSequence()));
-      requester.sendPendingStatus(attempt.getGroup(), open.getSubmitter().details());
+    } else if (group != null && group.hasFlag(Flag.BEGUN)) {
+      OpenGroup open = group.getOpenGroup();
+      requester.sendPendingStatus(open.getGroup(), open.getSubmitter().details());
     } else if (!rollbackDetector.canReportNotFound()) {
       requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
     } else {

@@ -1,52 +1,50 @@
 package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.Requester;
-import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.Submitter;
-import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.message.client.SubmitView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** A new group until its BEGIN is proposed or it is refused. Only one that waits is retained. */
+/** A new group that waits in a queue or for a rate permit. */
 final class Submission {
-  final Group group;
-  final Submitter submitter;
+  /** The first request, as a copy. */
+  final SubmitView submit;
+
+  final GroupId id;
   final long startDeadlineNs;
   final long receivedNs;
   final List<Requester> requesters = new ArrayList<>(1);
 
-  /** Whether an attempt of the first call was unanswered when this submission arrived. */
-  final boolean needsOutcome;
-
   /** For each requester, the first request of its call, with which its retries are refused. */
-  private final List<Submit> firstSubmits = new ArrayList<>(1);
+  private final List<SubmitView> firstSubmits = new ArrayList<>(1);
 
   /** Orders the submissions that wait to start. */
   long arrivalIndex;
 
-  Submission(Requester requester, Submit submit, long nowNs) {
-    group = submit.group();
-    submitter = submit.submitter();
-    startDeadlineNs = submit.startDeadlineNs();
+  Submission(Requester requester, SubmitView request, long nowNs) {
+    submit = request.copy();
+    id = submit.getGroup().id().toId();
+    startDeadlineNs = submit.getStartDeadlineNs();
     receivedNs = nowNs;
-    needsOutcome = submit.needsOutcome();
-    addRequester(requester, submit);
+    requesters.add(requester);
+    firstSubmits.add(submit);
   }
 
-  void addRequester(Requester requester, Submit submit) {
+  void addRequester(Requester requester, SubmitView request) {
     requesters.add(requester);
-    for (Submit earlier : firstSubmits) {
-      if (earlier.submitter().equals(submit.submitter())) {
+    for (SubmitView earlier : firstSubmits) {
+      if (earlier.hasSameSubmitter(request)) {
         firstSubmits.add(earlier);
         return;
       }
     }
-    firstSubmits.add(submit);
+    firstSubmits.add(request.copy());
   }
 
   /** Passes each requester with the first request of its call. */
-  void forEachRequest(BiConsumer<Requester, Submit> consumer) {
+  void forEachRequest(BiConsumer<Requester, SubmitView> consumer) {
     for (int index = 0; index < requesters.size(); index++) {
       consumer.accept(requesters.get(index), firstSubmits.get(index));
     }

@@ -6,6 +6,7 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.TradeDateReply;
@@ -43,7 +44,11 @@ final class TradeDateAdmission {
     this.context = context;
     this.log = log;
     this.evidence = evidence;
-    context.state().listTradeDates().forEach(status -> storedEpochDays.add(status.epochDay()));
+    context
+        .state()
+        .getControls()
+        .listTradeDates()
+        .forEach(status -> storedEpochDays.add(status.epochDay()));
     storedEpochDays.removeAll(context.archive().listDroppedEpochDays());
   }
 
@@ -53,11 +58,11 @@ final class TradeDateAdmission {
   }
 
   /** Returns null if a BEGIN for {@code id} may be logged. */
-  @Nullable Refusal findRefusal(GroupId id) {
+  @Nullable Refusal findRefusal(GroupKey id) {
     return id.epochDay() == TradeDates.NONE ? null : checkDatedId(id);
   }
 
-  void onBeginProposed(GroupId id) {
+  void onBeginProposed(GroupKey id) {
     if (id.epochDay() != TradeDates.NONE) {
       storedEpochDays.add(id.epochDay());
     }
@@ -83,7 +88,8 @@ final class TradeDateAdmission {
     }
     Consumer<Boolean> replySender;
     if (proposedStateByEpochDay.containsKey(change.epochDay())
-        || request.readSequence() < context.state().getTradeDateChangeSequence(change.epochDay())) {
+        || request.readSequence()
+            < context.state().getControls().getTradeDateChangeSequence(change.epochDay())) {
       replySender = isConfirmed -> answerOutdatedChange(requester, change, isConfirmed);
     } else {
       // This outdates each request that has read the sequence number before this change.
@@ -103,7 +109,8 @@ final class TradeDateAdmission {
   /** A repeated change succeeds while its date has the state that it asks for, or is dropped. */
   private void answerOutdatedChange(
       Requester requester, TradeDateChange change, boolean isConfirmed) {
-    TradeDateStatus.State state = context.state().getTradeDateState(change.epochDay());
+    TradeDateStatus.State state =
+        context.state().getControls().getTradeDateState(change.epochDay());
     if (state == change.state() || state == TradeDateStatus.State.DROPPED) {
       sendDates(requester, isConfirmed);
     } else {
@@ -119,29 +126,30 @@ final class TradeDateAdmission {
     requester.sendReply(
         new TradeDateReply(
             requester.requestId(),
-            context.state().listTradeDates(),
+            context.state().getControls().listTradeDates(),
             context.state().getNextSequence(),
             isConfirmed));
   }
 
-  private @Nullable Refusal checkDatedId(GroupId id) {
+  private @Nullable Refusal checkDatedId(GroupKey id) {
     int epochDay = id.epochDay();
     if (context.archive().isDropped(epochDay)) {
-      return new Refusal(ErrorCode.TRADE_DATE_DROPPED, describeDrop(id));
+      return new Refusal(ErrorCode.TRADE_DATE_DROPPED, describeDrop(id.toId()));
     }
-    if (context.state().getTradeDateState(epochDay) == TradeDateStatus.State.CLOSED) {
+    if (context.state().getControls().getTradeDateState(epochDay) == TradeDateStatus.State.CLOSED) {
       return new Refusal(
           ErrorCode.TRADE_DATE_CLOSED,
-          "tradeDate %s is closed, so id \"%s\" cannot start".formatted(id.tradeDate(), id.text()));
+          "tradeDate %s is closed, so id \"%s\" cannot start"
+              .formatted(TradeDates.formatEpochDay(epochDay), id.toId().text()));
     }
     if (proposedStateByEpochDay.get(epochDay) == TradeDateStatus.State.CLOSED) {
       // A deposed leader never applies its close, so this refusal is one that clients repeat.
       return new Refusal(
           ErrorCode.OVERLOADED,
-          "tradeDate " + id.tradeDate() + " is being closed",
+          "tradeDate " + TradeDates.formatEpochDay(epochDay) + " is being closed",
           "TRADE_DATE_CLOSING");
     }
-    return storedEpochDays.contains(epochDay) ? null : checkNewDate(id);
+    return storedEpochDays.contains(epochDay) ? null : checkNewDate(id.toId());
   }
 
   /** Only one date a day becomes near, so no client can exhaust the reserve that others need. */

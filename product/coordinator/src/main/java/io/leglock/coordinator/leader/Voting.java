@@ -3,149 +3,153 @@ package io.leglock.coordinator.leader;
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.ShardSettings;
-import io.leglock.coordinator.leader.Attempt.Flag;
-import io.leglock.coordinator.leader.Attempt.Mark;
-import io.leglock.coordinator.leader.Attempt.Proposal;
-import io.leglock.coordinator.leader.Attempt.Time;
+import io.leglock.coordinator.leader.LeaderGroupState.Flag;
+import io.leglock.coordinator.leader.LeaderGroupState.Mark;
+import io.leglock.coordinator.leader.LeaderGroupState.Proposal;
 import io.leglock.coordinator.state.Command;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.Fill;
-import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.group.Units;
-import io.leglock.protocol.message.commit.Release;
-import io.leglock.protocol.message.commit.Vote;
-import java.util.Comparator;
-import java.util.List;
+import io.leglock.protocol.group.FillLayout;
+import io.leglock.protocol.group.GroupView;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.message.commit.InstructionView;
+import io.leglock.protocol.message.commit.VoteView;
 
 /**
  * The first phase of the commit protocol: the lease rule, the votes and the decision. {@link
  * ReserveSender} chooses when each RESERVE leaves within the lease.
  */
 final class Voting {
-  private static final Comparator<Fill> BY_LEG = Comparator.comparingInt(Fill::legIndex);
 
   private final int shard;
   private final LaneContext lane;
   private final CommandLog log;
-  private final Attempts attempts;
+  private final LeaderGroups groups;
 
   private final TimeoutQueue leases;
   private final ReserveSender reserves;
-  private final Encoder outcomeBytes = new Encoder();
+  private final FillCollector fillCollector = new FillCollector();
+  private final PreTradeLimits limits = new PreTradeLimits();
+  private final InstructionView release = new InstructionView();
 
-  Voting(ShardContext context, CommandLog log, Attempts attempts) {
+  Voting(ShardContext context, CommandLog log, LeaderGroups groups) {
     this.shard = context.shard();
     this.lane = context.lane();
     this.log = log;
-    this.attempts = attempts;
+    this.groups = groups;
     this.leases = new TimeoutQueue(lane.getSettings().getLeaseNs(), this::onLeaseEnd);
-    this.reserves = new ReserveSender(context, attempts);
+    this.reserves = new ReserveSender(context, groups);
     log.setLeaseChecker(this::checkLease);
   }
 
   /** Starts the vote on a group whose BEGIN this leader proposed and has now applied. */
-  void startVote(Attempt attempt) {
-    boolean isLate = lane.readClockNs() > attempt.getTimeNs(Time.START_DEADLINE);
-    if (isLate || attempt.hasFlag(Flag.REFUSED)) {
+  void startVote(LeaderGroupState group) {
+    boolean isLate = lane.readClockNs() > group.startDeadlineNs;
+    if (isLate || group.hasFlag(Flag.REFUSED)) {
       abortIfUndecided(
-          attempt, AbortReason.of(isLate ? AbortCode.START_TIMEOUT : AbortCode.NOT_ADMITTED));
+          group, AbortReason.of(isLate ? AbortCode.START_TIMEOUT : AbortCode.NOT_ADMITTED));
       return;
     }
     // No lock is older than the first RESERVE, so a lease that starts here ends before every TTL.
-    attempt.setTimeNs(
-        Time.LEASE_DEADLINE, leases.startTimer(attempt.getSequence(), lane.getNowNs()));
-    reserves.sendReserves(attempt);
+    group.leaseDeadlineNs = leases.startTimer(group.getSequence(), lane.getNowNs());
+    reserves.sendReserves(group);
   }
 
-  void onVote(Attempt attempt, int participant, Vote vote) {
-    if (attempt.getProposal() != Proposal.BEGIN || attempt.hasMark(Mark.VOTED_YES, participant)) {
+  void onVote(LeaderGroupState group, int participant, VoteView vote) {
+    if (group.getProposal() != Proposal.BEGIN || group.hasMark(Mark.VOTED_YES, participant)) {
       return;
     }
-    attempt.getLink(participant).onReserveAnswered(reserves.getSentNs(attempt, participant));
-    AbortReason refusal = vote.refusal();
-    if (refusal != null && ReserveSender.takeRepeatRefusal(attempt, participant, refusal)) {
+    group.getLink(participant).onReserveAnswered(reserves.getSentNs(group, participant));
+    AbortReason refusal = vote.getRefusal();
+    if (refusal != null && ReserveSender.takeRepeatRefusal(group, participant, refusal)) {
       return;
     }
     if (refusal != null) {
-      abortIfUndecided(attempt, sanitizeRefusal(attempt, participant, refusal));
-    } else if (lane.getNowNs() >= attempt.getTimeNs(Time.LEASE_DEADLINE)) {
-      abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.LEASE_EXPIRED, participant));
+      abortIfUndecided(group, sanitizeRefusal(group, participant, refusal));
+    } else if (lane.getNowNs() >= group.leaseDeadlineNs) {
+      abortIfUndecided(group, group.createAbortReason(AbortCode.LEASE_EXPIRED, participant));
     } else {
-      onYesVote(attempt, participant, vote.fills());
+      onYesVote(group, participant, vote);
     }
   }
 
   /** Readers look up the leg and the venue of a reason, so it may name only the voter's. */
   private static AbortReason sanitizeRefusal(
-      Attempt attempt, int participant, AbortReason refusal) {
-    int venue = attempt.getVenue(participant);
+      LeaderGroupState group, int participant, AbortReason refusal) {
+    int venue = group.getVenue(participant);
     boolean namesOwnLeg =
         refusal.venue() == venue
-            && attempt.getGroup().toVenueOrder(venue).legs().stream()
-                .anyMatch(leg -> leg.index() == refusal.legIndex());
+            && refusal.legIndex() >= 0
+            && refusal.legIndex() < group.getTerms().getLegCount()
+            && group.getTerms().getVenue(refusal.legIndex()) == venue;
     return namesOwnLeg || refusal.equals(AbortReason.of(refusal.code()))
         ? refusal
-        : attempt.createAbortReason(refusal.code(), participant);
+        : group.createAbortReason(refusal.code(), participant);
   }
 
-  private void onYesVote(Attempt attempt, int participant, List<Fill> fills) {
-    Group group = attempt.getGroup();
-    AbortReason fillError = group.toVenueOrder(attempt.getVenue(participant)).checkFills(fills);
-    if (fillError != null) {
+  private void onYesVote(LeaderGroupState group, int participant, VoteView vote) {
+    GroupView terms = group.getTerms();
+    int venue = group.getVenue(participant);
+    int legMask = terms.getLegMask(venue);
+    int invalidLeg =
+        FillLayout.findInvalidLeg(
+            terms.getBuffer(),
+            terms.getLegOffset(0),
+            /* storedLegMask= */ -1,
+            legMask,
+            vote.getFillBuffer(),
+            vote.getFillsOffset(),
+            vote.getFillCount(),
+            Leg.MAX_FILL_COUNT);
+    if (invalidLeg != FillLayout.NO_LEG) {
       lane.getMetrics().countEvent("invalid_vote");
-      abortIfUndecided(attempt, fillError);
+      abortIfUndecided(group, new AbortReason(AbortCode.VENUE_REFUSED, invalidLeg, venue));
       return;
     }
-    outcomeBytes.clear();
-    for (Fill fill : fills) {
-      // The units are logged, so no replica reads its own markets to store an outcome.
-      Units units = lane.getPolicy().markets().getUnits(group.legs().get(fill.legIndex()));
-      outcomeBytes.write(fill.withUnits(units));
-    }
-    if (!attempts.hasCapacityForFills(attempt.getFillBytes() + outcomeBytes.getLength())) {
+    Encoder fills = fillCollector.encodeSegments(terms, legMask, vote, lane.getPolicy().markets());
+    if (!groups.tryAddFills(group, fills)) {
       lane.getMetrics().countEvent("vote_over_capacity");
-      abortIfUndecided(attempt, attempt.createAbortReason(AbortCode.VENUE_REFUSED, participant));
+      abortIfUndecided(group, group.createAbortReason(AbortCode.VENUE_REFUSED, participant));
       return;
     }
-    attempt.setMark(Mark.VOTED_YES, participant, true);
-    attempt.addFills(outcomeBytes.toEncoded());
-    if (attempt.hasMarkForAll(Mark.VOTED_YES)) {
-      decideCommit(attempt, group);
-    } else if (attempt.getMask(Mark.VOTED_YES) == attempt.getMask(Mark.RESERVE_SENT)) {
-      reserves.sendDeferredReserve(attempt);
+    group.setMark(Mark.VOTED_YES, participant, true);
+    if (group.hasMarkForAll(Mark.VOTED_YES)) {
+      decideCommit(group, terms);
+    } else if (group.getMask(Mark.VOTED_YES) == group.getMask(Mark.RESERVE_SENT)) {
+      reserves.sendDeferredReserve(group);
     }
   }
 
-  private void decideCommit(Attempt attempt, Group group) {
-    List<Fill> fills = attempt.listFills();
-    AbortCode exceededLimit = PreTradeLimits.checkFills(group, fills, lane.getPolicy());
+  private void decideCommit(LeaderGroupState group, GroupView terms) {
+    AbortCode exceededLimit =
+        PreTradeLimits.limitsFills(terms, lane.getPolicy())
+            ? limits.checkFills(terms, fillCollector.decodeFills(group), lane.getPolicy())
+            : null;
     if (exceededLimit != null) {
-      abortIfUndecided(attempt, AbortReason.of(exceededLimit));
+      abortIfUndecided(group, AbortReason.of(exceededLimit));
       return;
     }
-    attempt.setProposal(Proposal.COMMIT);
-    fills.sort(BY_LEG);
-    log.appendCommit(
-        new Command.DecideCommit(
-            attempt.getSequence(), outcomeBytes.clear().write(Outcome.ofCommit(fills)).toEncoded()),
-        attempt.getTimeNs(Time.LEASE_DEADLINE));
+    group.setProposal(Proposal.COMMIT);
+    Encoder command = log.startCommit(group.getSequence(), group.leaseDeadlineNs);
+    int outcomeStart = command.startLengthPrefix();
+    fillCollector.writeOutcome(group, command);
+    command.finishLengthPrefix(outcomeStart);
   }
 
   /**
    * Returns the command to propose at {@code proposalNs}: {@code commit}, or ABORT in its place.
    */
   private Command checkLease(Command.DecideCommit commit, long proposalNs) {
-    Attempt attempt = attempts.getAttempt(commit.sequence());
-    if (proposalNs < attempt.getTimeNs(Time.LEASE_DEADLINE) + ShardSettings.LOG_MARGIN_NS) {
+    LeaderGroupState group = groups.getGroup(commit.sequence());
+    if (proposalNs < group.leaseDeadlineNs + ShardSettings.LOG_MARGIN_NS) {
       return commit;
     }
     lane.getMetrics().countEvent("commit_withdrawn");
-    AbortReason reason = attempt.createAbortReason(AbortCode.LEASE_EXPIRED, 0);
-    attempt.setProposal(Proposal.CLOSE);
-    sendReleases(attempt);
+    AbortReason reason = group.createAbortReason(AbortCode.LEASE_EXPIRED, 0);
+    group.setProposal(Proposal.CLOSE);
+    sendReleases(group);
     return new Command.DecideAbort(commit.sequence(), reason);
   }
 
@@ -153,22 +157,24 @@ final class Voting {
    * Proposes ABORT and releases the locks before it is logged. That is safe because only the leader
    * that sent the RESERVEs may propose COMMIT, and this one has not and now never will.
    */
-  void abortIfUndecided(Attempt attempt, AbortReason reason) {
-    if (attempt.getProposal() != Proposal.BEGIN) {
+  void abortIfUndecided(LeaderGroupState group, AbortReason reason) {
+    if (group.getProposal() != Proposal.BEGIN) {
       return;
     }
-    attempt.setProposal(Proposal.CLOSE);
-    reserves.recordAbort(attempt, reason);
-    log.append(new Command.DecideAbort(attempt.getSequence(), reason));
-    sendReleases(attempt);
+    group.setProposal(Proposal.CLOSE);
+    reserves.recordAbort(group, reason);
+    log.append(new Command.DecideAbort(group.getSequence(), reason));
+    sendReleases(group);
   }
 
-  private void sendReleases(Attempt attempt) {
-    for (int participant = 0; participant < attempt.getParticipantCount(); participant++) {
-      if (attempt.hasMark(Mark.RESERVE_SENT, participant)) {
-        attempt.getLink(participant).sendBudgeted(new Release(shard, attempt.getSequence()));
-      } else if (attempt.hasBudget()) {
-        attempt.getLink(participant).cancelGroupBudget();
+  private void sendReleases(LeaderGroupState group) {
+    for (int participant = 0; participant < group.getParticipantCount(); participant++) {
+      if (group.hasMark(Mark.RESERVE_SENT, participant)) {
+        group
+            .getLink(participant)
+            .sendBudgeted(release.set(MessageType.RELEASE, shard, group.getSequence()));
+      } else if (group.hasBudget()) {
+        group.getLink(participant).cancelGroupBudget();
       }
     }
   }
@@ -179,11 +185,10 @@ final class Voting {
   }
 
   private void onLeaseEnd(long sequence) {
-    Attempt attempt = attempts.findBySequence(sequence);
-    if (attempt != null && attempt.getProposal() == Proposal.BEGIN) {
-      int firstMissingVoter = Integer.numberOfTrailingZeros(~attempt.getMask(Mark.VOTED_YES));
-      abortIfUndecided(
-          attempt, attempt.createAbortReason(AbortCode.LEASE_EXPIRED, firstMissingVoter));
+    LeaderGroupState group = groups.findBySequence(sequence);
+    if (group != null && group.getProposal() == Proposal.BEGIN) {
+      int firstMissingVoter = Integer.numberOfTrailingZeros(~group.getMask(Mark.VOTED_YES));
+      abortIfUndecided(group, group.createAbortReason(AbortCode.LEASE_EXPIRED, firstMissingVoter));
     }
   }
 }

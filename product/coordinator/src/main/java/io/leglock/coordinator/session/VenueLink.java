@@ -8,18 +8,20 @@ import io.leglock.coordinator.throttle.SessionBudget;
 import io.leglock.coordinator.throttle.StartRateLimit;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Reserve;
-import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.commit.ReserveWriter;
+import io.leglock.protocol.message.commit.ResolvedView;
 import io.leglock.protocol.message.commit.Throttled;
-import io.leglock.protocol.message.commit.Vote;
+import io.leglock.protocol.message.commit.VoteView;
 import io.leglock.protocol.message.replica.Relay;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
-import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.SessionMessageView;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +54,7 @@ public final class VenueLink {
   private final AnswerTimes answerTimes;
   private final StartRateLimit rateLimit;
   private final VenueRelays relays = new VenueRelays();
+  private final SessionMessageView envelope = new SessionMessageView();
 
   /** The messages that wait for budget, each with the route of its request. */
   private final LinkedHashMap<GroupMessage, Address> backlog = new LinkedHashMap<>();
@@ -148,7 +151,7 @@ public final class VenueLink {
     } else {
       sendPaced(venue, message);
     }
-    if (message instanceof Reserve) {
+    if (message.getType() == MessageType.RESERVE) {
       answerTimes.onReserveSent(lane.getNowNs());
       awaitAnswer();
     }
@@ -161,7 +164,7 @@ public final class VenueLink {
    */
   public void sendPaced(Address route, GroupMessage message) {
     if (backlog.size() < MAX_BACKLOG_MESSAGES) {
-      backlog.put(message, route);
+      backlog.put((GroupMessage) message.toRecord(), route);
     }
     drainBacklog();
   }
@@ -179,7 +182,7 @@ public final class VenueLink {
   }
 
   /** {@link #shouldRepeatReserve} must just have returned true. */
-  public void repeatReserve(Reserve reserve) {
+  public void repeatReserve(ReserveWriter reserve) {
     transmit(venue, reserve);
   }
 
@@ -192,19 +195,19 @@ public final class VenueLink {
     long nowNs = lane.getNowNs();
     if (route.role() == Address.Role.COORDINATOR) {
       relays.onMessage(route, message instanceof LogonReply, nowNs);
-    } else if (message instanceof Vote || message instanceof LogonReply) {
+    } else if (message instanceof VoteView || message instanceof LogonReply) {
       // Only these prove that both directions work.
       awaitingSinceNs = NOT_AWAITING;
       overdueSinceNs = NOT_AWAITING;
       silent = false;
     }
-    if (message instanceof Vote vote) {
-      inputDelayNs = TimeUnit.MILLISECONDS.toNanos(vote.inputDelayMs());
+    if (message instanceof VoteView vote) {
+      inputDelayNs = TimeUnit.MILLISECONDS.toNanos(vote.getInputDelayMs());
       inputDelayReportNs = nowNs;
       budget.onAnswered(vote.sequence(), nowNs);
-    } else if (message instanceof Resolved
-        || message instanceof BallotReply
-        || message instanceof Forgotten) {
+    } else if (message instanceof ResolvedView resolved) {
+      budget.onAnswered(resolved.sequence(), nowNs);
+    } else if (message instanceof BallotReply || message instanceof Forgotten) {
       budget.onAnswered(Objects.requireNonNull(message.asGroupMessage()).sequence(), nowNs);
     } else if (message instanceof LogonReply reply && reply.term() == term) {
       onLogonReply(reply, nowNs);
@@ -334,7 +337,7 @@ public final class VenueLink {
     budget.onSent(message.sequence());
     usedSinceLogon = true;
     Address relay = needsRelay() ? relays.findRelay(lane.getNowNs()) : null;
-    sendThrough(relay != null ? relay : route, new SessionMessage(term, nextSession, message));
+    sendThrough(relay != null ? relay : route, envelope.set(term, nextSession, message));
   }
 
   /** Sends session administration, which the throttle does not count, or a counted envelope. */

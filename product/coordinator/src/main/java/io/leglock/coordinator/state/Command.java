@@ -15,6 +15,7 @@ import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.RecoveryChange;
+import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.paxos.Ballot;
 import java.util.Collections;
@@ -24,16 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One change to a {@link ShardState}. A command that lost a race is applied as a no-op. */
 public sealed interface Command extends Encodable {
-  void applyTo(ShardState state, int term);
+  /** A command that is applied as an object. {@link EntryView} parses the others in place. */
+  sealed interface Change extends Command {
+    void applyTo(ShardState state, int term);
 
-  /** Returns false if a stopped shard applies this command as a no-op. */
-  default boolean appliesWhileStopped() {
-    return false;
-  }
-
-  /** Returns the sequence number of the open group that this command changes, or -1. */
-  default long sequence() {
-    return -1;
+    /** Returns false if a stopped shard applies this command as a no-op. */
+    default boolean appliesWhileStopped() {
+      return false;
+    }
   }
 
   /** The command may wrap the bytes of {@code in}, which must not change. */
@@ -43,10 +42,17 @@ public sealed interface Command extends Encodable {
       case Begin.VERSION_1_CODE -> new Begin(Encoded.wrapNext(in), OpenGroup.UNKNOWN_SUBMITTER);
       case Begin.CODE -> new Begin(Encoded.wrapNext(in), Encoded.wrapNext(in));
       case DecideCommit.CODE -> new DecideCommit(in.readLong(), Encoded.wrapNext(in));
-      case DecideAbort.CODE -> new DecideAbort(in.readLong(), AbortReason.decode(in));
+
       case RecordOutcome.CODE ->
           new RecordOutcome(in.readLong(), in.readNullable(AbortReason::decode));
       case Settle.CODE -> new Settle(in.readLong());
+      default -> decodeChange(code, in);
+    };
+  }
+
+  static Change decodeChange(int code, Decoder in) {
+    return switch (code) {
+      case DecideAbort.CODE -> new DecideAbort(in.readLong(), AbortReason.decode(in));
       case JoinBallot.CODE ->
           new JoinBallot(in.readLong(), Ballot.decode(in), in.readNullable(Verdict::decode));
       case SetHalted.VERSION_1_CODE -> new SetHalted(in.readOptionalIndex(), in.readBoolean(), 0);
@@ -73,12 +79,16 @@ public sealed interface Command extends Encodable {
 
   /** Gives a group the next sequence number. The leader has checked that its ID is new. */
   record Begin(Encoded<Group> group, Encoded<Submitter> submitter) implements Command {
-    private static final int VERSION_1_CODE = 0;
-    private static final int CODE = 10;
+    static final int VERSION_1_CODE = 0;
+    static final int CODE = 10;
 
-    @Override
-    public void applyTo(ShardState state, int term) {
-      state.beginGroup(group, submitter, term);
+    /** Writes what {@link #encode} would for the group and the submitter of {@code submit}. */
+    public static void writeFields(Encoder out, SubmitView submit) {
+      int groupStart = out.writeInt(CODE).startLengthPrefix();
+      submit.getGroup().encode(out);
+      int submitterStart = out.finishLengthPrefix(groupStart).startLengthPrefix();
+      submit.encodeSubmitter(out);
+      out.finishLengthPrefix(submitterStart);
     }
 
     @Override
@@ -89,26 +99,26 @@ public sealed interface Command extends Encodable {
 
   /** Every venue voted yes within the lease, so the shard accepts COMMIT at ballot 0. */
   record DecideCommit(long sequence, Encoded<Outcome> outcome) implements Command {
-    private static final int CODE = 1;
+    static final int CODE = 1;
 
-    @Override
-    public void applyTo(ShardState state, int term) {
-      state.decideCommit(sequence, outcome, term);
+    /** Writes what precedes the outcome's length. */
+    public static Encoder writeHeader(Encoder out, long sequence) {
+      return out.writeInt(CODE).writeLong(sequence);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.writeInt(CODE).writeLong(sequence).write(outcome);
+      writeHeader(out, sequence).write(outcome);
     }
   }
 
   /** Aborts a group that has no decision. */
-  record DecideAbort(long sequence, AbortReason reason) implements Command {
+  record DecideAbort(long sequence, AbortReason reason) implements Change {
     private static final int CODE = 2;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.decideAbort(sequence, reason);
+      state.getGroups().decideAbort(sequence, reason);
     }
 
     @Override
@@ -119,41 +129,39 @@ public sealed interface Command extends Encodable {
 
   /** Adopts a venue's outcome, which is COMMIT if {@code abortReason} is null. */
   record RecordOutcome(long sequence, @Nullable AbortReason abortReason) implements Command {
-    private static final int CODE = 3;
+    static final int CODE = 3;
 
-    @Override
-    public void applyTo(ShardState state, int term) {
-      state.recordOutcome(sequence, abortReason);
+    public static void writeFields(Encoder out, long sequence, @Nullable AbortReason abortReason) {
+      out.writeInt(CODE).writeLong(sequence).writeNullable(abortReason);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.writeInt(CODE).writeLong(sequence).writeNullable(abortReason);
+      writeFields(out, sequence, abortReason);
     }
   }
 
   /** Closes a committed group that every venue has acknowledged. */
   record Settle(long sequence) implements Command {
-    private static final int CODE = 4;
+    static final int CODE = 4;
 
-    @Override
-    public void applyTo(ShardState state, int term) {
-      state.settleGroup(sequence);
+    public static void writeFields(Encoder out, long sequence) {
+      out.writeInt(CODE).writeLong(sequence);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.writeInt(CODE).writeLong(sequence);
+      writeFields(out, sequence);
     }
   }
 
   /** Promises a venue's ballot, and also accepts {@code value} unless it is null. */
-  record JoinBallot(long sequence, Ballot ballot, @Nullable Verdict value) implements Command {
+  record JoinBallot(long sequence, Ballot ballot, @Nullable Verdict value) implements Change {
     private static final int CODE = 5;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.joinBallot(sequence, ballot, value);
+      state.getGroups().joinBallot(sequence, ballot, value);
     }
 
     @Override
@@ -166,7 +174,7 @@ public sealed interface Command extends Encodable {
    * A leader's first command. {@code bounds} has each venue's {@linkplain VenueBounds bound} after
    * a cold start, and is otherwise empty.
    */
-  record StartTerm(List<ShardProgress> bounds) implements Command {
+  record StartTerm(List<ShardProgress> bounds) implements Change {
     private static final int CODE = 8;
 
     @Override
@@ -181,7 +189,7 @@ public sealed interface Command extends Encodable {
   }
 
   /** Starts a branch of the {@link ShardHistory}. */
-  record StartHistory(long historyId) implements Command {
+  record StartHistory(long historyId) implements Change {
     private static final int CODE = 30;
 
     public static StartHistory createRandom(Random random) {
@@ -205,7 +213,7 @@ public sealed interface Command extends Encodable {
   }
 
   /** Removes the bound of {@code venue}, whose logon reply was within it. */
-  record VerifyVenue(int venue) implements Command {
+  record VerifyVenue(int venue) implements Change {
     private static final int CODE = 9;
 
     @Override
@@ -220,12 +228,12 @@ public sealed interface Command extends Encodable {
   }
 
   /** Records that venue 0, which was the only venue, may have abort intents at venue 1. */
-  record AddWitness() implements Command {
+  record AddWitness() implements Change {
     private static final int CODE = 25;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.addWitness();
+      state.hasAddedWitness = true;
     }
 
     @Override
@@ -235,7 +243,7 @@ public sealed interface Command extends Encodable {
   }
 
   /** Lets new groups start although {@code venue} is unverified. Its bound stays. */
-  record WaiveVenue(int venue) implements Command {
+  record WaiveVenue(int venue) implements Change {
     private static final int CODE = 20;
 
     @Override
@@ -253,12 +261,12 @@ public sealed interface Command extends Encodable {
    * Leaves {@code count} sequence numbers unused, which a lost history may have used, or which mark
    * a halt or a change of a trade date.
    */
-  record SkipSequences(long count) implements Command {
+  record SkipSequences(long count) implements Change {
     private static final int CODE = 13;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.skipSequences(count);
+      state.getGroups().skipSequences(count);
     }
 
     @Override
@@ -268,7 +276,7 @@ public sealed interface Command extends Encodable {
   }
 
   /** Stops the shard, and invalidates every feed cursor with the random {@code feedOffset}. */
-  record BeginRecovery(long feedOffset) implements Command {
+  record BeginRecovery(long feedOffset) implements Change {
     private static final int CODE = 16;
 
     @Override
@@ -289,13 +297,13 @@ public sealed interface Command extends Encodable {
   }
 
   /** Replaces rebuilt groups of a stopped shard by those that {@link FinalGroup#completes} them. */
-  record CompleteGroups(List<FinalGroup> groups) implements Command {
+  record CompleteGroups(List<FinalGroup> groups) implements Change {
     private static final int CODE = 17;
 
     @Override
     public void applyTo(ShardState state, int term) {
       if (state.getStop() != null) {
-        groups.forEach(state::completeGroup);
+        groups.forEach(state.getGroups()::completeGroup);
       }
     }
 
@@ -317,7 +325,7 @@ public sealed interface Command extends Encodable {
    * @param gapLength the random count of sequence numbers to skip if the stop is lifted
    */
   record Recover(long expectedOutcomeCount, RecoveryChange change, long gapLength)
-      implements Command {
+      implements Change {
     private static final int VERSION_2_CODE = 14;
     private static final int CODE = 31;
 
@@ -326,20 +334,22 @@ public sealed interface Command extends Encodable {
       if (state.getStop() == null || state.getOutcomeCount() != expectedOutcomeCount) {
         return;
       }
-      state.liftControls(change.controls(), change.backupHistory());
+      state.getControls().liftControls(change.controls(), change.backupHistory());
       change.ledgerMarks().forEach(state.getHistory()::addRecoveredMark);
-      change.controls().halts().forEach(halt -> state.restoreHalt(halt.account()));
-      change.controls().tradeDates().forEach(state::restoreTradeDate);
-      change.groups().forEach(state::restoreOutcome);
-      change.unsettledGroups().forEach(state::reopenCommittedGroup);
+      change.controls().halts().forEach(halt -> state.getControls().restoreHalt(halt.account()));
+      change.controls().tradeDates().forEach(state.getControls()::restoreTradeDate);
+      change.groups().forEach(state.getGroups()::restoreOutcome);
+      change.unsettledGroups().forEach(state.getGroups()::reopenCommittedGroup);
       if (!change.ledgerEnds().isEmpty()) {
-        state.skipSequences(
-            Math.max(0, Collections.max(change.ledgerEnds()) - state.getNextSequence())
-                + gapLength);
+        state
+            .getGroups()
+            .skipSequences(
+                Math.max(0, Collections.max(change.ledgerEnds()) - state.getNextSequence())
+                    + gapLength);
         state.getVenueBounds().resetBounds(change.ledgerEnds());
         // No ledger shows whether a kill switch was turned on in the lost history.
-        state.restoreHalt(ShardState.ALL_ACCOUNTS);
-        state.setStop(null);
+        state.getControls().restoreHalt(ShardState.ALL_ACCOUNTS);
+        state.stop = null;
       }
       state.recoveryListener.accept(this);
     }
@@ -356,12 +366,12 @@ public sealed interface Command extends Encodable {
   }
 
   /** Stops the shard on every replica, or lifts that stop if {@code stop} is null. */
-  record SetStop(@Nullable ShardStop stop) implements Command {
+  record SetStop(@Nullable ShardStop stop) implements Change {
     private static final int CODE = 7;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.setStop(stop);
+      state.stop = stop;
     }
 
     @Override
@@ -376,13 +386,13 @@ public sealed interface Command extends Encodable {
   }
 
   /** Sets the kill switch of {@code account}, or of {@link ShardState#ALL_ACCOUNTS}. */
-  record SetHalted(int account, boolean halted, long haltId) implements Command {
+  record SetHalted(int account, boolean halted, long haltId) implements Change {
     private static final int VERSION_1_CODE = 6;
     private static final int CODE = 12;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.setHalted(account, halted, haltId);
+      state.getControls().setHalted(account, halted, haltId);
     }
 
     @Override
@@ -392,12 +402,12 @@ public sealed interface Command extends Encodable {
   }
 
   /** Closes, reopens or drops a trade date. */
-  record ChangeTradeDate(TradeDateChange change) implements Command {
+  record ChangeTradeDate(TradeDateChange change) implements Change {
     private static final int CODE = 11;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.changeTradeDate(change);
+      state.getControls().changeTradeDate(change);
     }
 
     @Override
@@ -407,12 +417,12 @@ public sealed interface Command extends Encodable {
   }
 
   /** Adds {@code call} to the {@link HaltCalls}. */
-  record RecordHaltCall(Halt call) implements Command {
+  record RecordHaltCall(Halt call) implements Change {
     private static final int CODE = 18;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.recordHaltCall(call);
+      state.getControls().recordHaltCall(call);
     }
 
     @Override
@@ -422,12 +432,12 @@ public sealed interface Command extends Encodable {
   }
 
   /** Adds a change of a kill switch to the history. */
-  record RecordHaltChange(int account, boolean halted, String author) implements Command {
+  record RecordHaltChange(int account, boolean halted, String author) implements Change {
     private static final int CODE = 15;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.recordHaltChange(account, halted, author);
+      state.getControls().recordHaltChange(account, halted, author);
     }
 
     @Override

@@ -10,7 +10,7 @@ public record CommandBatch(int term, long unixTimeMs, List<Command> commands) im
   /** The time of an entry of format version 1. */
   static final long NO_TIME = -1;
 
-  private static final FormatVersion FORMAT = new FormatVersion("shard log entry", 1, 3);
+  static final FormatVersion FORMAT = new FormatVersion("shard log entry", 1, 3);
 
   @Override
   public void encode(Encoder out) {
@@ -25,7 +25,10 @@ public record CommandBatch(int term, long unixTimeMs, List<Command> commands) im
 
   public static CommandBatch decode(Decoder in) {
     int version = FORMAT.verify(in);
-    return new CommandBatch(
-        in.readInt(), version >= 2 ? in.readLong() : NO_TIME, in.readList(Command::decode));
+    return new CommandBatch(in.readInt(), readTimeMs(in, version), in.readList(Command::decode));
+  }
+
+  static long readTimeMs(Decoder in, int version) {
+    return version >= 2 ? in.readLong() : NO_TIME;
   }
 }

@@ -1,9 +1,6 @@
 package io.leglock.coordinator.state;
 
-import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.Outcome;
-import io.leglock.protocol.table.RowRing;
 import org.jspecify.annotations.Nullable;
 
 /** Receives each transition of a group once it is committed and applied, so it may be revealed. */
@@ -11,7 +8,9 @@ public interface GroupListener {
   /** The listener of a follower. */
   GroupListener NONE = new GroupListener() {};
 
-  /** Hints that the group of {@code sequence} changes next; see {@link RowRing#prefetchRow}. */
+  /**
+   * Hints that the group of {@code sequence} changes next, and returns any bytes that it loaded.
+   */
   default int prefetchGroup(long sequence) {
     return 0;
   }
@@ -21,10 +20,11 @@ public interface GroupListener {
   default void onCommitDecided(OpenGroup open) {}
 
   /**
-   * {@code outcome} is as archived, and valid during the call. A commit has no {@code abortReason}.
+   * The slice of {@code buffer} is the outcome as archived, and is valid during the call. A commit
+   * has no {@code abortReason}.
    */
   default void onOutcome(
-      OpenGroup open, @Nullable AbortReason abortReason, Encoded<Outcome> outcome) {}
+      OpenGroup open, @Nullable AbortReason abortReason, byte[] buffer, int offset, int length) {}
 
   default void onClosed(OpenGroup open) {}
 }

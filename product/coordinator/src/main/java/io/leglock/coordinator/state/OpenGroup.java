@@ -10,18 +10,20 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupOutline;
+import io.leglock.protocol.group.IdView;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.paxos.Acceptor;
-import io.leglock.protocol.table.RowRing;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state of a group that some venue may still ask about. An instance is an accessor
- * of one row, and is valid until the group closes.
+ * The replicated state of a group that some venue may still ask about. It is a row of a {@link
+ * SequenceTable}, and is reused once the group closes.
  *
  * <pre>
  * BEGUN          -> COMMIT_DECIDED | closed as aborted
@@ -41,115 +43,137 @@ public final class OpenGroup implements Encodable {
 
   private static final Phase[] PHASES = Phase.values();
 
-  private static final int DECIDED_AT_MS = 0;
-  private static final int BEGIN_TERM = 8;
-  private static final int PHASE = 12;
-  private static final int FIELD_BYTES = 16;
+  private long sequence;
+  private long decidedAtMs;
+  private int beginTerm;
 
-  private static final int SUBMITTER = 0;
-  private static final int GROUP = 1;
-  private static final int COMMIT_OUTCOME = 2;
+  /** An ordinal, because storing a reference in an old object costs the collector a scan. */
+  private byte phase;
 
-  /** The attachment is the acceptor, once a ballot has changed it. */
-  private final RowRing<Acceptor> rows;
+  /** The group, its submitter and its COMMIT outcome, each in the bytes that the archive stores. */
+  private byte[] bytes = RowBytes.createArray();
 
-  private final int row;
+  private int groupEnd;
+  private int submitterEnd;
+  private int outcomeEnd;
 
-  OpenGroup(RowRing<Acceptor> rows, int row) {
-    this.rows = rows;
-    this.row = row;
+  /** Null until a ballot changes it. */
+  private @Nullable Acceptor acceptor;
+
+  OpenGroup() {}
+
+  /** Reuses this row. {@link #setGroup} and {@link #setSubmitter} must follow, in that order. */
+  OpenGroup reset(long newSequence, int newBeginTerm) {
+    sequence = newSequence;
+    beginTerm = newBeginTerm;
+    decidedAtMs = CommandBatch.NO_TIME;
+    acceptor = null;
+    setPhase(Phase.BEGUN);
+    return this;
   }
 
-  /** A row takes 192 bytes, which suffice for six legs with a UUID and eight fills. */
-  static RowRing<Acceptor> createRing(int ringSize) {
-    return new RowRing<>(ringSize, FIELD_BYTES, 24, 80, 52);
+  void setGroup(byte[] source, int offset, int length) {
+    groupEnd = copyBytes(source, offset, length, 0);
   }
 
-  static OpenGroup addRow(
-      RowRing<Acceptor> rows,
-      long sequence,
-      Encoded<Group> group,
-      Encoded<Submitter> submitter,
-      int beginTerm) {
-    int row = rows.addRow(sequence);
-    rows.setEncoded(row, GROUP, group);
-    rows.setEncoded(row, SUBMITTER, submitter);
-    rows.setInt(row, BEGIN_TERM, beginTerm);
-    rows.setLong(row, DECIDED_AT_MS, CommandBatch.NO_TIME);
-    return new OpenGroup(rows, row);
+  void setSubmitter(byte[] source, int offset, int length) {
+    submitterEnd = copyBytes(source, offset, length, groupEnd);
+    outcomeEnd = submitterEnd;
   }
 
-  void removeRow() {
-    rows.removeRow(row);
+  void setCommitOutcome(byte[] source, int offset, int length) {
+    outcomeEnd = copyBytes(source, offset, length, submitterEnd);
+  }
+
+  private int copyBytes(byte[] source, int offset, int length, int targetOffset) {
+    if (targetOffset + length > bytes.length) {
+      bytes = RowBytes.growArray(bytes, targetOffset + length);
+    }
+    System.arraycopy(source, offset, bytes, targetOffset, length);
+    return targetOffset + length;
+  }
+
+  void releaseBytes() {
+    if (RowBytes.isOversized(bytes)) {
+      bytes = RowBytes.createArray();
+    }
+  }
+
+  /** Loads the row's cache lines. The misses of consecutive calls overlap. */
+  int prefetchBytes() {
+    return bytes[0] + bytes[outcomeEnd >> 1] + bytes[outcomeEnd - 1];
   }
 
   public long getSequence() {
-    return rows.getSequence(row);
+    return sequence;
   }
 
-  /** Decodes only the ID, with which a group starts. */
+  /** Returns the ID, which {@code outline} holds. */
+  public IdView readId(GroupOutline outline) {
+    return outline.readId(bytes, 0, groupEnd);
+  }
+
   public GroupId getId() {
-    return getEncodedGroup().toValue(GroupId::decode);
-  }
-
-  public Encoded<Group> getEncodedGroup() {
-    return rows.getEncoded(row, GROUP);
+    return GroupId.decode(new Decoder(bytes, 0, groupEnd));
   }
 
   public Group getGroup() {
-    return getEncodedGroup().toValue(Group::decode);
-  }
-
-  Encoded<Submitter> getEncodedSubmitter() {
-    return rows.getEncoded(row, SUBMITTER);
+    return Group.decode(new Decoder(bytes, 0, groupEnd));
   }
 
   public Submitter getSubmitter() {
-    return getEncodedSubmitter().toValue(Submitter::decode);
+    return Submitter.decode(new Decoder(bytes, groupEnd, submitterEnd - groupEnd));
+  }
+
+  Encoder copyGroup(Encoder out) {
+    return out.writeRaw(bytes, 0, groupEnd);
+  }
+
+  Encoder copySubmitter(Encoder out) {
+    return out.writeRaw(bytes, groupEnd, submitterEnd - groupEnd);
+  }
+
+  /** Writes the outcome if the COMMIT decision stands. Before that decision it is empty. */
+  Encoder copyCommitOutcome(Encoder out) {
+    return out.writeRaw(bytes, submitterEnd, getOutcomeBytes());
+  }
+
+  int getOutcomeBytes() {
+    return outcomeEnd - submitterEnd;
   }
 
   int getBeginTerm() {
-    return rows.getInt(row, BEGIN_TERM);
+    return beginTerm;
   }
 
   public Phase getPhase() {
-    return PHASES[rows.getByte(row, PHASE)];
+    return PHASES[phase];
   }
 
   @SuppressWarnings("EnumOrdinal")
-  void setPhase(Phase phase) {
-    rows.setByte(row, PHASE, phase.ordinal());
+  void setPhase(Phase newPhase) {
+    phase = (byte) newPhase.ordinal();
   }
 
   public Acceptor getAcceptor() {
     return Objects.requireNonNullElse(
-        rows.getAttachment(row),
-        getPhase() == Phase.BEGUN ? Acceptor.INITIAL : Acceptor.COMMIT_DECIDED);
+        acceptor, getPhase() == Phase.BEGUN ? Acceptor.INITIAL : Acceptor.COMMIT_DECIDED);
   }
 
-  void setAcceptor(Acceptor acceptor) {
-    rows.setAttachment(row, acceptor);
-  }
-
-  /** Returns the outcome if the COMMIT decision stands. Before that decision it is empty. */
-  Encoded<Outcome> getCommitOutcome() {
-    return rows.getEncoded(row, COMMIT_OUTCOME);
-  }
-
-  void setCommitOutcome(Encoded<Outcome> outcome) {
-    rows.setEncoded(row, COMMIT_OUTCOME, outcome);
+  void setAcceptor(Acceptor newAcceptor) {
+    acceptor = newAcceptor;
   }
 
   public List<Fill> getFills() {
     return getPhase() == Phase.BEGUN
         ? List.of()
-        : getCommitOutcome().toValue(Outcome::decode).fills();
+        : Outcome.decode(new Decoder(bytes, submitterEnd, getOutcomeBytes())).fills();
   }
 
   /** Returns the part of this group that {@code venue} executes. The phase must be COMMITTED. */
   public Execution createExecution(int shard, int venue) {
     Outcome outcome = new Outcome(null, getFills(), new Provenance(0, getSubmitter()));
-    return Execution.of(shard, new FinalGroup(getSequence(), getGroup(), outcome), venue);
+    return Execution.of(shard, new FinalGroup(sequence, getGroup(), outcome), venue);
   }
 
   /** Returns this group with its COMMIT decision, or with a placeholder abort if it has none. */
@@ -158,32 +182,36 @@ public final class OpenGroup implements Encodable {
         getPhase() == Phase.BEGUN
             ? Outcome.ofAbort(AbortReason.of(AbortCode.REASON_LOST))
             : Outcome.ofCommit(getFills());
-    Provenance provenance = new Provenance(Math.max(0, getDecidedAtMs()), getSubmitter());
-    return new FinalGroup(getSequence(), getGroup(), outcome.withProvenance(provenance));
+    Provenance provenance = new Provenance(Math.max(0, decidedAtMs), getSubmitter());
+    return new FinalGroup(sequence, getGroup(), outcome.withProvenance(provenance));
   }
 
   /** Returns the time of the COMMIT decision, so that a lost OUTCOME is logged again unchanged. */
   long getDecidedAtMs() {
-    return rows.getLong(row, DECIDED_AT_MS);
+    return decidedAtMs;
   }
 
-  void setDecidedAtMs(long decidedAtMs) {
-    rows.setLong(row, DECIDED_AT_MS, decidedAtMs);
+  void setDecidedAtMs(long timeMs) {
+    decidedAtMs = timeMs;
   }
 
+  /** Writes this group's part of a snapshot, which {@link #restoreGroup} reads. */
   @Override
   public void encode(Encoder out) {
-    out.writeLong(getSequence()).write(getEncodedGroup()).write(getEncodedSubmitter());
-    out.writeInt(getBeginTerm()).writeEnum(getPhase()).write(getAcceptor());
-    out.writeNullable(getPhase() == Phase.BEGUN ? null : getCommitOutcome())
-        .writeLong(getDecidedAtMs());
+    copyGroup(out.writeLong(sequence).writeInt(groupEnd));
+    copySubmitter(out.writeInt(submitterEnd - groupEnd));
+    out.writeInt(beginTerm).writeEnum(getPhase()).write(getAcceptor());
+    out.writeBoolean(getPhase() != Phase.BEGUN);
+    if (getPhase() != Phase.BEGUN) {
+      copyCommitOutcome(out.writeInt(getOutcomeBytes()));
+    }
+    out.writeLong(decidedAtMs);
   }
 
-  /** Adds the next group of a snapshot to {@code rows}. */
-  static OpenGroup restoreRow(RowRing<Acceptor> rows, Decoder in, int snapshotVersion) {
+  /** Adds the next group of a snapshot to {@code groups}. */
+  static OpenGroup restoreGroup(GroupTable groups, Decoder in, int snapshotVersion) {
     OpenGroup open =
-        addRow(
-            rows,
+        groups.addGroup(
             in.readLong(),
             Encoded.wrapNext(in),
             snapshotVersion >= 3 ? Encoded.wrapNext(in) : UNKNOWN_SUBMITTER,
@@ -194,7 +222,8 @@ public final class OpenGroup implements Encodable {
       open.setAcceptor(acceptor);
     }
     if (in.readBoolean()) {
-      open.setCommitOutcome(Encoded.wrapNext(in));
+      int length = in.readInt();
+      groups.setCommitOutcome(open, in.getBuffer(), in.skipBytes(length), length);
     }
     open.setDecidedAtMs(snapshotVersion >= 3 ? in.readLong() : CommandBatch.NO_TIME);
     return open;

@@ -3,7 +3,6 @@ package io.leglock.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
@@ -48,7 +47,7 @@ class ShardStateTest {
   void keepsTheFirstDecision() {
     applyCommands(1, createBegin("a", 0, 1), new Command.DecideCommit(0, FILLS));
     applyCommands(2, new Command.DecideAbort(0, AbortReason.of(AbortCode.LEADER_CHANGED)));
-    assertThat(state.listOpenGroups())
+    assertThat(state.getGroups().listOpenGroups())
         .extracting(OpenGroup::getPhase)
         .containsExactly(OpenGroup.Phase.COMMIT_DECIDED);
     assertThat(archive.getSize()).isZero();
@@ -71,16 +70,21 @@ class ShardStateTest {
 
     ShardState restored = new ShardState(archive, 4, new Metrics());
     restored.restoreSnapshot(snapshot);
-    restored.applyBatch(new CommandBatch(1, TIME_MS, List.of(outcome)));
+    restored.applyEntry(
+        new Encoder().write(new CommandBatch(1, TIME_MS, List.of(outcome))).toByteArray());
     assertThat(archive.getSize()).isOne();
-    assertThat(restored.getHaltHistory().listChanges())
+    assertThat(restored.getControls().getHaltHistory().listChanges())
         .hasSize(1)
-        .isEqualTo(state.getHaltHistory().listChanges());
-    assertThat(restored.listHalts()).containsExactly(new Halt(ShardState.ALL_ACCOUNTS, 3));
+        .isEqualTo(state.getControls().getHaltHistory().listChanges());
+    assertThat(restored.getControls().listHalts())
+        .containsExactly(new Halt(ShardState.ALL_ACCOUNTS, 3));
     assertThat(
-            restored.copyHaltCalls().findHaltId(new Halt(ShardState.ALL_ACCOUNTS, Long.MAX_VALUE)))
+            restored
+                .getControls()
+                .copyHaltCalls()
+                .findHaltId(new Halt(ShardState.ALL_ACCOUNTS, Long.MAX_VALUE)))
         .isEqualTo(3);
-    assertThat(restored.getLastHaltId()).isEqualTo(3);
+    assertThat(restored.getControls().getLastHaltId()).isEqualTo(3);
     assertThat(restored.encodeSnapshot()).isEqualTo(state.encodeSnapshot());
   }
 
@@ -99,7 +103,7 @@ class ShardStateTest {
   private void applyCommands(int term, Command... commands) {
     byte[] entry =
         new Encoder().write(new CommandBatch(term, TIME_MS, List.of(commands))).toByteArray();
-    state.applyBatch(CommandBatch.decode(new Decoder(entry)));
+    state.applyEntry(entry);
   }
 
   private static Command createBegin(String id, int firstVenue, int secondVenue) {

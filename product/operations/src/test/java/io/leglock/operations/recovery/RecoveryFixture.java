@@ -12,6 +12,7 @@ import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.WireDelivery;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
@@ -241,7 +242,7 @@ final class RecoveryFixture {
   }
 
   void deliverMessage(Address sender, Message message) {
-    lane.onMessage(sender, message, nowNs);
+    new WireDelivery().deliverMessage(lane, sender, message, nowNs);
     for (int step = 0; step < 20; step++) {
       runStep();
     }

@@ -71,10 +71,11 @@ final class WarmUpShard implements Actor {
   }
 
   @Override
-  public void onMessage(Address sender, Message message, long nowNs) {
+  public void onMessage(Address sender, Message received, long nowNs) {
     if (down) {
       return;
     }
+    Message message = received.toRecord();
     if (message instanceof ReplayRequest request) {
       network.send(
           sender,

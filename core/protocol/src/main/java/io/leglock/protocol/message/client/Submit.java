@@ -3,6 +3,7 @@ package io.leglock.protocol.message.client;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupView;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.MessageType;
 
@@ -35,15 +36,13 @@ public record Submit(
 
   @Override
   public void encode(Encoder out) {
-    out.writeLong(requestId)
-        .write(group)
-        .writeLong(startDeadlineNs)
-        .writeBoolean(needsOutcome)
-        .write(submitter);
+    SubmitView.writeHeader(
+        out, requestId, startDeadlineNs, submitter.callId(), needsOutcome, submitter.details());
+    GroupView.writeLayout(out, group);
+    SubmitView.writeTrailer(out, submitter.tokenName(), submitter.details());
   }
 
   public static Submit decode(Decoder in) {
-    return new Submit(
-        in.readLong(), Group.decode(in), in.readLong(), in.readBoolean(), Submitter.decode(in));
+    return new SubmitView().wrap(in).toRecord();
   }
 }

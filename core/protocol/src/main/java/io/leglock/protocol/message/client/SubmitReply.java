@@ -1,7 +1,6 @@
 package io.leglock.protocol.message.client;
 
 import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.MessageType;
@@ -19,9 +18,10 @@ public record SubmitReply(long requestId, Outcome outcome) implements ClientRepl
     out.writeLong(requestId).write(outcome);
   }
 
-  /** Writes what {@link #encode} would, given an encoded {@code outcome}. */
-  public static void writeFields(Encoder out, long requestId, Encoded<Outcome> outcome) {
-    outcome.copyTo(out.writeLong(requestId));
+  /** Writes what {@link #encode} would, given a slice that holds an encoded outcome. */
+  public static void writeFields(
+      Encoder out, long requestId, byte[] outcome, int offset, int length) {
+    out.writeLong(requestId).writeRaw(outcome, offset, length);
   }
 
   public static SubmitReply decode(Decoder in) {

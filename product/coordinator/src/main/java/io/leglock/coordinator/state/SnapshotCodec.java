@@ -1,0 +1,87 @@
+package io.leglock.coordinator.state;
+
+import io.leglock.protocol.cluster.ShardStop;
+import io.leglock.protocol.codec.Decoder;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.message.client.Halt;
+import io.leglock.storage.archive.ShardArchive;
+import java.util.Arrays;
+import java.util.SortedMap;
+
+/** The snapshot of a {@link ShardState}. Of the archive it stores only the sizes. */
+public final class SnapshotCodec {
+  private static final FormatVersion FORMAT = new FormatVersion("shard snapshot", 2, 6);
+
+  private SnapshotCodec() {}
+
+  static byte[] encodeState(ShardState state) {
+    GroupTable groups = state.getGroups();
+    ControlTable controls = state.getControls();
+    Encoder out = new Encoder().write(FORMAT).writeLong(groups.outcomeCount);
+    out.write(controls.tradeDates).writeLong(state.clock.maxDecidedAtMs);
+    out.writeLong(groups.nextSequence).writeLong(groups.maxPendingCount);
+    out.writeList(groups.listOpenGroups());
+    out.writeList(controls.listHalts()).writeLong(controls.lastHaltId);
+    out.writeInt(groups.replayEndByVenue.length);
+    Arrays.stream(groups.replayEndByVenue).forEach(out::writeLong);
+    out.writeNullable(state.stop).write(state.venueBounds).write(groups.gaps);
+    out.write(controls.haltHistory).writeLong(state.feedOffset).write(groups.completedGroups);
+    out.write(controls.haltCalls).write(state.history);
+    out.write(controls.haltEntries).write(controls.closeEntries);
+    return out.writeBoolean(state.hasAddedWitness).toByteArray();
+  }
+
+  /** Returns the size that each partition needs before {@code snapshot} is restored. */
+  public static SortedMap<Integer, Long> readPartitionSizes(byte[] snapshot) {
+    Decoder in = new Decoder(snapshot);
+    int version = FORMAT.verify(in);
+    long outcomeCount = in.readLong();
+    return decodeTradeDates(in, version).computePartitionSizes(outcomeCount);
+  }
+
+  private static TradeDateTable decodeTradeDates(Decoder in, int version) {
+    return version >= 3 ? TradeDateTable.decode(in) : new TradeDateTable();
+  }
+
+  static void restoreState(ShardState state, ShardArchive archive, byte[] snapshot) {
+    GroupTable groups = state.getGroups();
+    ControlTable controls = state.getControls();
+    Decoder in = new Decoder(snapshot);
+    int version = FORMAT.verify(in);
+    groups.outcomeCount = in.readLong();
+    controls.tradeDates = decodeTradeDates(in, version);
+    if (archive.findIncompleteEpochDay(controls.computePartitionSizes()) != null) {
+      throw new IllegalStateException(
+          "the snapshot covers "
+              + groups.outcomeCount
+              + " outcomes, but the archive has "
+              + archive.getSize()
+              + ": move this node's data directory aside, and restart it to rejoin with an empty disk");
+    }
+    controls.dropPartitions();
+    state.clock.maxDecidedAtMs = version >= 3 ? in.readLong() : 0;
+    groups.nextSequence = in.readLong();
+    controls.snapshotSequence = groups.nextSequence;
+    groups.maxPendingCount = in.readLong();
+    groups.listOpenGroups().forEach(groups::removeGroup);
+    in.readList(group -> OpenGroup.restoreGroup(groups, group, version));
+    controls.haltByAccount.clear();
+    controls.lastHaltNs = null;
+    in.readList(halt -> version >= 3 ? Halt.decode(halt) : new Halt(halt.readOptionalIndex(), 0))
+        .forEach(halt -> controls.haltByAccount.put(halt.account(), halt));
+    controls.lastHaltId = version >= 3 ? in.readLong() : 0;
+    groups.replayEndByVenue =
+        in.readList(Decoder::readLong).stream().mapToLong(Long::longValue).toArray();
+    state.stop = version >= 3 ? in.readNullable(ShardStop::decode) : null;
+    state.venueBounds = version >= 3 ? VenueBounds.decode(in, version) : new VenueBounds();
+    groups.gaps = version >= 3 ? SequenceGaps.decode(in) : new SequenceGaps();
+    controls.haltHistory = version >= 3 ? HaltHistory.decode(in) : new HaltHistory();
+    state.feedOffset = version >= 4 ? in.readLong() : 0;
+    groups.completedGroups = version >= 4 ? CompletedGroups.decode(in) : new CompletedGroups();
+    controls.haltCalls = HaltCalls.decode(in, version);
+    state.history = version >= 6 ? ShardHistory.decode(in) : new ShardHistory();
+    controls.haltEntries = version >= 6 ? ControlEntries.decode(in) : new ControlEntries();
+    controls.closeEntries = version >= 6 ? ControlEntries.decode(in) : new ControlEntries();
+    state.hasAddedWitness = version >= 6 && in.readBoolean();
+  }
+}
