@@ -9,23 +9,14 @@ import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.metrics.Metrics;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ManualIoEventLoop;
-import io.netty.util.concurrent.FastThreadLocalThread;
-import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -35,9 +26,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one {@link Actor} on one thread, with its listener and its connections. Each iteration waits
- * for input, a task or the actor's deadline, delivers what has arrived, polls the actor once, and
- * then writes once to each peer that has output.
+ * Runs one {@link Actor} on one thread, with its connections. After input, a task or the actor's
+ * deadline, it polls the actor once, and then writes once to each peer that has output.
  *
  * <p>Only the actor's thread may call {@link #send}. The methods that configure the host precede
  * {@link #start}, and the other public ones are thread-safe.
@@ -45,30 +35,29 @@ import org.jspecify.annotations.Nullable;
 public final class ActorHost implements Network, Executor, AutoCloseable {
   private static final long CLOCK_ORIGIN_NS = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
 
-  /** The actor is polled after this long, even if another thread keeps adding tasks. */
-  private static final long MAX_TASK_TIME_NS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final int CLOSE_TIMEOUT_SECONDS = 10;
 
-  private final HostSettings settings;
-  private final LinkTimeouts timeouts;
+  final HostSettings settings;
+  final Router router;
+
   private final Metrics metrics;
   private final Consumer<Throwable> fatalHandler;
   private final boolean hasListener;
-  private final Thread thread;
-  private final ManualIoEventLoop loop;
-  private final Router router;
-
+  private final boolean ownsThread;
+  private final EventThread thread;
   private final GuardedActor actor;
   private final AtomicBoolean isWakeUpPending = new AtomicBoolean();
   private final CompletableFuture<Runnable> startupTask = new CompletableFuture<>();
-  private final AtomicLong queuedTaskCount = new AtomicLong();
-  private long startedTaskCount;
-  private volatile @Nullable LongPredicate waitStrategy;
+  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+  private EventThread.@Nullable Registration registration;
+  private boolean isInTurn;
+  private List<ActorHost> clientHosts;
   private @Nullable ActorHost venueHost;
   private @Nullable Mailbox venueOutput;
   private LongSupplier batchEndTask = () -> Actor.NO_DEADLINE;
 
   /**
-   * Creates a host that does nothing until {@link #start}.
+   * Creates a host with a thread of its own. It does nothing until {@link #start}.
    *
    * @param fatalHandler receives the exception of the actor or of a task, after which the host
    *     sends nothing more and closes
@@ -77,12 +66,21 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     this(settings, LinkTimeouts.DEFAULT, metrics, fatalHandler);
   }
 
+  /** Creates a host that shares {@code thread} with others, and so accepts no connections. */
+  public ActorHost(
+      HostSettings settings,
+      Metrics metrics,
+      Consumer<Throwable> fatalHandler,
+      EventThread thread) {
+    this(settings, LinkTimeouts.DEFAULT, metrics, fatalHandler, /* siblingName= */ null, thread);
+  }
+
   ActorHost(
       HostSettings settings,
       LinkTimeouts timeouts,
       Metrics metrics,
       Consumer<Throwable> fatalHandler) {
-    this(settings, timeouts, metrics, fatalHandler, /* siblingName= */ null);
+    this(settings, timeouts, metrics, fatalHandler, /* siblingName= */ null, null);
   }
 
   private ActorHost(
@@ -90,17 +88,22 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
       LinkTimeouts timeouts,
       Metrics metrics,
       Consumer<Throwable> fatalHandler,
-      @Nullable String siblingName) {
+      @Nullable String siblingName,
+      @Nullable EventThread sharedThread) {
     this.settings = settings;
-    this.timeouts = timeouts;
     this.metrics = metrics;
-    this.hasListener = siblingName == null;
+    this.hasListener = siblingName == null && sharedThread == null;
     this.fatalHandler = fatalHandler;
-    String threadName = Objects.requireNonNullElse(siblingName, "leglock") + "-" + settings.self();
-    thread = new FastThreadLocalThread(this::runThread, threadName);
-    thread.setDaemon(settings.self().role() == Role.CLIENT);
-    loop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
-    router = new Router(settings, timeouts, loop, metrics);
+    ownsThread = sharedThread == null;
+    thread =
+        sharedThread != null
+            ? sharedThread
+            : new EventThread(
+                Objects.requireNonNullElse(siblingName, "leglock") + "-" + settings.getName(),
+                /* isDaemon= */ settings.self().role() == Role.CLIENT,
+                this);
+    clientHosts = settings.role() == LinkRole.COORDINATOR ? List.of(this) : List.of();
+    router = new Router(this, settings, timeouts, thread, metrics);
     actor = router.actor;
   }
 
@@ -115,7 +118,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
    * the thread. Call it before {@link #start}, or on the host's thread.
    */
   public void setWaitStrategy(LongPredicate strategy) {
-    waitStrategy = strategy;
+    thread.waitStrategy = strategy;
   }
 
   /**
@@ -129,7 +132,19 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
 
   /** Returns a host with the same identity and no listener, whose thread has {@code name}. */
   public ActorHost createSibling(String name) {
-    return new ActorHost(settings, timeouts, metrics, fatalHandler, name);
+    return new ActorHost(settings, router.timeouts, metrics, fatalHandler, name, null);
+  }
+
+  /**
+   * Moves the connections of traders that this lane accepts to {@code gatewayHosts}, each of which
+   * has a thread of its own. Call it before {@link #start}.
+   */
+  public void setClientHosts(List<ActorHost> gatewayHosts) {
+    if (gatewayHosts.isEmpty() || !gatewayHosts.stream().allMatch(host -> host.ownsThread)) {
+      throw new IllegalArgumentException(
+          "gatewayHosts must be one or more hosts with their own threads");
+    }
+    clientHosts = List.copyOf(gatewayHosts);
   }
 
   /** Returns an actor for another thread that passes its events to this host's actor. */
@@ -164,10 +179,9 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
    * @throws UncheckedIOException if the listener's address cannot be bound
    */
   public <A extends Actor> A start(LongFunction<A> actorFactory) {
-
     CompletableFuture<A> started =
-        CompletableFuture.supplyAsync(() -> startActor(actorFactory), startupTask::complete);
-    thread.start();
+        CompletableFuture.supplyAsync(() -> startActor(actorFactory), this::submitStartup);
+    thread.startThread();
     try {
       return started.join();
     } catch (CompletionException e) {
@@ -183,6 +197,9 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
               + Thread.currentThread().getName()
               + ": expected "
               + thread.getName());
+    }
+    if (!ownsThread && !isInTurn) {
+      requestPoll(); // Another host of the thread may be the caller.
     }
     if (venueOutput != null && receiver.role() == Role.VENUE) {
       venueOutput.send(receiver, message);
@@ -220,29 +237,21 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
 
   /** Has the actor polled soon. Calls made before that poll share one wake-up. */
   public void wakeUp() {
-    if (!isWakeUpPending.getAndSet(true)) {
-      execute(() -> isWakeUpPending.set(false));
+    if (isHostThread()) {
+      requestPoll();
+    } else if (!isWakeUpPending.getAndSet(true)) {
+      thread.submitTask(
+          () -> {
+            isWakeUpPending.set(false);
+            requestPoll();
+          });
     }
   }
 
   /** Runs {@code task} on the actor's thread, followed by a poll. A closed host discards it. */
   @Override
   public void execute(Runnable task) {
-    try {
-      loop.execute(
-          () -> {
-            startedTaskCount++;
-            actor.runTask(task);
-          });
-      queuedTaskCount.incrementAndGet();
-      if (waitStrategy != null) {
-        LockSupport.unpark(thread);
-      }
-    } catch (RejectedExecutionException e) {
-      if (!loop.isShuttingDown()) {
-        throw e;
-      }
-    }
+    thread.submitTask(() -> actor.runTask(task));
   }
 
   /** Replaces the endpoints for later dials, and the members whose connections are accepted. */
@@ -283,14 +292,14 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
   }
 
   public boolean isHostThread() {
-    return loop.inEventLoop();
+    return thread.isCurrentThread();
   }
 
   /** Runs the tasks already queued, stops the actor and closes every socket. */
   @Override
   public void close() {
     if (startupTask.complete(() -> {})) {
-      thread.start(); // Only the loop's thread can release its selector.
+      termination.complete(true);
     }
     execute(
         () -> {
@@ -298,84 +307,116 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
           flushOutput();
           actor.detachDelegate();
         });
-    if (!isHostThread()) {
-      // Bounded, since a fatalHandler that exits waits for a shutdown hook that may call this.
-      loop.terminationFuture().awaitUninterruptibly(10, TimeUnit.SECONDS);
+    if (ownsThread) {
+      thread.close();
+    } else if (!isHostThread()) {
+      termination.copy().completeOnTimeout(false, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     }
   }
 
-  private <A extends Actor> A startActor(LongFunction<A> actorFactory) {
-    A created = actorFactory.apply(getNowNs());
-    actor.setDelegate(created);
-    Endpoint endpoint = router.directory.findEndpoint(settings.self());
-    if (hasListener && endpoint != null) {
-      // The Unix socket is bound first, since a peer that it refuses would connect over TCP.
-      SocketAddress unixAddress = router.connector.findUnixAddress(endpoint);
-      if (unixAddress != null) {
-        bindListener(unixAddress, endpoint);
-      }
-      String host = Objects.requireNonNullElse(settings.bindHost(), endpoint.host());
-      bindListener(
-          new InetSocketAddress(host, endpoint.port()), new Endpoint(host, endpoint.port()));
-    }
-    return created;
-  }
-
-  private void bindListener(SocketAddress address, Endpoint endpoint) {
-    ChannelFuture bound = router.connector.bindListener(address);
-    while (!bound.isDone()) {
-      loop.runNow();
-    }
-    if (!bound.isSuccess()) {
-      actor.detachDelegate();
-      throw new UncheckedIOException(
-          "%s cannot listen on %s: %s".formatted(settings.self(), endpoint, bound.cause()),
-          new IOException(bound.cause()));
+  /** Moves a channel here from a handshake thread, which has deregistered it. */
+  void adoptLink(Link link) {
+    Runnable adoption =
+        () -> {
+          // On the loop's own thread, registration completes at once.
+          if (actor.isRunning()
+              && link.channel().isActive()
+              && thread.loop.register(link.channel()).isSuccess()) {
+            actor.runTask(() -> router.addConnection(link));
+          } else {
+            link.discard();
+            if (link.isDialed()) {
+              actor.runTask(() -> router.onDialFailed(link.peer(), null));
+            }
+          }
+        };
+    if (!thread.submitTask(adoption)) {
+      link.discard();
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The loop is run until it has terminated.
-  private void runThread() {
+  /** Runs first on the host's own thread, so that no task precedes the actor. */
+  void runStartup() {
+    startupTask.join().run();
+  }
+
+  void requestPoll() {
+    if (registration != null) {
+      registration.markReady();
+    }
+  }
+
+  boolean isRunning() {
+    return actor.isRunning();
+  }
+
+  /** Polls the actor and writes its output. Returns when to call it again. */
+  long runTurn() {
+    isInTurn = true;
     try {
-      startupTask.join().run();
-      long deadlineNs = 0;
-      while (actor.isRunning()) {
-        deadlineNs = runIteration(deadlineNs);
-      }
+      actor.onInputEnd(getNowNs());
+      flushOutput();
+      long nextDeadlineNs;
+      long taskDelayNs;
+      do {
+        long actorDeadlineNs = Math.max(0, actor.poll(getNowNs()));
+        nextDeadlineNs = Math.min(actorDeadlineNs, flushOutput());
+        taskDelayNs = batchEndTask.getAsLong();
+      } while (taskDelayNs == 0 && getNowNs() < nextDeadlineNs);
+      return taskDelayNs == Actor.NO_DEADLINE
+          ? nextDeadlineNs
+          : Math.min(nextDeadlineNs, getNowNs() + taskDelayNs);
     } catch (Throwable e) {
       actor.recordFailure(e);
+      return Actor.NO_DEADLINE;
+    } finally {
+      isInTurn = false;
     }
+  }
+
+  /** Stops a host whose thread is ending. {@code cause} is fatal if the actor still runs. */
+  void stopWithFailure(Throwable cause) {
+    actor.recordFailure(cause);
+    releaseResources();
+  }
+
+  /** Reports the actor's failure, if any, and closes the sockets. */
+  void releaseResources() {
+    registration = null;
     try {
       Throwable failure = actor.getFailure();
       if (failure != null) {
         fatalHandler.accept(failure);
       }
     } finally {
-
       if (venueHost != null) {
         venueHost.close();
       }
-      loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-      while (!loop.isTerminated()) {
-        loop.runNow();
-      }
+      router.closeSockets();
+      termination.complete(true);
     }
   }
 
-  private long runIteration(long deadlineNs) {
-    readInput(deadlineNs);
-    actor.onInputEnd(getNowNs());
-    flushOutput();
-    long nextDeadlineNs;
-    long taskDelayNs;
-    do {
-      long actorDeadlineNs = Math.max(0, actor.poll(getNowNs()));
-      nextDeadlineNs = Math.min(actorDeadlineNs, flushOutput());
-      taskDelayNs = batchEndTask.getAsLong();
-    } while (taskDelayNs == 0 && getNowNs() < nextDeadlineNs);
-    return taskDelayNs == Actor.NO_DEADLINE
-        ? nextDeadlineNs
-        : Math.min(nextDeadlineNs, getNowNs() + taskDelayNs);
+  private void submitStartup(Runnable startup) {
+    if (!startupTask.complete(startup)) {
+      throw new IllegalStateException(settings.getName() + " was already started or closed");
+    } else if (!ownsThread && isHostThread()) {
+      startup.run();
+    } else if (!ownsThread && !thread.submitTask(startup)) {
+      throw new IllegalStateException("the event thread " + thread.getName() + " is closed");
+    }
+  }
+
+  private <A extends Actor> A startActor(LongFunction<A> actorFactory) {
+    registration = thread.registerHost(this);
+    A created = actorFactory.apply(getNowNs());
+    Endpoint endpoint = router.directory.findEndpoint(settings.self());
+    if (hasListener && endpoint != null) {
+      String bindHost = Objects.requireNonNullElse(settings.bindHost(), endpoint.host());
+      router.listener = Listener.open(this, clientHosts, endpoint, bindHost);
+    }
+    actor.setDelegate(created);
+    return created;
   }
 
   private long flushOutput() {
@@ -383,22 +424,5 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
       venueOutput.flush();
     }
     return router.flushOutput(getNowNs());
-  }
-
-  private void readInput(long deadlineNs) {
-    long earlierTaskCount = queuedTaskCount.get();
-    router.clientBudget.startIteration();
-    long timeoutNs = deadlineNs - getNowNs();
-    if (timeoutNs <= 0 || actor.needsPoll() || router.clientBudget.hasDeferredInput()) {
-      loop.runNow(MAX_TASK_TIME_NS);
-    } else if (waitStrategy != null && waitStrategy.test(timeoutNs)) {
-      loop.runNow(MAX_TASK_TIME_NS);
-    } else {
-      loop.run(timeoutNs, MAX_TASK_TIME_NS);
-    }
-    // Tasks carry the answers of venues. Under a time limit alone, new groups would starve them.
-    while (startedTaskCount < earlierTaskCount) {
-      loop.runNow(MAX_TASK_TIME_NS);
-    }
   }
 }

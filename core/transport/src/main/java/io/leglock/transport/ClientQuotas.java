@@ -44,16 +44,32 @@ public final class ClientQuotas {
 
   /** Counts the accepted {@code channel} until it closes. */
   public ConnectionUsage addConnection(Channel channel, Metrics metrics) {
+    return addConnection(channel, metrics, /* isEvictable= */ true);
+  }
+
+  /** {@link ConnectionLimits} bounds these, so {@link #evictConnection} never closes one. */
+  ConnectionUsage addBinaryConnection(Channel channel, Metrics metrics) {
+    return addConnection(channel, metrics, /* isEvictable= */ false);
+  }
+
+  synchronized int countConnections(String tokenName) {
+    TokenUsage token = usageByTokenName.get(tokenName);
+    return token == null ? 0 : token.connections.size();
+  }
+
+  private ConnectionUsage addConnection(Channel channel, Metrics metrics, boolean isEvictable) {
     ConnectionUsage usage;
     synchronized (this) {
-      usage = new ConnectionUsage(channel, metrics, getTokenUsage(NO_TOKEN));
+      usage = new ConnectionUsage(channel, metrics, getTokenUsage(NO_TOKEN), isEvictable);
       usage.token.connections.add(usage);
     }
     var unused = channel.closeFuture().addListener(closed -> usage.stopCounting());
     return usage;
   }
 
-  /** Closes the oldest connection in {@code scope} of the token that has the most there. */
+  /**
+   * Closes the oldest HTTP or FIX connection in {@code scope} of the token that has the most there.
+   */
   public void evictConnection(Predicate<Channel> scope) {
     Optional<ConnectionUsage> oldest;
     synchronized (this) {
@@ -62,7 +78,7 @@ public final class ClientQuotas {
               .map(
                   token ->
                       token.connections.stream()
-                          .filter(usage -> scope.test(usage.channel))
+                          .filter(usage -> usage.isEvictable && scope.test(usage.channel))
                           .toList())
               .max(Comparator.comparingInt(List::size))
               .flatMap(connections -> connections.stream().findFirst());
@@ -105,11 +121,14 @@ public final class ClientQuotas {
   public final class ConnectionUsage {
     private final Channel channel;
     private final Metrics metrics;
+    private final boolean isEvictable;
     private volatile TokenUsage token;
     private volatile long byteCount;
     private volatile boolean isEvicted;
 
-    private ConnectionUsage(Channel channel, Metrics metrics, TokenUsage token) {
+    private ConnectionUsage(
+        Channel channel, Metrics metrics, TokenUsage token, boolean isEvictable) {
+      this.isEvictable = isEvictable;
       this.channel = channel;
       this.metrics = metrics;
       this.token = token;
@@ -164,6 +183,10 @@ public final class ClientQuotas {
     /** Returns the bytes that wait in the process for a full socket. */
     public long getUnsentBytes() {
       return Sockets.getUnsentBytes(channel);
+    }
+
+    boolean hasToken() {
+      return !token.name.equals(NO_TOKEN);
     }
 
     String getTokenName() {

@@ -28,6 +28,10 @@ public final class ClientSocketBudget {
     socketCount.incrementAndGet();
   }
 
+  long getMaxSocketCount() {
+    return maxSocketCount;
+  }
+
   public boolean isExceeded() {
     return socketCount.get() > maxSocketCount;
   }

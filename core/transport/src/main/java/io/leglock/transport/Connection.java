@@ -3,68 +3,72 @@ package io.leglock.transport;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Address.Role;
 import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.DecoderException;
-import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One TCP or Unix socket connection. The dialer sends its handshake first, and the acceptor answers
- * with its own.
- *
- * <pre>
- * handshaking -> established -> closed
- * handshaking -> closed
- * </pre>
- */
+/** One established TCP or Unix socket connection, on the thread of its host. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close reaches exceptionCaught.
 final class Connection extends ByteToMessageDecoder {
-  private final Router router;
+  /** Up to this much deferred input, reading on costs less than two changes of the selector. */
+  private static final int MAX_DEFERRED_INPUT_BYTES = 4 * 1024;
+
   final Channel channel;
-  private final @Nullable Address dialedAddress;
+  final Address peerAddress;
+  final int version;
+
+  private final Router router;
+  private final boolean isDialed;
+  private final boolean isClient;
+  private final boolean isTrader;
+  private final int userTimeoutMs;
   private final LinkActivity activity = new LinkActivity();
 
-  /** Null until the handshake completes. */
-  private @Nullable Address peerAddress;
-
-  /** Null if this end dialed, or once the peer has proved to be a node. */
-  private ClientQuotas.@Nullable ConnectionUsage usage;
+  /** Null unless the peer is a client or a gateway. */
+  private final ClientQuotas.@Nullable ConnectionUsage usage;
 
   /** The rest of a client's frame that took too long to handle at once. */
   private byte @Nullable [] deferredMessages;
 
-  private int version;
   private long lastPartialInputNs;
   private boolean isInputDeferred;
   private boolean isUserTimeoutSuspended;
   private boolean isClosed;
 
-  Connection(Router router, Channel channel, @Nullable Address dialedAddress) {
+  Connection(Router router, Link link, Address peerAddress) {
     this.router = router;
-    this.channel = channel;
-    this.dialedAddress = dialedAddress;
+    this.peerAddress = peerAddress;
+    channel = link.channel();
+    version = link.version();
+    isDialed = link.isDialed();
+    isClient = peerAddress.role() == Role.CLIENT;
+    isTrader = link.peerRole() == LinkRole.CLIENT && isClient;
     usage =
-        dialedAddress == null
-            ? ClientQuotas.PROCESS.addConnection(channel, router.processMetrics)
-            : null;
+        isClient ? ClientQuotas.PROCESS.addBinaryConnection(channel, router.processMetrics) : null;
+    userTimeoutMs = Sockets.configureForPeer(channel, peerAddress.role());
   }
 
-  void setTokenName(String tokenName) {
-    if (usage != null) {
-      usage.setTokenName(tokenName);
+  /** Returns false, and changes nothing, if the token may have no further connection. */
+  boolean trySetTokenName(String tokenName) {
+    if (usage == null) {
+      return true;
     }
+    if (isTrader
+        && !usage.hasToken()
+        && ClientQuotas.PROCESS.countConnections(tokenName) >= router.limits.maxTokenClientCount) {
+      return false;
+    }
+    usage.setTokenName(tokenName);
+    return true;
   }
 
   boolean isDialed() {
-    return dialedAddress != null;
+    return isDialed;
   }
 
   long getLastPartialInputNs() {
@@ -75,18 +79,6 @@ final class Connection extends ByteToMessageDecoder {
     return activity.getAgeMs();
   }
 
-  /** Returns the peer, or null for an accepted connection before its handshake. */
-  @Nullable Address getAddress() {
-    return peerAddress == null ? dialedAddress : peerAddress;
-  }
-
-  @Override
-  public void channelActive(ChannelHandlerContext context) {
-    if (isDialed()) {
-      writeControlFrame(FrameKind.HANDSHAKE, router.directory.createHandshake());
-    }
-  }
-
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     activity.onBytesReceived();
@@ -95,6 +87,9 @@ final class Connection extends ByteToMessageDecoder {
     }
     if (input.isReadable()) {
       lastPartialInputNs = ActorHost.getNowNs();
+      if (isInputDeferred && input.readableBytes() >= MAX_DEFERRED_INPUT_BYTES) {
+        channel.config().setAutoRead(false);
+      }
     }
   }
 
@@ -112,16 +107,14 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable exception) {
-    Throwable cause = exception instanceof DecoderException ? exception.getCause() : exception;
-    if (cause instanceof SSLException) {
-      closeWithError(LinkError.TLS_FAILURE, TlsErrors.describeFailure(cause));
-    } else if (cause instanceof IOException) {
-      close();
-    } else if (exception instanceof Exception) {
-      // The actor's exceptions never arrive here, and a peer's input must not stop the node.
-      closeWithError(LinkError.UNEXPECTED_EXCEPTION, exception.toString());
-    } else {
+    // The actor's exceptions never arrive here, and a peer's input must not stop the node.
+    LinkException error = LinkException.classifyFailure(exception);
+    if (!(exception instanceof Exception)) {
       router.actor.recordFailure(exception);
+    } else if (error == null) {
+      close();
+    } else {
+      closeWithError(error.getError(), error.getDetail());
     }
   }
 
@@ -137,36 +130,37 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void writeMessages(FrameWriter output) {
-    router.metrics.sentBytes.addAndGet(output.getByteCount());
-    router.metrics.writeCount.incrementAndGet();
+    router.metrics.recordWrite(output.getByteCount());
     activity.onMessagesSent();
     channel.writeAndFlush(output.drainFrames(channel.alloc()), channel.voidPromise());
     checkBacklog();
   }
 
-  /** Applies the timeouts. Called every {@link LinkActivity#TICK_MS}. */
-  void onTick(LinkTimeouts timeouts, boolean closesWhenIdle) {
-    activity.advanceTick();
-    if (peerAddress == null) {
-      if (activity.getAgeMs() > timeouts.handshakeMs()) {
-        closeWithError(
-            LinkError.HANDSHAKE_TIMEOUT, "no handshake within " + timeouts.handshakeMs() + " ms");
-      }
-      return;
-    }
-    boolean isClient = peerAddress.role() == Role.CLIENT;
+  /** Applies the timeouts. Called every {@code tickMs}. */
+  void onTick(int tickMs) {
+    activity.advanceTime(tickMs);
+    LinkTimeouts timeouts = router.timeouts;
     long silenceMs = isClient ? activity.getInputIdleMs() : activity.getUnansweredMs();
-    if (silenceMs > (isClient ? timeouts.clientSilenceMs() : timeouts.nodeSilenceMs())) {
+    // Heartbeats would be a large share of the writes of a trader's connection.
+    boolean hasHeartbeats = !isTrader && router.role != LinkRole.CLIENT;
+    if (silenceMs
+        > (isClient || !hasHeartbeats ? timeouts.clientSilenceMs() : timeouts.nodeSilenceMs())) {
       closeWithError(LinkError.SILENT_PEER, "nothing received for " + silenceMs + " ms");
-    } else if (closesWhenIdle && getIdleMs() > timeouts.idleMs()) {
+    } else if (getIdleMs() > timeouts.idleMs() && router.closesWhenIdle(this)) {
       close();
+    } else if (usage != null
+        && !usage.hasToken()
+        && activity.getAgeMs() > timeouts.handshakeMs()
+        && router.limits.hasRecentRefusal()) {
+      closeWithError(
+          LinkError.TOO_MANY_CONNECTIONS, "no token within " + timeouts.handshakeMs() + " ms");
     } else {
-      boolean isNodeSilent = !isClient && silenceMs > LinkActivity.TICK_MS;
+      boolean isNodeSilent = !isClient && silenceMs > tickMs;
       if (isNodeSilent || isUserTimeoutSuspended) {
-        isUserTimeoutSuspended = Sockets.adjustUserTimeout(channel, isNodeSilent);
+        isUserTimeoutSuspended = Sockets.adjustUserTimeout(channel, userTimeoutMs, isNodeSilent);
       }
-      if (activity.takeHeartbeatDue()) {
-        writeControlFrame(FrameKind.HEARTBEAT, out -> {});
+      if (hasHeartbeats && activity.takeHeartbeatDue()) {
+        FrameWriter.writeControlFrame(channel, FrameKind.HEARTBEAT, out -> {});
       }
       checkBacklog();
     }
@@ -175,50 +169,25 @@ final class Connection extends ByteToMessageDecoder {
   void close() {
     if (!isClosed) {
       isClosed = true;
-      releaseChannel(false);
-    }
-  }
-
-  /** Closes a failed dial that another one has replaced, so its peer stays in the dialing state. */
-  void discardDial() {
-    if (!isClosed) {
-      isClosed = true;
       channel.close();
-      router.removeConnection(this);
+      router.onClosed(this);
     }
   }
 
   void closeWithError(LinkError error, String detail) {
-    closeWithError(error, detail, ErrorFrame.of(error, detail));
-  }
-
-  private void closeWithError(LinkError error, String detail, ErrorFrame frame) {
     if (isClosed) {
       return;
     }
-    isClosed = true;
-    String peerName =
-        channel.remoteAddress() + (peerAddress == null ? "" : " (" + peerAddress + ")");
-    router.metrics.reportError(error, peerName, detail);
+    router.metrics.reportError(error, channel.remoteAddress() + " (" + peerAddress + ")", detail);
     if (error != LinkError.REJECTED_BY_PEER && error != LinkError.TLS_FAILURE) {
-      writeControlFrame(FrameKind.ERROR, frame);
+      FrameWriter.writeControlFrame(channel, FrameKind.ERROR, ErrorFrame.of(error, detail));
     }
-    if (dialedAddress != null && peerAddress == null) {
-      router.actor.onConnectionRefused(
-          dialedAddress, frame.reason(), frame.text(), ActorHost.getNowNs());
-    }
-    releaseChannel(error != LinkError.HANDSHAKE_TIMEOUT);
+    close();
   }
 
   /** A node sends leader notices unasked, so input does not show that a client uses the link. */
   private long getIdleMs() {
     return router.self.role() == Role.CLIENT ? activity.getOutputIdleMs() : activity.getIdleMs();
-  }
-
-  private void releaseChannel(boolean isRejected) {
-
-    channel.close();
-    router.onClosed(this, isRejected);
   }
 
   private void readFrames(ByteBuf input) {
@@ -228,7 +197,7 @@ final class Connection extends ByteToMessageDecoder {
         hasProgress = readFrame(input);
       }
     } catch (LinkException e) {
-      closeWithError(e.getError(), String.valueOf(e.getMessage()));
+      closeWithError(e.getError(), e.getDetail());
     } catch (MalformedDataException e) {
       closeWithError(LinkError.MALFORMED_FRAME, String.valueOf(e.getMessage()));
     }
@@ -239,10 +208,8 @@ final class Connection extends ByteToMessageDecoder {
 
   /** Handles the next frame. Returns false if it is incomplete or must wait for client budget. */
   private boolean readFrame(ByteBuf input) {
-    boolean isClient = isClientConnection();
     if (isClient && !router.clientBudget.hasInputBudget()) {
       isInputDeferred = true;
-      channel.config().setAutoRead(false);
       router.clientBudget.deferInput(Objects.requireNonNull(usage).getTokenName(), this);
       return false;
     }
@@ -251,16 +218,13 @@ final class Connection extends ByteToMessageDecoder {
       return true;
     }
     int startIndex = input.readerIndex();
-    int maxFrameBytes =
-        peerAddress == null
-            ? Handshake.MAX_FRAME_BYTES
-            : LinkPolicy.getMaxFrameBytes(peerAddress.role());
-    Decoder payload = router.frameReader.readFrame(input, maxFrameBytes);
+    Decoder payload =
+        router.frameReader.readFrame(input, LinkPolicy.getMaxFrameBytes(peerAddress.role()));
     if (payload == null) {
       return false;
     }
     int frameBytes = input.readerIndex() - startIndex;
-    router.metrics.receivedBytes.addAndGet(frameBytes);
+    router.metrics.recordRead(frameBytes);
     if (isClient) {
       handleClientFrame(FrameKind.decode(payload), payload, frameBytes);
     } else {
@@ -279,46 +243,19 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void handleFrame(FrameKind kind, Decoder payload) {
-    if (kind == FrameKind.MESSAGES && peerAddress != null) {
-      activity.onMessagesReceived();
-      router.deliverMessages(peerAddress, version, payload);
-    } else if (kind == FrameKind.HANDSHAKE && peerAddress == null) {
-      completeHandshake(Handshake.decode(payload));
-    } else if (kind == FrameKind.ERROR) {
-      ErrorFrame error = ErrorFrame.decode(payload);
-      closeWithError(LinkError.REJECTED_BY_PEER, error.text(), error);
-    } else if (kind != FrameKind.HEARTBEAT || peerAddress == null) {
-      throw new MalformedDataException(
-          "unexpected "
-              + kind
-              + " frame "
-              + (peerAddress == null ? "before" : "after")
-              + " the handshake");
-    }
-  }
-
-  private void completeHandshake(Handshake handshake) {
-    Address address = router.directory.identifyPeer(handshake, dialedAddress, channel);
-    if (!channel.isOpen()) {
-      return; // TLS can deliver buffered input after the socket has closed.
-    }
-    peerAddress = address;
-    version = VersionRange.SUPPORTED.negotiateVersion(handshake.versions());
-    if (usage != null && !isClientConnection()) {
-      usage.stopCounting();
-      usage = null;
-    }
-    Sockets.configureForPeer(channel.config(), address.role());
-    router.onEstablished(address, this);
-    if (!isDialed()) {
-      writeControlFrame(FrameKind.HANDSHAKE, router.directory.createHandshake());
-    }
-  }
-
-  private void writeControlFrame(FrameKind kind, Encodable body) {
-    if (channel.isActive()) {
-      channel.writeAndFlush(
-          FrameWriter.encodeControlFrame(kind, body, channel.alloc()), channel.voidPromise());
+    switch (kind) {
+      case MESSAGES -> {
+        activity.onMessagesReceived();
+        router.deliverMessages(peerAddress, version, payload);
+      }
+      case HEARTBEAT -> {}
+      case ERROR -> {
+        ErrorFrame error = ErrorFrame.decode(payload);
+        router.onPeerError(this, error);
+        closeWithError(LinkError.REJECTED_BY_PEER, error.text());
+      }
+      case HANDSHAKE ->
+          throw new MalformedDataException("unexpected HANDSHAKE frame after the handshake");
     }
   }
 
@@ -342,9 +279,5 @@ final class Connection extends ByteToMessageDecoder {
               + internalBuffer().capacity()
               + (deferredMessages == null ? 0 : deferredMessages.length));
     }
-  }
-
-  private boolean isClientConnection() {
-    return peerAddress != null && peerAddress.role() == Role.CLIENT;
   }
 }

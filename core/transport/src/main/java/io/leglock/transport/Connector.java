@@ -4,64 +4,39 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import org.jspecify.annotations.Nullable;
 
-/** Opens a host's sockets: its listener, and the connections that it dials. */
+/** Dials for one host, on a handshake thread. Each dial ends in a link or a failure at the host. */
 @SuppressWarnings("FutureReturnValueIgnored") // addListener returns the future that it observes.
 final class Connector {
+  private final ActorHost host;
+  private final HostSettings settings;
 
-  private final Router router;
-  private final EventLoop loop;
-  private final @Nullable TlsSettings tls;
-  private final boolean usesUnixSockets;
-
-  Connector(Router router, EventLoop loop, HostSettings settings) {
-    this.router = router;
-    this.loop = loop;
-    this.tls = settings.tls();
-    this.usesUnixSockets = settings.usesUnixSockets();
+  Connector(ActorHost host, HostSettings settings) {
+    this.host = host;
+    this.settings = settings;
   }
 
-  ChannelFuture bindListener(SocketAddress address) {
-    return Sockets.createListenerBootstrap(address)
-        .group(loop)
-        .childHandler(
-            new ChannelInitializer<>() {
-              @Override
-              protected void initChannel(Channel channel) {
-                attachConnection(channel, new Connection(router, channel, null));
-              }
-            })
-        .bind(address);
-  }
-
-  /** Starts to connect. Returns false if no socket can be opened, as at the descriptor limit. */
-  boolean dialPeer(Address address, Endpoint endpoint) {
-    return dialSocket(address, endpoint, findUnixAddress(endpoint));
+  void dialPeer(Address address, Endpoint endpoint) {
+    EventLoop loop =
+        settings.role() == LinkRole.CLIENT
+            ? HandshakeThreads.PROCESS.group.next()
+            : HandshakeThreads.PROCESS.firstLoop;
+    loop.execute(() -> dialSocket(loop, address, endpoint, settings.findUnixAddress(endpoint)));
   }
 
   /** Dials over TCP if {@code unixAddress} is null or refuses, as a peer without epoll does. */
-  private boolean dialSocket(
-      Address address, Endpoint endpoint, @Nullable SocketAddress unixAddress) {
-    Channel channel;
-    try {
-      channel = Sockets.createChannel(unixAddress != null);
-    } catch (ChannelException e) {
-      router.metrics.reportError(LinkError.TOO_MANY_CONNECTIONS, endpoint.toString(), e.toString());
-      return false;
+  private void dialSocket(
+      EventLoop loop, Address address, Endpoint endpoint, @Nullable SocketAddress unixAddress) {
+    Dial dial = openSocket(loop, address, endpoint, unixAddress != null);
+    if (dial == null) {
+      reportFailure(address, null);
+      return;
     }
-    // On the loop's own thread, registration completes at once.
-    if (!loop.register(channel).isSuccess()) {
-      return false;
-    }
-    Connection connection = new Connection(router, channel, address);
-    attachConnection(channel, connection);
     HostResolver.PROCESS
         .resolveHost(endpoint.host())
         .whenComplete(
@@ -71,32 +46,69 @@ final class Connector {
                   failure == null
                       ? new InetSocketAddress(hostAddress, endpoint.port())
                       : InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port());
-              channel
+              dial.channel
                   .connect(unixAddress != null ? unixAddress : remote)
                   .addListener(
                       result -> {
                         if (unixAddress != null
                             && result.cause() instanceof ConnectException
-                            && dialSocket(address, endpoint, null)) {
-                          connection.discardDial();
+                            && dial.finishHandshake()) {
+                          dial.channel.close();
+                          dialSocket(loop, address, endpoint, null);
                         } else if (!result.isSuccess()) {
-                          connection.close();
+                          dial.closeChannel(null);
                         }
                       });
             });
-    return true;
   }
 
-  @Nullable SocketAddress findUnixAddress(Endpoint endpoint) {
-    return usesUnixSockets ? Sockets.findUnixAddress(endpoint) : null;
-  }
-
-  private void attachConnection(Channel channel, Connection connection) {
-    Sockets.configureForHandshake(channel.config());
-    if (tls != null) {
-      channel.pipeline().addLast(tls.createHandler(channel.alloc(), connection.isDialed()));
+  /** Returns null if no socket can be opened, as at the descriptor limit. */
+  private @Nullable Dial openSocket(
+      EventLoop loop, Address address, Endpoint endpoint, boolean isUnix) {
+    Channel channel;
+    try {
+      channel = Sockets.createChannel(isUnix);
+    } catch (ChannelException e) {
+      host.router.metrics.reportError(
+          LinkError.TOO_MANY_CONNECTIONS, endpoint.toString(), e.toString());
+      return null;
     }
-    channel.pipeline().addLast(connection);
-    router.onOpened(connection);
+    // On the loop's own thread, registration completes at once.
+    if (!loop.register(channel).isSuccess()) {
+      return null;
+    }
+    // Only a program outside the cluster starts without its ID.
+    Sockets.configureForHandshake(channel.config(), settings.clusterId().isEmpty());
+    TlsSettings tls = settings.tls();
+    if (tls != null) {
+      boolean hasPriority = settings.role() != LinkRole.CLIENT;
+      channel.pipeline().addLast(tls.createDialerHandler(channel.alloc(), hasPriority));
+    }
+    Dial dial = new Dial(channel, address);
+    channel.pipeline().addLast(dial);
+    return dial;
+  }
+
+  private void reportFailure(Address address, @Nullable ErrorFrame refusal) {
+    host.execute(() -> host.router.onDialFailed(address, refusal));
+  }
+
+  private final class Dial extends Handshaker {
+    private final Address address;
+
+    Dial(Channel channel, Address address) {
+      super(host.router, channel, address);
+      this.address = address;
+    }
+
+    @Override
+    ActorHost selectHost(Link link) {
+      return host;
+    }
+
+    @Override
+    void onFailure(@Nullable ErrorFrame refusal) {
+      reportFailure(address, refusal);
+    }
   }
 }

@@ -7,7 +7,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Extracts checked frames from a byte stream. The connections of one event loop share it. */
 final class FrameReader {
-  private final byte[] sharedPayload = new byte[256 * 1024];
+  private final byte[] sharedPayload;
+
+  FrameReader() {
+    this(256 * 1024);
+  }
+
+  private FrameReader(int sharedByteCount) {
+    sharedPayload = new byte[sharedByteCount];
+  }
+
+  /** Like {@link #readFrame}, for the first frame of a connection, on any thread. */
+  static @Nullable Decoder readHandshakeFrame(ByteBuf input) {
+    return new FrameReader(0).readFrame(input, Handshake.MAX_FRAME_BYTES);
+  }
 
   /**
    * Consumes the next frame of {@code input}.

@@ -6,6 +6,7 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageFraming;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import java.util.zip.CRC32C;
 import org.agrona.collections.IntArrayList;
 
@@ -21,17 +22,23 @@ final class FrameWriter {
   static final int TARGET_FRAME_BYTES = 16 * 1024;
 
   private static final int MAX_RETAINED_BYTES = 1 << 20;
+  private static final int MIN_RELEASED_BYTES = 4 * 1024;
 
   private final IntArrayList frameOffsets = new IntArrayList();
   private Encoder payloads = new Encoder();
   private int nextFrameOffset;
+  private int maxRecentBytes;
 
-  /** Encodes a frame of any kind but {@link FrameKind#MESSAGES}. */
-  static ByteBuf encodeControlFrame(FrameKind kind, Encodable body, ByteBufAllocator allocator) {
+  /** Sends a frame of any kind but {@link FrameKind#MESSAGES}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
+  static void writeControlFrame(Channel channel, FrameKind kind, Encodable body) {
+    if (!channel.isActive()) {
+      return;
+    }
     FrameWriter writer = new FrameWriter();
     writer.startFrame(kind);
     writer.payloads.write(body);
-    return writer.drainFrames(allocator);
+    channel.writeAndFlush(writer.drainFrames(channel.alloc()), channel.voidPromise());
   }
 
   void appendMessage(Message message) {
@@ -61,7 +68,18 @@ final class FrameWriter {
     return frames;
   }
 
+  /** Frees the buffer of an earlier burst, which thousands of connections could each retain. */
+  void releaseIdleMemory() {
+    if (maxRecentBytes * 4L < payloads.getBuffer().length
+        && payloads.getLength() == 0
+        && payloads.getBuffer().length > MIN_RELEASED_BYTES) {
+      payloads = new Encoder();
+    }
+    maxRecentBytes = 0;
+  }
+
   void clear() {
+    maxRecentBytes = Math.max(maxRecentBytes, payloads.getLength());
     payloads = payloads.getBuffer().length > MAX_RETAINED_BYTES ? new Encoder() : payloads.clear();
     frameOffsets.clear();
     nextFrameOffset = 0;

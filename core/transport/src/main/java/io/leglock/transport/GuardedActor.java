@@ -12,9 +12,14 @@ import org.jspecify.annotations.Nullable;
  * failure the actor is never called again.
  */
 final class GuardedActor implements Actor {
+  private final Runnable eventListener;
   private @Nullable Actor delegate;
   private @Nullable Throwable failure;
-  private boolean needsPoll = true;
+
+  /** {@code eventListener} runs at each event after which the actor must be polled. */
+  GuardedActor(Runnable eventListener) {
+    this.eventListener = eventListener;
+  }
 
   void setDelegate(Actor actor) {
     delegate = actor;
@@ -29,7 +34,7 @@ final class GuardedActor implements Actor {
 
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
-    needsPoll = true;
+    eventListener.run();
     try {
       if (delegate != null) {
         delegate.onMessage(sender, message, nowNs);
@@ -66,12 +71,11 @@ final class GuardedActor implements Actor {
   /** The host calls this directly, so an exception needs no guard. */
   @Override
   public long poll(long nowNs) {
-    needsPoll = false;
     return delegate == null ? NO_DEADLINE : delegate.poll(nowNs);
   }
 
   void runTask(Runnable task) {
-    needsPoll = true;
+    eventListener.run();
     try {
       if (delegate != null) {
         task.run();
@@ -79,11 +83,6 @@ final class GuardedActor implements Actor {
     } catch (Throwable e) {
       recordFailure(e);
     }
-  }
-
-  /** Returns whether the actor has had an event since its last poll. */
-  boolean needsPoll() {
-    return needsPoll;
   }
 
   void recordFailure(Throwable cause) {
@@ -94,7 +93,10 @@ final class GuardedActor implements Actor {
   }
 
   void detachDelegate() {
-    delegate = null;
+    if (delegate != null) {
+      delegate = null;
+      eventListener.run();
+    }
   }
 
   boolean isRunning() {

@@ -3,6 +3,7 @@ package io.leglock.transport;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
+import java.net.SocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,15 @@ public record HostSettings(
 
   public HostSettings withLinkFaults(@Nullable LinkFaults newLinkFaults) {
     return withOptions(bindHost, tls, newLinkFaults, usesUnixSockets, recoveryFence);
+  }
+
+  /** Returns the name of this end in logs and errors. */
+  String getName() {
+    return role == LinkRole.GATEWAY && !clusterId.isEmpty() ? "gateway" : self.toString();
+  }
+
+  @Nullable SocketAddress findUnixAddress(Endpoint endpoint) {
+    return usesUnixSockets ? Sockets.findUnixAddress(endpoint) : null;
   }
 
   private HostSettings withOptions(

@@ -13,8 +13,8 @@ final class LinkActivity {
   private long firstUnansweredAgeMs = -1;
   private boolean isHeartbeatDue;
 
-  void advanceTick() {
-    ageMs += TICK_MS;
+  void advanceTime(int tickMs) {
+    ageMs += tickMs;
   }
 
   void onBytesReceived() {

@@ -2,6 +2,7 @@ package io.leglock.transport;
 
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.metrics.Metrics;
+import io.netty.channel.Channel;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -15,17 +16,22 @@ final class LinkMetrics {
   private static final Logger LOG = LoggerFactory.getLogger(ActorHost.class);
   private static final long LOG_INTERVAL_NS = TimeUnit.SECONDS.toNanos(10);
 
-  final AtomicLong sentBytes;
-  final AtomicLong receivedBytes;
-  final AtomicLong writeCount;
   final AtomicLong droppedMessageCount;
-  final AtomicLong connectionCount;
 
-  private final Address self;
+  private final AtomicLong sentBytes;
+  private final AtomicLong receivedBytes;
+  private final AtomicLong writeCount;
+  private final AtomicLong connectionCount;
+  private final String self;
   private final Metrics metrics;
   private final Map<LinkError, Long> nextLogNs = new EnumMap<>(LinkError.class);
 
-  LinkMetrics(Address self, Metrics metrics) {
+  // The threads of a process share the counters, so a host adds to them once for each turn.
+  private long pendingSentBytes;
+  private long pendingReceivedBytes;
+  private long pendingWriteCount;
+
+  LinkMetrics(String self, Metrics metrics) {
     this.self = self;
     this.metrics = metrics;
     sentBytes = metrics.getCounter("link_sent_bytes");
@@ -35,6 +41,34 @@ final class LinkMetrics {
     connectionCount = metrics.getGauge("link_connections");
     metrics.getGauge("wire_version").set(VersionRange.SUPPORTED.max());
     List.of(LinkError.values()).forEach(this::getErrorCounter);
+  }
+
+  /** Counts {@code channel} until it closes. */
+  void countChannel(Channel channel) {
+    connectionCount.incrementAndGet();
+    var unused = channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
+  }
+
+  void recordRead(int byteCount) {
+    pendingReceivedBytes += byteCount;
+  }
+
+  void recordWrite(int byteCount) {
+    pendingSentBytes += byteCount;
+    pendingWriteCount++;
+  }
+
+  void publishTraffic() {
+    if (pendingWriteCount > 0) {
+      sentBytes.addAndGet(pendingSentBytes);
+      writeCount.addAndGet(pendingWriteCount);
+      pendingSentBytes = 0;
+      pendingWriteCount = 0;
+    }
+    if (pendingReceivedBytes > 0) {
+      receivedBytes.addAndGet(pendingReceivedBytes);
+      pendingReceivedBytes = 0;
+    }
   }
 
   void reportError(LinkError error, String peerName, String detail) {

@@ -66,22 +66,24 @@ final class Peer {
     backoffNs = MIN_BACKOFF_NS;
   }
 
-  /** Removes an established connection or a failed dial, and delays the next dial. */
-  void removeConnection(Connection connection, boolean isRejected, long nowNs) {
-    if (connections.remove(connection)) {
-      nextDialNs = nowNs + MIN_BACKOFF_NS;
-    } else {
-      onDialFailed(isRejected, nowNs);
-    }
+  /** Removes an established connection, and delays the next dial. */
+  void removeConnection(Connection connection, long nowNs) {
+    connections.remove(connection);
+    nextDialNs = Math.max(nextDialNs, nowNs + MIN_BACKOFF_NS);
+  }
+
+  /** Delays the next dial after a refusal. */
+  void onRejected(long nowNs) {
+    nextDialNs = nowNs + REJECTED_BACKOFF_NS;
   }
 
   void onDialStarted() {
     isDialing = true;
   }
 
-  void onDialFailed(boolean isRejected, long nowNs) {
+  void onDialFailed(long nowNs) {
     isDialing = false;
-    nextDialNs = nowNs + (isRejected ? REJECTED_BACKOFF_NS : backoffNs);
+    nextDialNs = nowNs + backoffNs;
     backoffNs = Math.min(2 * backoffNs, MAX_BACKOFF_NS);
   }
 

@@ -28,7 +28,6 @@ final class PeerDirectory {
   private final @Nullable RecoveryFence fence;
   private volatile @Nullable Topology topology;
   private volatile String clusterId;
-  private int nextClientIndex;
   volatile IntPredicate isRefused = node -> false;
 
   PeerDirectory(HostSettings settings) {
@@ -110,24 +109,21 @@ final class PeerDirectory {
   }
 
   /**
-   * Returns the address by which the actor knows the sender of {@code handshake}.
+   * Returns the address of the sender of {@code handshake}. Any thread may call this.
    *
    * @param dialedAddress null for an accepted connection
    * @throws LinkException if the sender is not a legitimate peer
    */
-  Address identifyPeer(Handshake handshake, @Nullable Address dialedAddress, Channel channel) {
+  synchronized Address identifyPeer(
+      Handshake handshake, @Nullable Address dialedAddress, Channel channel) {
     Address claimed = handshake.getSender();
-    if (claimed.role() == Role.CLIENT) {
-      if (dialedAddress != null || self.role() != Role.COORDINATOR) {
-        throw new LinkException(
-            LinkError.WRONG_IDENTITY, "a client can connect only to a coordinator, not to " + self);
-      }
-      nextClientIndex = Math.incrementExact(nextClientIndex);
-      return Address.ofClient(nextClientIndex);
+    if (dialedAddress == null && (claimed.role() == Role.CLIENT || self.role() == Role.CLIENT)) {
+      requireServedRole(handshake.role());
+      return claimed;
     }
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
     if (tlsHandler != null) {
-      TlsSettings.verifyPeerName(tlsHandler, claimed);
+      TlsSettings.verifyPeerName(tlsHandler, handshake);
     } else if (isLoopbackServer()) {
       LocalUsers.verifyPeerUser(channel, claimed);
     }
@@ -136,7 +132,7 @@ final class PeerDirectory {
           LinkError.WRONG_CLUSTER,
           "clusterId is \"%s\": expected \"%s\"".formatted(handshake.clusterId(), clusterId));
     }
-    if (!isExpectedAddress(claimed, dialedAddress)) {
+    if (!isExpectedAddress(handshake, dialedAddress)) {
       throw new LinkException(
           LinkError.WRONG_IDENTITY,
           "address is %s: expected %s"
@@ -152,6 +148,19 @@ final class PeerDirectory {
     // A client keeps its first cluster ID, so that it never retries a group on another cluster.
     clusterId = handshake.clusterId();
     return dialedAddress == null ? claimed : dialedAddress;
+  }
+
+  private void requireServedRole(LinkRole peerRole) {
+    if (role == LinkRole.VENUE) {
+      throw new LinkException(
+          LinkError.WRONG_IDENTITY,
+          "a client can connect only to a coordinator or a gateway, not to " + self);
+    }
+    if (role == LinkRole.GATEWAY && peerRole != LinkRole.CLIENT) {
+      throw new LinkException(
+          LinkError.WRONG_IDENTITY,
+          "role " + peerRole + " can connect only to a coordinator, and this port is a gateway's");
+    }
   }
 
   private boolean isLoopbackServer() {
@@ -170,10 +179,11 @@ final class PeerDirectory {
     }
   }
 
-  private boolean isExpectedAddress(Address claimed, @Nullable Address dialedAddress) {
+  private boolean isExpectedAddress(Handshake handshake, @Nullable Address dialedAddress) {
+    Address claimed = handshake.getSender();
     if (dialedAddress != null) {
       return isSeed(dialedAddress)
-          ? claimed.role() == Role.COORDINATOR
+          ? claimed.role() == Role.COORDINATOR || handshake.role() == LinkRole.GATEWAY
           : claimed.equals(dialedAddress);
     }
     if (isUnlisted(claimed)) {

@@ -3,6 +3,7 @@ package io.leglock.transport;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Address.Role;
+import io.leglock.protocol.actor.ConnectionRefusal;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.message.ConfigMessage;
@@ -12,7 +13,6 @@ import io.leglock.protocol.message.MessageReader;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.metrics.Metrics;
-import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,10 +27,17 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   static final int MAX_CONNECTING_QUEUE_BYTES = 4 << 20;
 
-  private static final int MAX_CONNECTION_COUNT = 20_000;
   private static final int MAX_DIALS_PER_FLUSH = 8;
   private static final int STANDBY_CHECKS_PER_TICK = 8;
-  private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(LinkActivity.TICK_MS);
+
+  /** A trader's client sends no heartbeats, and thousands may share a thread. */
+  private static final int CLIENT_TICK_MS = 1_000;
+
+  /** Ticks are rounded to this, so that the hosts of one thread share their wake-ups. */
+  private static final long TICK_GRID_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** About the cost of a handshake in a process that has just started. */
+  private static final long PACED_DIAL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /**
    * Small writes leave in rounds, and each delays the next round by this much. An idle host never
@@ -47,22 +54,28 @@ final class Router {
   final PeerDirectory directory;
   final LinkMetrics metrics;
   final Metrics processMetrics;
-  final Connector connector;
-  final GuardedActor actor = new GuardedActor();
+  final LinkRole role;
+  final LinkTimeouts timeouts;
+  final GuardedActor actor;
   final ClientBudget clientBudget = new ClientBudget();
-  final FrameReader frameReader = new FrameReader();
+  final FrameReader frameReader;
+  ConnectionLimits limits = ConnectionLimits.PROCESS;
+  @Nullable Listener listener;
 
-  private final MessageFraming framing = new MessageFraming();
-  private final MessageReader messageReader = new MessageReader();
-  private final LinkTimeouts timeouts;
+  private final MessageFraming framing;
+  private final MessageReader messageReader;
+  private final ActorHost host;
+  private final Connector connector;
+  private final int tickMs;
   private final @Nullable LinkFaults faults;
   private final Map<Address, Peer> peers = new HashMap<>();
   private final Set<Connection> connections = new LinkedHashSet<>();
-  private final Set<Connection> unidentifiedConnections = new LinkedHashSet<>();
   private final ArrayDeque<Peer> peersWithOutput = new ArrayDeque<>();
 
   private long nextTickNs;
   private long nextRoundNs;
+  private long nextPacedDialNs;
+  private int lastClientIndex;
   private List<Peer> standbyPeers = List.of();
   private int nextStandbyIndex;
 
@@ -71,15 +84,34 @@ final class Router {
 
   volatile BiConsumer<Address, ConfigMessage> configReceiver = (sender, message) -> {};
 
-  Router(HostSettings settings, LinkTimeouts timeouts, EventLoop loop, Metrics processMetrics) {
+  Router(
+      ActorHost host,
+      HostSettings settings,
+      LinkTimeouts timeouts,
+      EventThread thread,
+      Metrics processMetrics) {
+    this.host = host;
     this.timeouts = timeouts;
     this.processMetrics = processMetrics;
     self = settings.self();
-
+    role = settings.role();
+    tickMs = role == LinkRole.CLIENT ? CLIENT_TICK_MS : LinkActivity.TICK_MS;
+    actor = new GuardedActor(host::requestPoll);
+    frameReader = thread.frameReader;
+    framing = thread.framing;
+    messageReader = thread.messageReader;
     faults = settings.linkFaults();
     directory = new PeerDirectory(settings);
-    metrics = new LinkMetrics(self, processMetrics);
-    connector = new Connector(this, loop, settings);
+    metrics = new LinkMetrics(settings.getName(), processMetrics);
+    connector = new Connector(host, settings);
+  }
+
+  /** Renews the clients' input budget, before the thread reads. */
+  void startIteration() {
+    clientBudget.startIteration();
+    if (clientBudget.hasDeferredInput()) {
+      host.requestPoll();
+    }
   }
 
   /** Only encodes, so the actor is never called back from within its own send. */
@@ -107,7 +139,7 @@ final class Router {
     }
     boolean isRoundDue = nowNs >= nextRoundNs;
     long deadlineNs = Actor.NO_DEADLINE;
-    int dialBudget = getDialBudget();
+    int dialBudget = MAX_DIALS_PER_FLUSH;
     for (int count = peersWithOutput.size(); count > 0 && actor.isRunning(); count--) {
       Peer peer = peersWithOutput.remove();
       Connection connection = peer.getActiveConnection();
@@ -122,31 +154,34 @@ final class Router {
           peersWithOutput.add(peer);
           deadlineNs = Math.min(deadlineNs, nextRoundNs);
         }
-      } else if (peer.needsDial() && nowNs >= peer.getNextDialNs() && dialBudget > 0) {
+      } else if (peer.needsDial() && nowNs >= getNextDialNs(peer) && dialBudget > 0) {
         dialBudget--;
         dialPeer(peer, nowNs);
       } else if (peer.needsDial()) {
         peersWithOutput.add(peer);
-        deadlineNs = Math.min(deadlineNs, peer.getNextDialNs());
+        deadlineNs = Math.min(deadlineNs, getNextDialNs(peer));
       }
     }
     if (nowNs >= nextTickNs) {
-      nextTickNs = nowNs + TICK_NS;
+      nextTickNs = (nowNs + TimeUnit.MILLISECONDS.toNanos(tickMs)) / TICK_GRID_NS * TICK_GRID_NS;
       for (Connection connection : List.copyOf(connections)) {
-        connection.onTick(timeouts, closesWhenIdle(connection));
+        connection.onTick(tickMs);
       }
+      peers.values().forEach(peer -> peer.output.releaseIdleMemory());
       dialStandbyPeers(nowNs);
     }
+    metrics.publishTraffic();
     return Math.min(deadlineNs, nextTickNs);
   }
 
   /**
-   * Returns how many dials one flush may start. An unidentified connection may come from the peer
-   * that would be dialed, which would then cost two handshakes; see journal/handshakes.md. The
-   * budget is never 0, so a stalled handshake blocks no dial.
+   * Dials are paced while a handshake is open, since it may come from the peer that would be
+   * dialed, which would then cost two handshakes; see journal/handshakes.md.
    */
-  private int getDialBudget() {
-    return unidentifiedConnections.isEmpty() ? MAX_DIALS_PER_FLUSH : 1;
+  private long getNextDialNs(Peer peer) {
+    return listener != null && listener.hasOpenHandshakes()
+        ? Math.max(peer.getNextDialNs(), nextPacedDialNs)
+        : peer.getNextDialNs();
   }
 
   /** Makes the next flush write all output. */
@@ -159,10 +194,7 @@ final class Router {
     standbyPeers.forEach(peer -> peer.isStandby = true);
   }
 
-  /**
-   * A coordinator dials, or else the venue with the higher index. Few dials start at once, since
-   * TLS blocks the loop.
-   */
+  /** A coordinator dials, or else the venue with the higher index. */
   private void dialStandbyPeers(long nowNs) {
     for (int count = Math.min(STANDBY_CHECKS_PER_TICK, standbyPeers.size()); count > 0; count--) {
       Peer peer = standbyPeers.get(nextStandbyIndex);
@@ -207,8 +239,12 @@ final class Router {
 
   void identifyClient(Address client, String tokenName) {
     Connection connection = findActiveConnection(client);
-    if (connection != null) {
-      connection.setTokenName(tokenName);
+    if (connection != null && !connection.trySetTokenName(tokenName)) {
+      String detail =
+          "token \"%s\" has its limit of %d connections to this process"
+              .formatted(tokenName, limits.maxTokenClientCount);
+      // As a task, so that the actor is not called back from within its own call.
+      host.execute(() -> connection.closeWithError(LinkError.TOO_MANY_CONNECTIONS, detail));
     }
   }
 
@@ -256,48 +292,70 @@ final class Router {
     }
   }
 
-  /** At the limit, the oldest connection with no handshake gives way, so nodes can always join. */
-  void onOpened(Connection connection) {
+  /** Takes over a channel that is registered with this host's loop. */
+  void addConnection(Link link) {
+    Address address = link.peer();
+    if (address.role() == Role.CLIENT) {
+      lastClientIndex = Math.incrementExact(lastClientIndex);
+      address = Address.ofClient(lastClientIndex);
+    }
+    Connection connection = new Connection(this, link, address);
     connections.add(connection);
-    metrics.connectionCount.incrementAndGet();
-    if (!unidentifiedConnections.isEmpty()) {
-      closeIfOverLimit(unidentifiedConnections.iterator().next());
-    }
-    if (!connection.isDialed()) {
-      unidentifiedConnections.add(connection);
-      ClientSocketBudget.PROCESS.countChannel(connection.channel);
-    }
-  }
-
-  void onEstablished(Address address, Connection connection) {
-    unidentifiedConnections.remove(connection);
     Peer peer = getOrCreatePeer(address);
     peer.addConnection(connection);
     peersWithOutput.add(peer);
-    if (address.role() == Role.CLIENT && connections.size() > MAX_CONNECTION_COUNT) {
-      ClientQuotas.PROCESS.evictConnection(other -> other.eventLoop().inEventLoop());
-    } else if (address.role() == Role.CLIENT && ClientSocketBudget.PROCESS.isExceeded()) {
-      ClientQuotas.PROCESS.evictConnection(other -> true);
+    Handshake reply = link.reply();
+    if (reply != null) {
+      FrameWriter.writeControlFrame(link.channel(), FrameKind.HANDSHAKE, reply);
+    }
+    link.channel().pipeline().replace(Handshaker.class, null, connection);
+  }
+
+  void onDialFailed(Address address, @Nullable ErrorFrame refusal) {
+    Peer peer = peers.get(address);
+    if (peer == null) {
+      return;
+    }
+    long nowNs = ActorHost.getNowNs();
+    peer.onDialFailed(nowNs);
+    if (refusal != null) {
+      peer.onRejected(nowNs);
+    }
+    if (peer.getActiveConnection() == null) {
+      if (refusal != null) {
+        actor.onConnectionRefused(address, refusal.reason(), refusal.text(), nowNs);
+      }
+      reportDisconnect(peer, nowNs);
     }
   }
 
-  /** Stops tracking {@code connection}, and leaves the state of its peer unchanged. */
-  void removeConnection(Connection connection) {
-    connections.remove(connection);
-    unidentifiedConnections.remove(connection);
-    metrics.connectionCount.decrementAndGet();
+  /** A token's connection limit is known only after the handshake. */
+  void onPeerError(Connection connection, ErrorFrame error) {
+    if (connection.isDialed() && error.reason() != ConnectionRefusal.OTHER) {
+      long nowNs = ActorHost.getNowNs();
+      getOrCreatePeer(connection.peerAddress).onRejected(nowNs);
+      actor.onConnectionRefused(connection.peerAddress, error.reason(), error.text(), nowNs);
+    }
   }
 
-  void onClosed(Connection connection, boolean isRejected) {
-    removeConnection(connection);
-    Peer peer = peers.get(connection.getAddress());
+  void onClosed(Connection connection) {
+    connections.remove(connection);
+    Peer peer = peers.get(connection.peerAddress);
     if (peer != null) {
       long nowNs = ActorHost.getNowNs();
-      peer.removeConnection(connection, isRejected, nowNs);
+      peer.removeConnection(connection, nowNs);
       if (peer.getActiveConnection() == null) {
         reportDisconnect(peer, nowNs);
       }
     }
+  }
+
+  /** Closes the listener first, so that a peer that redials is refused. */
+  void closeSockets() {
+    if (listener != null) {
+      listener.close();
+    }
+    List.copyOf(connections).forEach(Connection::close);
   }
 
   private void deliverMessage(Address sender, Message message, long nowNs) {
@@ -328,9 +386,11 @@ final class Router {
   private void dialPeer(Peer peer, long nowNs) {
     peer.onDialStarted();
     Endpoint endpoint = directory.findEndpoint(peer.address);
-    if (endpoint == null || !connector.dialPeer(peer.address, endpoint)) {
-      peer.onDialFailed(false, nowNs);
-      reportDisconnect(peer, nowNs);
+    if (endpoint == null) {
+      onDialFailed(peer.address, null);
+    } else {
+      nextPacedDialNs = nowNs + PACED_DIAL_INTERVAL_NS;
+      connector.dialPeer(peer.address, endpoint);
     }
   }
 
@@ -351,23 +411,11 @@ final class Router {
     }
   }
 
-  private void closeIfOverLimit(Connection connection) {
-    if (connections.size() > MAX_CONNECTION_COUNT) {
-      connection.closeWithError(
-          LinkError.TOO_MANY_CONNECTIONS,
-          self + " has reached its limit of " + MAX_CONNECTION_COUNT + " connections");
-    } else if (ClientSocketBudget.PROCESS.isExceeded()) {
-      connection.closeWithError(
-          LinkError.TOO_MANY_CONNECTIONS,
-          self + " has no file descriptor left for clients: raise ulimit -n");
-    }
-  }
-
-  private boolean closesWhenIdle(Connection connection) {
-    Peer peer = peers.get(connection.getAddress());
+  boolean closesWhenIdle(Connection connection) {
+    Peer peer = peers.get(connection.peerAddress);
     return peer == null
         || !connection.equals(peer.getActiveConnection())
-        || self.role() == Role.CLIENT
+        || (self.role() == Role.CLIENT && connection.isDialed())
         || (self.role() == Role.VENUE && peer.address.role() == Role.VENUE && !peer.isStandby);
   }
 

@@ -39,6 +39,9 @@ final class Sockets {
   /** Below TCP's first SYN retransmission at 1 s, so that a new attempt replaces the backoff. */
   private static final int CONNECT_TIMEOUT_MS = 500;
 
+  /** For a program that may be on another continent. It allows one SYN retransmission. */
+  private static final int DISTANT_CONNECT_TIMEOUT_MS = 2_500;
+
   /** Allows two retransmissions. See {@link #adjustUserTimeout} for a paused peer. */
   private static final int NODE_USER_TIMEOUT_MS = 700;
 
@@ -103,26 +106,37 @@ final class Sockets {
         .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptBatchAllocator());
   }
 
-  static void configureForHandshake(ChannelConfig config) {
+  static void configureForHandshake(ChannelConfig config, boolean mayBeDistant) {
     config.setAllocator(PooledByteBufAllocator.DEFAULT);
     // A read that leaves the buffer partly empty ends the batch, with no further read for EAGAIN.
     config.setRecvByteBufAllocator(
         new FixedRecvByteBufAllocator(READ_BUFFER_BYTES).maxMessagesPerRead(1));
-    config.setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
+    config.setConnectTimeoutMillis(mayBeDistant ? DISTANT_CONNECT_TIMEOUT_MS : CONNECT_TIMEOUT_MS);
     config.setOption(ChannelOption.TCP_NODELAY, true);
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
-    setTimeouts(config, NODE_USER_TIMEOUT_MS, HANDSHAKE_KEEPALIVE_SECONDS);
+    setTimeouts(
+        config,
+        mayBeDistant ? CLIENT_USER_TIMEOUT_MS : NODE_USER_TIMEOUT_MS,
+        HANDSHAKE_KEEPALIVE_SECONDS);
   }
 
-  static void configureForPeer(ChannelConfig config, Role peerRole) {
+  /** Returns the user timeout in milliseconds, which grows with the round trip. */
+  static int configureForPeer(Channel channel, Role peerRole) {
+    ChannelConfig config = channel.config();
     boolean isClient = peerRole == Role.CLIENT;
     int maxBacklogBytes = LinkPolicy.getMaxBacklogBytes(peerRole);
     config.setWriteBufferWaterMark(new WriteBufferWaterMark(maxBacklogBytes, maxBacklogBytes));
     config
         .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
         .maxMessagesPerRead(isClient ? 1 : MAX_NODE_READS_PER_ITERATION);
-    setTimeouts(
-        config, isClient ? CLIENT_USER_TIMEOUT_MS : NODE_USER_TIMEOUT_MS, KEEPALIVE_SECONDS);
+    long roundTripMs =
+        channel instanceof EpollSocketChannel socket ? socket.tcpInfo().rtt() / 1_000 : 0;
+    int userTimeoutMs =
+        isClient
+            ? CLIENT_USER_TIMEOUT_MS
+            : (int) Math.min(NODE_USER_TIMEOUT_MS + 6 * roundTripMs, CLIENT_USER_TIMEOUT_MS);
+    setTimeouts(config, userTimeoutMs, KEEPALIVE_SECONDS);
+    return userTimeoutMs;
   }
 
   /**
@@ -130,14 +144,14 @@ final class Sockets {
    * node. So it is suspended while the kernel of a silent node has answered the last transmission.
    * Returns whether it is suspended.
    */
-  static boolean adjustUserTimeout(Channel channel, boolean isPeerSilent) {
+  static boolean adjustUserTimeout(Channel channel, int userTimeoutMs, boolean isPeerSilent) {
     if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
       return false;
     }
     EpollTcpInfo info = socket.tcpInfo();
     // Both values are ages in milliseconds.
     boolean isPaused = isPeerSilent && info.lastAckRecv() <= info.lastDataSent();
-    socket.config().setTcpUserTimeout(isPaused ? 0 : NODE_USER_TIMEOUT_MS);
+    socket.config().setTcpUserTimeout(isPaused ? 0 : userTimeoutMs);
     return isPaused;
   }
 

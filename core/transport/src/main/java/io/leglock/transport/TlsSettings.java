@@ -1,7 +1,5 @@
 package io.leglock.transport;
 
-import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.actor.Address.Role;
 import io.leglock.protocol.group.NameFormat;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
@@ -18,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * common name is its process name. The handshake checks that name, so host names play no part.
  */
 public final class TlsSettings {
+  static final String PRIORITY_SERVER_NAME = "member.leglock.invalid";
+
   private final SslContext dialerContext;
   private final @Nullable SslContext acceptorContext;
 
@@ -34,7 +36,7 @@ public final class TlsSettings {
     this.acceptorContext = acceptorContext;
   }
 
-  /** Loads the credentials of a coordinator or a venue. {@code keyFile} is unencrypted PKCS #8. */
+  /** Loads the credentials of a server process. {@code keyFile} is unencrypted PKCS #8. */
   public static TlsSettings forNode(
       AuthorityFiles authorities, Path certificateFile, Path keyFile) {
     Path[] caFiles = {authorities.coordinatorCaFile(), authorities.venueCaFile()};
@@ -59,21 +61,38 @@ public final class TlsSettings {
     return new TlsSettings(buildContext(SslContextBuilder.forClient(), trustedFiles), null);
   }
 
-  SslHandler createHandler(ByteBufAllocator allocator, boolean isDialer) {
-    SslContext context = isDialer ? dialerContext : acceptorContext;
-    if (context == null) {
+  /** A dialer that {@code hasPriority} does not wait behind the handshakes of clients. */
+  SslHandler createDialerHandler(ByteBufAllocator allocator, boolean hasPriority) {
+    SslHandler handler = createHandler(dialerContext, allocator);
+    if (hasPriority) {
+      SSLParameters parameters = handler.engine().getSSLParameters();
+      parameters.setServerNames(List.of(new SNIHostName(PRIORITY_SERVER_NAME)));
+      handler.engine().setSSLParameters(parameters);
+    }
+    return handler;
+  }
+
+  SslHandler createAcceptorHandler(ByteBufAllocator allocator) {
+    if (acceptorContext == null) {
       throw new IllegalStateException("a listener needs TlsSettings.forNode, not forClient");
     }
+    return createHandler(acceptorContext, allocator);
+  }
+
+  private static SslHandler createHandler(SslContext context, ByteBufAllocator allocator) {
     SslHandler handler = context.newHandler(allocator);
     handler.setHandshakeTimeoutMillis(0); // The connection's handshake timeout covers TLS too.
     return handler;
   }
 
-  /** Throws unless the peer's certificate names the process of {@code claimedAddress}. */
-  static void verifyPeerName(SslHandler handler, Address claimedAddress) {
-    NameFormat format =
-        claimedAddress.role() == Role.VENUE ? NameFormat.VENUE : NameFormat.COORDINATOR;
-    String expectedName = format.format(claimedAddress.index());
+  /** Throws unless the peer's certificate names the process that sent {@code handshake}. */
+  static void verifyPeerName(SslHandler handler, Handshake handshake) {
+    String expectedName =
+        switch (handshake.role()) {
+          case VENUE -> NameFormat.VENUE.format(handshake.index());
+          case COORDINATOR -> NameFormat.COORDINATOR.format(handshake.index());
+          case GATEWAY, CLIENT -> "G" + handshake.index();
+        };
     try {
       X509Certificate certificate =
           (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];

@@ -5,80 +5,96 @@ import static io.leglock.transport.TestHosts.C1;
 import static io.leglock.transport.TestHosts.V00;
 import static io.leglock.transport.TestHosts.V01;
 import static io.leglock.transport.TestHosts.takeNext;
+import static io.leglock.transport.TestHosts.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.commit.Inquiry;
-import java.io.IOException;
-import java.net.Socket;
+import io.leglock.transport.RecordingActor.Delivery;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Phaser;
-import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 class ConnectionBurstTest {
+  private static final Inquiry INQUIRY = new Inquiry(0, 1);
+
   @RegisterExtension final TestHosts hosts = new TestHosts();
-  private final List<Socket> sockets = new ArrayList<>();
-  private final CountingActor venue =
-      hosts.startHost(hosts.createSettings(V00), new CountingActor());
 
-  @AfterEach
-  void closeSockets() throws IOException {
-    for (Socket socket : sockets) {
-      socket.close();
+  @Test
+  void acceptsConnectionsWhileTheActorIsBlocked() throws Exception {
+    RecordingActor venue = hosts.startNode(V00);
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    venue.host.execute(release::join);
+    List<RawPeer> peers = new ArrayList<>();
+    try {
+      for (int index = 0; index < 4 * Sockets.MAX_ACCEPTS_PER_ITERATION; index++) {
+        peers.add(RawPeer.connectTo(hosts.getEndpoint(V00)));
+      }
+      waitUntil(() -> venue.getConnectionCount() == peers.size());
+      assertThat(venue.getConnectionCount()).isEqualTo(peers.size());
+    } finally {
+      release.complete(true);
+      for (RawPeer peer : peers) {
+        peer.close();
+      }
     }
   }
 
   @Test
-  void oneIterationAcceptsABatchOfQueuedConnections() throws Exception {
-    Phaser barrier = new Phaser(2);
-    venue.host.execute(
-        () -> {
-          barrier.arriveAndAwaitAdvance();
-          barrier.arriveAndAwaitAdvance();
-        });
-    barrier.arriveAndAwaitAdvance();
-    for (int index = 0; index < Sockets.MAX_ACCEPTS_PER_ITERATION; index++) {
-      openSocket();
-    }
-    barrier.arriveAndAwaitAdvance();
-    assertThat(takeNext(venue.connectionCounts)).isEqualTo(Sockets.MAX_ACCEPTS_PER_ITERATION);
-  }
-
-  @Test
-  void anUnidentifiedConnectionPacesDialsButBlocksNone() throws Exception {
+  void anUnidentifiedConnectionBlocksNoDial() throws Exception {
+    RecordingActor venue = hosts.startNode(V00);
     List<Address> addresses = List.of(C0, C1, V01);
     List<RecordingActor> peers = addresses.stream().map(hosts::startNode).toList();
-    openSocket();
-    assertThat(takeNext(venue.connectionCounts)).isEqualTo(1);
-    Inquiry inquiry = new Inquiry(0, 1);
-    venue.host.execute(() -> addresses.forEach(address -> venue.host.send(address, inquiry)));
-    assertThat(takeNext(venue.connectionCounts)).isEqualTo(2);
-    for (RecordingActor peer : peers) {
-      assertThat(takeNext(peer.deliveries).message()).isEqualTo(inquiry);
-    }
-  }
-
-  private void openSocket() throws IOException {
-    sockets.add(new Socket(hosts.getEndpoint(V00).host(), hosts.getEndpoint(V00).port()));
-  }
-
-  /** Records each change of the connection count that a poll observes. */
-  private static final class CountingActor extends RecordingActor {
-    final BlockingQueue<Long> connectionCounts = new LinkedBlockingQueue<>();
-    private long lastCount;
-
-    @Override
-    public long poll(long nowNs) {
-      if (getConnectionCount() != lastCount) {
-        lastCount = getConnectionCount();
-        connectionCounts.add(lastCount);
+    try (RawPeer unused = RawPeer.connectTo(hosts.getEndpoint(V00))) {
+      waitUntil(() -> venue.getConnectionCount() == 1);
+      venue.host.execute(() -> addresses.forEach(address -> venue.host.send(address, INQUIRY)));
+      for (RecordingActor peer : peers) {
+        assertThat(takeNext(peer.deliveries).message()).isEqualTo(INQUIRY);
       }
-      return NO_DEADLINE;
     }
+  }
+
+  @Test
+  void aServerDoesNotWaitBehindTheHandshakesOfClients(@TempDir Path directory) throws Exception {
+    TestAuthority authority = new TestAuthority(directory);
+    RecordingActor coordinator =
+        hosts.startHost(
+            hosts.createSettings(C0).withTls(authority.issueCredentials("C0", authority.caFile)));
+    RecordingActor venue =
+        hosts.startHost(
+            hosts.createSettings(V00).withTls(authority.issueCredentials("V00", authority.caFile)));
+    RecordingActor client =
+        hosts.startHost(
+            HostSettings.forClient(List.of(hosts.getEndpoint(C0)))
+                .withTls(TlsSettings.forClient(authority.caFile)));
+    // Each of these entries is followed by a pause of at least its 1 ms, so the queues stay full.
+    AtomicBoolean isBurstActive = new AtomicBoolean(true);
+    for (var loop : HandshakeThreads.PROCESS.group) {
+      Runnable slowHandshake = () -> LockSupport.parkNanos(isBurstActive.get() ? 1_000_000 : 0);
+      loop.submit(
+              () -> {
+                for (int index = 0; index < 30_000; index++) {
+                  HandshakeThreads.PROCESS.queueClientHandshake(loop, slowHandshake);
+                }
+              })
+          .sync();
+    }
+    try {
+      client.sendMessage(client.host.getSeedAddresses().get(0), new Hello(1, "token", 0));
+      waitUntil(() -> coordinator.getConnectionCount() == 1);
+      venue.sendMessage(C0, INQUIRY);
+
+      assertThat(takeNext(coordinator.deliveries)).isEqualTo(new Delivery(V00, INQUIRY));
+    } finally {
+      isBurstActive.set(false);
+    }
+    assertThat(takeNext(coordinator.deliveries).message()).isInstanceOf(Hello.class);
   }
 }

@@ -61,7 +61,7 @@ class MisbehavingPeerTest {
             RawPeer.createHandshake(TestHosts.CLUSTER_ID, Address.ofVenue(7)),
             "address is C0/1",
             RawPeer.createHandshake(TestHosts.CLUSTER_ID, Address.ofCoordinator(0, 1)),
-            "a client can connect only to a coordinator",
+            "a client can connect only to a coordinator or a gateway",
             RawPeer.createHandshake("", CLIENT));
     for (Map.Entry<String, Encodable> entry : handshakesByError.entrySet()) {
       try (RawPeer peer = RawPeer.connectTo(hosts.getEndpoint(V00))) {

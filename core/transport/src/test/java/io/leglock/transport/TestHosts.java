@@ -60,9 +60,13 @@ final class TestHosts implements AfterEachCallback {
   }
 
   <A extends RecordingActor> A startHost(HostSettings settings, LinkTimeouts timeouts, A actor) {
+    return createHost(settings, timeouts, actor).start(nowNs -> actor);
+  }
+
+  ActorHost createHost(HostSettings settings, LinkTimeouts timeouts, RecordingActor actor) {
     actor.host = new ActorHost(settings, timeouts, actor.metrics, actor.failures::add);
     hosts.add(actor.host);
-    return actor.host.start(nowNs -> actor);
+    return actor.host;
   }
 
   static <T> T takeNext(BlockingQueue<T> queue) throws InterruptedException {

@@ -10,6 +10,7 @@ import io.leglock.transport.HostSettings;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +30,15 @@ final class ClientThread implements Actor, AutoCloseable {
 
   private volatile @Nullable String closeReason;
 
-  ClientThread(HostSettings hostSettings, ClientSettings settings) {
-    Metrics metrics = new Metrics();
+  /** {@code threads} is null for a client with a thread of its own. */
+  ClientThread(
+      HostSettings hostSettings, ClientSettings settings, @Nullable ClientThreads threads) {
+    Metrics metrics = threads == null ? new Metrics() : threads.getMetrics();
+    Consumer<Throwable> fatalHandler = failure -> failRequests("the client failed: " + failure);
     host =
-        new ActorHost(
-            hostSettings, metrics, failure -> failRequests("the client failed: " + failure));
+        threads == null
+            ? new ActorHost(hostSettings, metrics, fatalHandler)
+            : new ActorHost(hostSettings, metrics, fatalHandler, threads.assignThread());
     actor =
         new ClientActor(
             host.getSeedAddresses(), settings, host, host::updateTopology, new Random(), metrics);

@@ -79,10 +79,11 @@ public final class LeglockClient implements AutoCloseable {
   /** 0 until it is first needed. It never changes in a cluster. */
   private volatile int shardCount;
 
-  private LeglockClient(HostSettings hostSettings, ClientSettings settings) {
+  private LeglockClient(
+      HostSettings hostSettings, ClientSettings settings, @Nullable ClientThreads threads) {
     resultTimeoutNs = settings.resultTimeout().toNanos();
     groupPermits = new Semaphore(settings.maxInFlight());
-    thread = new ClientThread(hostSettings, settings);
+    thread = new ClientThread(hostSettings, settings, threads);
   }
 
   /** Creates a client of a cluster without TLS. One reachable seed is enough. */
@@ -98,7 +99,18 @@ public final class LeglockClient implements AutoCloseable {
 
   public static LeglockClient connect(
       List<Endpoint> seeds, ClientSettings settings, @Nullable TlsSettings tls) {
-    return new LeglockClient(HostSettings.forClient(seeds).withTls(tls), settings);
+    return new LeglockClient(HostSettings.forClient(seeds).withTls(tls), settings, null);
+  }
+
+  /**
+   * Creates a client that runs on one of {@code threads}. Such clients should share {@code tls}.
+   */
+  public static LeglockClient connect(
+      List<Endpoint> seeds,
+      ClientSettings settings,
+      @Nullable TlsSettings tls,
+      ClientThreads threads) {
+    return new LeglockClient(HostSettings.forClient(seeds).withTls(tls), settings, threads);
   }
 
   /** Submits {@code group} with {@link ClientSettings#DEFAULT_START_TIMEOUT}. */

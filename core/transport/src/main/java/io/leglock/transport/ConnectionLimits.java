@@ -1,0 +1,95 @@
+package io.leglock.transport;
+
+import io.netty.channel.Channel;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Bounds the binary connections that a process accepts. At a limit the new connection is refused,
+ * and those that work stay. Nodes and venues are never refused. It is thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // addListener returns the future that it observes.
+final class ConnectionLimits {
+  static final ConnectionLimits PROCESS =
+      new ConnectionLimits((int) Math.min(ClientSocketBudget.PROCESS.getMaxSocketCount(), 1 << 16));
+
+  private static final int MAX_GATEWAYS_PER_LANE = 4_096;
+  private static final long REFUSAL_MEMORY_NS = 10_000_000_000L;
+
+  final int maxClientCount;
+
+  /** Leaves room for the clients of other tokens. */
+  final int maxTokenClientCount;
+
+  private final int maxGatewayCount;
+  private final int maxClientAndHandshakeCount;
+  private final AtomicInteger clientCount = new AtomicInteger();
+  private final Set<Handshaker> handshakes = new LinkedHashSet<>();
+  private volatile long lastRefusalNs;
+
+  /** An eighth of {@code maxSocketCount} is always left to HTTP and FIX. */
+  ConnectionLimits(int maxSocketCount) {
+    maxClientCount = maxSocketCount / 4 * 3;
+    maxTokenClientCount = maxClientCount - Math.max(1, maxClientCount / 16);
+    maxGatewayCount = Math.min(MAX_GATEWAYS_PER_LANE, maxSocketCount / 8);
+    maxClientAndHandshakeCount = maxSocketCount / 8 * 7;
+  }
+
+  /** At the limit, the oldest open handshake is ended, so a node can always connect. */
+  void addHandshake(Handshaker handshake) {
+    ClientSocketBudget.PROCESS.countChannel(handshake.channel);
+    Handshaker oldest;
+    synchronized (this) {
+      handshakes.add(handshake);
+      if (clientCount.get() + handshakes.size() <= maxClientAndHandshakeCount) {
+        if (ClientSocketBudget.PROCESS.isExceeded()) {
+          ClientQuotas.PROCESS.evictConnection(channel -> true);
+        }
+        return;
+      }
+      oldest = handshakes.iterator().next();
+      handshakes.remove(oldest);
+    }
+    oldest
+        .channel
+        .eventLoop()
+        .execute(
+            () ->
+                oldest.closeWithError(
+                    LinkError.TOO_MANY_CONNECTIONS,
+                    "the process has too many open handshakes: raise its ulimit -n"));
+  }
+
+  synchronized void removeHandshake(Handshaker handshake) {
+    handshakes.remove(handshake);
+  }
+
+  void admitClient(Channel channel) {
+    admitChannel(
+        channel,
+        clientCount,
+        maxClientCount,
+        "the process has its limit of %d client connections: add a gateway, or raise its ulimit -n");
+  }
+
+  /** {@code gatewayCount} belongs to one lane. */
+  void admitGateway(Channel channel, AtomicInteger gatewayCount) {
+    admitChannel(
+        channel, gatewayCount, maxGatewayCount, "the lane has its limit of %d gateway connections");
+  }
+
+  /** While this is true, a connection that shows no token in time is closed to make room. */
+  boolean hasRecentRefusal() {
+    return ActorHost.getNowNs() - lastRefusalNs < REFUSAL_MEMORY_NS;
+  }
+
+  private void admitChannel(Channel channel, AtomicInteger count, int maxCount, String format) {
+    if (count.incrementAndGet() > maxCount) {
+      count.decrementAndGet();
+      lastRefusalNs = ActorHost.getNowNs();
+      throw new LinkException(LinkError.TOO_MANY_CONNECTIONS, format.formatted(maxCount));
+    }
+    channel.closeFuture().addListener(closed -> count.decrementAndGet());
+  }
+}

@@ -1,0 +1,42 @@
+package io.leglock.transport;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.AbstractSniHandler;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts TLS on an accepted connection: at once if the ClientHello marks a server or a gateway, and
+ * otherwise through the clients' queue. The mark gives priority only, and authenticates nothing.
+ */
+final class TlsAcceptor extends AbstractSniHandler<Boolean> {
+  private static final int MAX_CLIENT_HELLO_BYTES = 16 * 1024;
+
+  private final TlsSettings tls;
+
+  TlsAcceptor(TlsSettings tls) {
+    super(MAX_CLIENT_HELLO_BYTES, /* handshakeTimeoutMillis= */ 0);
+    this.tls = tls;
+  }
+
+  @Override
+  protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String serverName) {
+    if (TlsSettings.PRIORITY_SERVER_NAME.equals(serverName)) {
+      return context.executor().newSucceededFuture(true);
+    }
+    context.channel().config().setAutoRead(false);
+    Promise<Boolean> turn = context.executor().newPromise();
+    HandshakeThreads.PROCESS.queueClientHandshake(context.executor(), () -> turn.setSuccess(true));
+    return turn;
+  }
+
+  @Override
+  protected void onLookupComplete(
+      ChannelHandlerContext context, @Nullable String serverName, Future<Boolean> turn) {
+    if (context.channel().isActive() && !context.isRemoved()) {
+      context.pipeline().replace(this, null, tls.createAcceptorHandler(context.alloc()));
+      context.channel().config().setAutoRead(true);
+    }
+  }
+}
