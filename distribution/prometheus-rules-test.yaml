@@ -72,3 +72,20 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{severity="critical"}', eval_time: 4m, exp_samples: []}
       - {expr: 'count(ALERTS{alertstate="firing",severity="critical"})', eval_time: 15m, exp_samples: [{labels: "{}", value: 6}]}
+  - name: a gateway without a lease, and an upgrade that was never finalized
+    interval: 1m
+    input_series:
+      - {series: 'leglock_config_lease{job="leglock",instance="gateway"}', values: 1x5 0x10 1x1500}
+      - {series: 'leglock_config_lease{job="leglock",instance="venue"}', values: 0x1520}
+      - {series: 'leglock_session_capacity_per_second{job="leglock",instance="venue"}', values: 100x1520}
+      - {series: 'leglock_max_cluster_version{job="leglock",instance="venue"}', values: 7x1520}
+      - {series: 'leglock_max_cluster_version{job="leglock",instance="gateway"}', values: 7x20 8x1500}
+      - {series: 'leglock_cluster_version{job="leglock",instance="gateway"}', values: 7x1520}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="LeglockConfigLeaseLost",instance="gateway"}', value: 1}]
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 25h
+        exp_samples: [{labels: '{alertname="LeglockUpgradeNotFinalized"}', value: 1}]

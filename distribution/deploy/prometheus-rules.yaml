@@ -67,6 +67,18 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "Revocations wait for the former nodes of a moved shard. `leglock cluster apply` names them."}
+      # Only a venue has a session capacity, and it needs no lease to serve.
+      - alert: LeglockConfigLeaseLost
+        expr: leglock_config_lease == 0 unless on (job, instance) leglock_session_capacity_per_second
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The node or gateway {{ $labels.instance }} has no config lease, so it serves no client."}
+      - alert: LeglockUpgradeNotFinalized
+        expr: min by (job) (leglock_max_cluster_version unless on (job, instance) leglock_session_capacity_per_second)
+          > max by (job) (leglock_cluster_version)
+        for: 1d
+        labels: {severity: warning}
+        annotations: {summary: "Every node and gateway supports a later cluster version. Run `leglock cluster finalize-upgrade`."}
       - alert: LeglockWireVersionsDiffer
         expr: max by (job) (leglock_wire_version) != min by (job) (leglock_wire_version)
         labels: {severity: critical}

@@ -1,5 +1,6 @@
 package io.leglock.runtime;
 
+import java.util.stream.IntStream;
 import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.FixedSettings;
@@ -29,9 +30,9 @@ import java.util.stream.Stream;
  */
 final class DataDirectory implements AutoCloseable {
   /** Also covers {@code GroupId.computeHash}: under another hash, a stored ID would run again. */
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
-  /** Opening only raises its number, so that the earlier release refuses the later files. */
+  /** From this version, opening only raises the number, so that earlier releases refuse the data. */
   private static final int LABELLED_VERSION = 3;
 
   /** The version whose files have no labels. Opening upgrades it. */
@@ -41,7 +42,7 @@ final class DataDirectory implements AutoCloseable {
   private static final String UPGRADE_LINE = "upgradingTo=" + LABELLED_VERSION;
 
   private static final List<Integer> KNOWN_VERSIONS =
-      List.of(FORMAT_VERSION, LABELLED_VERSION, UNLABELLED_VERSION);
+      IntStream.rangeClosed(UNLABELLED_VERSION, FORMAT_VERSION).boxed().toList();
 
   private static final long LOCK_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 

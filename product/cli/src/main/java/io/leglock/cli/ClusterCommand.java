@@ -1,5 +1,6 @@
 package io.leglock.cli;
 
+import io.leglock.operations.UpgradeFinalizer;
 import io.leglock.operations.ClassArchive;
 import io.leglock.operations.ClusterSpec;
 import io.leglock.operations.ConfigClient;
@@ -140,13 +141,13 @@ final class ClusterCommand {
 
   @Command(
       name = "restart",
-      description = "Restarts this machine's coordinator nodes one at a time, without an outage.")
+      description = "Restarts this machine's nodes and gateways one at a time, without an outage.")
   void restartCluster(@Mixin OperatorOptions options, @Mixin ProcessSelection selection) {
     try (LocalCluster cluster = openForStart(options.getDirectory())) {
       List<String> names =
           selection.selectNames(
               cluster.getConfig(),
-              process -> process.isCoordinator() && cluster.isRunning(process.name()));
+              process -> !process.isVenue() && cluster.isRunning(process.name()));
       options.createOperator().restartProcesses(cluster, names);
       System.err.println("Restarted " + names.size() + " processes.");
     }
@@ -169,6 +170,13 @@ final class ClusterCommand {
           "%s has a certificate for its new host: copy %s there before it starts.%n",
           process.name(), HostBundles.getBundlePath(directory, process.host()));
     }
+  }
+
+  @Command(
+      name = "finalize-upgrade",
+      description = "Raises clusterVersion once every node and gateway runs this release. It ends the option to roll back.")
+  void finalizeUpgrade(@Mixin OperatorOptions options) {
+    UpgradeFinalizer.finalizeUpgrade(options.getDirectory(), options.createConfigClient(), System.err::println);
   }
 
   @Command(name = "pull", description = "Replaces cluster.yaml with the cluster's current config.")

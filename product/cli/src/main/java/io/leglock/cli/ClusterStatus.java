@@ -1,5 +1,7 @@
 package io.leglock.cli;
 
+import java.util.TreeMap;
+import io.leglock.runtime.config.ClusterVersions;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.operations.ClusterHealth;
 import io.leglock.operations.LocalCluster;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 record ClusterStatus(
     String clusterId,
     long configRevision,
+    @Nullable Integer clusterVersion,
     boolean healthy,
     boolean killSwitchOn,
     List<ProcessStatus> processes,
@@ -56,6 +59,7 @@ record ClusterStatus(
    *
    * @param venue the name under which a venue trades, or null for any other process
    * @param pid null unless {@code cluster up} started it on this machine and it runs
+   * @param supportedVersions null unless the process has answered
    */
   record ProcessStatus(
       String name,
@@ -68,7 +72,8 @@ record ClusterStatus(
       @Nullable Integer fixPort,
       State state,
       @Nullable String waitReason,
-      long configRevision) {}
+      long configRevision,
+@Nullable ClusterVersions supportedVersions) {}
 
   static ClusterStatus fetchStatus(LocalCluster cluster) {
     Instant startTime = Instant.now();
@@ -132,6 +137,7 @@ record ClusterStatus(
     return new ClusterStatus(
         config.clusterId(),
         config.revision(),
+config.clusterVersion(),
         health.findProblem() == null && !diagnosis.hasError(),
         diagnosis.allAccountsHalted() || !diagnosis.haltedAccounts().isEmpty(),
         processes,
@@ -192,6 +198,7 @@ record ClusterStatus(
       shard.problems().forEach(problem -> addProblem(shardProblems, problem, shard.shard()));
     }
     lines.add("");
+    lines.add(formatVersions());
     processProblems.forEach((problem, names) -> lines.add("Processes " + names + ": " + problem));
     shardProblems.forEach((problem, indexes) -> lines.add("Shards " + indexes + ": " + problem));
     diagnosis.alerts().forEach(alert -> lines.add(alert.level() + ": " + alert.text()));
@@ -209,6 +216,21 @@ record ClusterStatus(
     }
     lines.add(healthy ? "The cluster is healthy." : "The cluster is not healthy.");
     return String.join("\n", lines);
+  }
+
+  /** Venues upgrade on their own schedule, so the line has only nodes and gateways. */
+  private String formatVersions() {
+    Map<String, List<String>> namesByRange = new TreeMap<>();
+    for (ProcessStatus process : processes) {
+      if (process.venue() == null && process.supportedVersions() != null) {
+        namesByRange
+            .computeIfAbsent(process.supportedVersions().toString(), unused -> new ArrayList<>())
+            .add(process.name());
+      }
+    }
+    StringBuilder line = new StringBuilder("Cluster version ").append(Objects.toString(clusterVersion, "not set"));
+    namesByRange.forEach((range, names) -> line.append("; %s at %s".formatted(range, String.join(" ", names))));
+    return line.toString().replaceFirst("; ", ". Supported: ") + ".";
   }
 
   /** Groups by problem, since one dead node gives hundreds of shards the same one. */
@@ -248,7 +270,8 @@ record ClusterStatus(
         process.fixPort() == 0 ? null : process.fixPort(),
         process.drained() && !isVoter ? State.DRAINED : getState(report, pid.isPresent()),
         report.waitReason(),
-        report.configRevision());
+        report.configRevision(),
+report.findClusterVersions());
   }
 
   private static State getState(ProcessReport report, boolean runsLocally) {

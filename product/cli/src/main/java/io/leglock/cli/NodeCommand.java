@@ -17,25 +17,12 @@ import picocli.CommandLine.Parameters;
 final class NodeCommand {
   private static final String REBALANCED_MESSAGE = "Every shard has its planned replicas.";
 
-  /** Where a new node runs. */
-  static final class HostOptions {
-    @Option(
-        names = "--host",
-        paramLabel = "HOST",
-        description =
-            "The new node's host (default: ${DEFAULT-VALUE}, where this command starts it).")
-    private String name = Host.LOOPBACK.name();
-
-    @Option(names = "--zone", paramLabel = "ZONE", description = "The host's zone.")
-    private @Nullable String zone;
-  }
-
   @Command(
       name = "add",
       description = "Adds a node, waits for it to start, and moves replicas to it.")
   void addNode(
       @Mixin OperatorOptions options,
-      @Mixin HostOptions host,
+      @Mixin NewProcessOptions host,
       @Option(
               names = "--no-wait",
               description =
@@ -43,7 +30,7 @@ final class NodeCommand {
           boolean noWait) {
     ProcessConfig node = registerNode(options, host);
     if (!noWait) {
-      awaitStart(options, node);
+      NewProcessOptions.awaitStart(options, node);
       options.createOperator().rebalanceOntoNode(node.name());
       System.err.println(REBALANCED_MESSAGE);
     }
@@ -70,40 +57,15 @@ final class NodeCommand {
   @Command(name = "replace", description = "Adds a node, then drains a running or dead one.")
   void replaceNode(
       @Mixin OperatorOptions options,
-      @Mixin HostOptions host,
+      @Mixin NewProcessOptions host,
       @Parameters(paramLabel = "NODE", description = "Such as C1.") String name) {
     ProcessConfig oldNode =
         options.getDirectory().readConfig().getProcess(name).requireRole("coordinator");
-    awaitStart(options, registerNode(options, host));
+    NewProcessOptions.awaitStart(options, registerNode(options, host));
     drainNode(options, oldNode.name());
   }
 
-  private static ProcessConfig registerNode(OperatorOptions options, HostOptions hostOptions) {
-    Host host = new Host(hostOptions.name, hostOptions.zone);
-    ProcessConfig node = options.createOperator().registerNode(host);
-    System.out.println(node.name());
-    if (!isLocal(node)) {
-      ClusterDirectory directory = options.getDirectory();
-      HostBundles.writeBundle(directory, directory.readConfig(), host);
-      System.err.printf(
-          "Copy %s to its host, and there run: leglock cluster up --dir COPY --host %s%n",
-          HostBundles.getBundlePath(directory, host.name()), host.name());
-    }
-    return node;
-  }
-
-  private static void awaitStart(OperatorOptions options, ProcessConfig node) {
-    if (isLocal(node)) {
-      try (LocalCluster cluster = LocalCluster.openDetached(options.getDirectory())) {
-        cluster.start(node.name());
-        cluster.awaitListening(List.of(node.name()));
-      }
-    } else {
-      options.createOperator().awaitListening(node.name());
-    }
-  }
-
-  private static boolean isLocal(ProcessConfig node) {
-    return node.host().equals(Host.LOOPBACK.name());
+  private static ProcessConfig registerNode(OperatorOptions options, NewProcessOptions host) {
+    return host.registerProcess(options.getDirectory(), options.createOperator()::registerNode);
   }
 }

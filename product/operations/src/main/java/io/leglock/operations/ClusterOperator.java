@@ -1,5 +1,6 @@
 package io.leglock.operations;
 
+import java.util.function.UnaryOperator;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.FileLocks;
@@ -36,14 +37,24 @@ public final class ClusterOperator {
 
   /** Adds a coordinator node with no replica to the config, and writes its credentials. */
   public ProcessConfig registerNode(Host host) {
-    // Two commands would otherwise write different credentials under one node name.
-    ClusterConfig config =
-        FileLocks.callLocked(
-            directory.root().resolve(".provision.lock"),
-            () ->
-                configClient.changeConfig(
-                    current -> Provisioner.provisionNode(directory, current, host)));
-    return config.coordinators().get(config.coordinators().size() - 1);
+    List<ProcessConfig> nodes = provisionProcess(current -> Provisioner.provisionNode(directory, current, host)).coordinators();
+    return nodes.get(nodes.size() - 1);
+  }
+
+  /** Adds a gateway to the config, and writes its credentials. */
+  public ProcessConfig registerGateway(Host host) {
+    List<ProcessConfig> gateways = provisionProcess(current -> Provisioner.provisionGateway(directory, current, host)).gateways();
+    return gateways.get(gateways.size() - 1);
+  }
+
+  /** Without the lock, two commands would write different credentials under one process name. */
+  private ClusterConfig provisionProcess(UnaryOperator<ClusterConfig> change) {
+    return FileLocks.callLocked(directory.root().resolve(".provision.lock"), () -> configClient.changeConfig(change));
+  }
+
+  public void awaitReady(String name) {
+    AdminClient admin = new AdminClient(directory);
+    waitWithProgress(() -> admin.isReady(name) ? null : name + " is not ready");
   }
 
   public void awaitListening(String name) {
@@ -76,7 +87,7 @@ public final class ClusterOperator {
 
   /**
    * Restarts local processes one at a time, each only while every shard has all its replicas. A
-   * venue's host has no token with which to read the shards, and waits only for its venues.
+   * host without a node has no token with which to read the shards, and waits only for its processes.
    */
   public void restartProcesses(LocalCluster cluster, List<String> names) {
     cluster.requireNoForeignProcess(names);

@@ -222,6 +222,11 @@ public final class ConfigClient {
                         "%s has revision %d, but the cluster has %d: run `leglock cluster pull` and repeat the edit"
                             .formatted(file, edited.revision(), current.revision()));
                   }
+                  if (edited.getClusterVersionOrZero() > current.getClusterVersionOrZero()) {
+                    throw new ClusterException(
+                        "%s raises clusterVersion to %d: run `leglock cluster finalize-upgrade` instead"
+                            .formatted(file, edited.clusterVersion()));
+                  }
                   return edited;
                 })
             .history();

@@ -20,6 +20,10 @@ public final class LauncherOptions {
 
   public static List<String> listOptions(List<String> arguments) {
     String command = arguments.isEmpty() ? "" : arguments.get(0);
+    if (command.equals("gateway") && arguments.size() > 1 && !arguments.get(1).startsWith("-")) {
+      // A subcommand, such as add, is an operator's command and no server.
+      return JvmOptions.listOptions("node");
+    }
     return command.equals("venue") ? listVenueOptions(arguments) : JvmOptions.listOptions(command);
   }
 

@@ -1,5 +1,6 @@
 package io.leglock.operations;
 
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.runtime.monitor.NodeStatus;
 import java.util.List;
@@ -28,6 +29,16 @@ public record ProcessReport(
 
   boolean isConfigRolledBack() {
     return status != null && status.streamValues("config_rolled_back").sum() > 0;
+  }
+
+  /** Returns the cluster versions that the process supports, or null if it reported none. */
+  public @Nullable ClusterVersions findClusterVersions() {
+    if (status == null || status.streamValues("max_cluster_version").findAny().isEmpty()) {
+      return null;
+    }
+    return new ClusterVersions(
+        (int) status.streamValues("min_cluster_version").sum(),
+        (int) status.streamValues("max_cluster_version").sum());
   }
 
   boolean isConfigLogMoving() {

@@ -3,6 +3,11 @@ package io.leglock.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leglock.protocol.access.Grant;
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
@@ -60,6 +65,35 @@ class ProvisionerTest {
     assertThat(RecordingFile.readAllEvents(recordingFile))
         .extracting(event -> event.getString("path"))
         .contains(key + ".tmp", String.valueOf(key.getParent()));
+  }
+
+  @Test
+  void givesAGatewayHostNoAdminTokenAndNoTokenHash() throws IOException {
+    List<Host> hosts = readHosts("a\nedge Gateway");
+    ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
+    ClusterConfig config = Provisioner.provisionHosts(directory, new ClusterSpec().setGatewayCount(2), hosts, 7400);
+    HostBundles.writeBundle(directory, config, hosts.get(1));
+    ClusterDirectory bundle = new ClusterDirectory(HostBundles.getBundlePath(directory, "edge"));
+
+    assertThat(config.toTopology().gateways()).containsExactly(new Endpoint("edge", 7400), new Endpoint("edge", 7402));
+    assertThat(bundle.readConfig().tokens()).isEmpty();
+    assertThat(bundle.hasAdminCredentials(config)).isFalse();
+    assertThat(bundle.findStatusToken("V00")).isEqualTo(directory.findStatusToken("V00"));
+    assertThat(bundle.getKeyFile("G1")).exists();
+    assertThat(config.toAccessPolicy(Markets.NUMBERED).findGrant(bundle.readServiceToken("G1")))
+        .isEqualTo(new Grant("service-G1", List.of(), /* admin= */ false, /* gateway= */ true));
+  }
+
+  @Test
+  void issuesATokenForEachOfTenThousandAccounts() {
+    ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
+    ClusterSpec spec = new ClusterSpec().setAccountCount(10_000).setAccountTokens(true);
+    Provisioner.provisionHosts(directory, spec, List.of(Host.LOOPBACK), 7400).validateSize();
+
+    AccessPolicy policy = directory.readConfig().toAccessPolicy(directory.readMarkets());
+    assertThat(policy.findGrant(directory.readAccountTokens().get(9_999)))
+        .isEqualTo(new Grant("A9999", List.of(new AccountRange(9_999, 9_999)), /* admin= */ false))
+        .isSameAs(policy.findGrantByName("A9999"));
   }
 
   @Test

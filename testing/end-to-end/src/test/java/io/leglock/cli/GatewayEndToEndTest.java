@@ -62,6 +62,33 @@ class GatewayEndToEndTest {
     assertThat(submitGroup("G1", adminToken, "second", "A0007").statusCode()).isEqualTo(200);
   }
 
+  @Test
+  void gatewaysAreReplacedAndTheirTokensRotatedUnderLoad() throws IOException {
+    try (BackgroundLoad load = new BackgroundLoad(cluster.directory)) {
+      load.awaitCommits();
+      assertThat(cluster.runCommand("gateway replace G0").strip()).isEqualTo("G2");
+      cluster.killProcesses("G1");
+      cluster.runCommand("gateway drain G1");
+      cluster.runCommand("cluster down --only G0");
+      load.awaitCommits();
+      load.stopLoad();
+    }
+    assertThat(cluster.directory.readConfig().toTopology().gateways())
+        .containsExactly(cluster.directory.readConfig().getProcess("G2").getEndpoint());
+    assertThat(cluster.runCommand("token list")).contains("service-G2\tgateway").doesNotContain("service-G0", "service-G1");
+    cluster.assertCommandError("token revoke service-G2", "drain the gateway first");
+    cluster.assertCommandError("gateway drain C0", "C0 is a coordinator: expected a gateway");
+
+    cluster.runCommand("token rotate");
+    cluster.runCommand("cluster restart");
+    cluster.runCommand("token rotate --finish");
+    assertThat(submitGroup("G2", cluster.directory.readAdminToken(), "last", "A0007").statusCode()).isEqualTo(200);
+    assertThat(cluster.runStatus("--wait"))
+        .containsPattern("G0 +DRAINED")
+        .containsPattern("G2 +READY")
+        .contains("Cluster version 7. Supported: 7 at C0 G2.", "The cluster is healthy");
+  }
+
   private JsonNode fetchProcessStatus(String name) throws IOException {
     return StreamSupport.stream(cluster.fetchStatus().path("processes").spliterator(), false)
         .filter(process -> process.path("name").asText().equals(name))

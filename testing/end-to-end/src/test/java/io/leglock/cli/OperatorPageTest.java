@@ -128,6 +128,27 @@ class OperatorPageTest {
     }
   }
 
+  @Test
+  void showsEachGatewayAndCountsItsRefusals() {
+    String gateways =
+        """
+        {"name": "G0", "role": "gateway", "status": {"ready": true, "uptimeMs": 1, "metrics": [
+          {"name": "gateway_client_connections", "labels": {}, "value": 750},
+          {"name": "groups_refused", "labels": {"reason": "OVERLOADED"}, "value": 4}]}},
+        {"name": "G1", "role": "gateway", "error": "cannot connect"},
+        """;
+    responsesByPath.put(
+        "/v1/cluster",
+        CLUSTER.formatted(RESTARTED_VENUE).replace("\"processes\": [", "\"processes\": [" + gateways));
+    try (HeadlessBrowser browser = new HeadlessBrowser()) {
+      openPage(browser);
+
+      assertThat(readText(browser, "gateways")).containsPattern("(?s)G0.*ready.*750.*G1.*unreachable");
+      assertThat(readText(browser, "reasons")).contains("OVERLOADED");
+      assertThat(readText(browser, "alerts")).contains("Unreachable (cannot connect): G1");
+    }
+  }
+
   private void openPage(HeadlessBrowser browser) {
     browser.driver.executeCdpCommand(
         "Emulation.setTimezoneOverride", Map.of("timezoneId", "Asia/Tokyo"));

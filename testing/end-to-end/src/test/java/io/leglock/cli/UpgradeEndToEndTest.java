@@ -50,6 +50,9 @@ class UpgradeEndToEndTest {
     assertOpensWhole();
     assertControlsHold();
     assertDatedCsvDoesNotTradeAgain();
+    assertThat(cluster.runStatus()).contains("Cluster version not set. Supported: 7 at C0 C1 C2.");
+    cluster.runCommand("cluster finalize-upgrade");
+    assertThat(cluster.runCommand("cluster history")).contains("clusterVersion: none -> 7");
 
     String backup = root.resolve("backup").toString();
     cluster.runCommand("backup", backup);
@@ -62,6 +65,7 @@ class UpgradeEndToEndTest {
     cluster.runCommand("cluster up");
     cluster.runCommand("kill-switch off");
     assertDatedCsvDoesNotTradeAgain();
+    assertThat(cluster.directory.readConfig().clusterVersion()).isEqualTo(7);
   }
 
   @ParameterizedTest

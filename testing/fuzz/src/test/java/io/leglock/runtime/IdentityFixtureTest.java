@@ -3,6 +3,8 @@ package io.leglock.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.leglock.formats.Fixtures;
 import io.leglock.runtime.config.ChecksummedYaml;
 import io.leglock.runtime.config.ClusterConfig;
@@ -38,9 +40,10 @@ class IdentityFixtureTest {
         .hasMessageContaining("is of an earlier release");
   }
 
-  @Test
-  void raisesVersionThree(@TempDir Path directory) throws IOException {
-    Files.writeString(directory.resolve("identity"), Fixtures.readText("identity-v3.txt"));
+  @ParameterizedTest
+  @ValueSource(strings = {"identity-v3.txt", "identity-v4.txt"})
+  void raisesALabelledVersion(String fileName, @TempDir Path directory) throws IOException {
+    Files.writeString(directory.resolve("identity"), Fixtures.readText(fileName));
 
     writesAnIdentityFile(directory);
   }

@@ -1,5 +1,7 @@
 package io.leglock.runtime.config;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.function.Consumer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -23,12 +25,17 @@ public final class ChecksummedYaml {
 
   /** Throws {@link IllegalArgumentException} unless {@code text} is from {@link #formatValue}. */
   public static <T> T parseText(String source, String text, Class<T> type) {
+    return parseText(source, text, type, tree -> {});
+  }
+
+  /** Also passes the tree to {@code validator}, before any of its fields is mapped. */
+  public static <T> T parseText(String source, String text, Class<T> type, Consumer<JsonNode> validator) {
     String body = text.substring(text.indexOf('\n') + 1);
     if (!text.startsWith(formatChecksumLine(body))) {
       throw new IllegalArgumentException(source + " does not match its checksum");
     }
     return YamlFiles.parseBytes(
-        source, splitAtEndMarker(body)[0].getBytes(StandardCharsets.UTF_8), type);
+        source, splitAtEndMarker(body)[0].getBytes(StandardCharsets.UTF_8), type, validator);
   }
 
   public static String getAppendix(String text) {

@@ -68,7 +68,7 @@ public record ClusterConfig(
       throw new IllegalArgumentException(
           "formatVersion " + formatVersion + " is unsupported: expected " + FORMAT_VERSION);
     }
-    ClusterVersions.SUPPORTED.requireSupported(clusterVersion);
+    ClusterVersions.SUPPORTED.requireSupported("clusterVersion", clusterVersion);
     requirePresent("clusterId", clusterId);
     requirePresent("coordinators", coordinators);
     requirePresent("venues", venues);
@@ -179,6 +179,11 @@ public record ClusterConfig(
         listEndpointsInService(gateways));
   }
 
+  /** Returns {@code clusterVersion}, or 0 if it is absent. */
+  public int getClusterVersionOrZero() {
+    return Objects.requireNonNullElse(clusterVersion, 0);
+  }
+
   /** Throws if this config is too large to be committed. */
   public void validateSize() {
     int byteCount = YamlFiles.formatValue(this).getBytes(StandardCharsets.UTF_8).length;
@@ -260,10 +265,14 @@ public record ClusterConfig(
         });
   }
 
-  /** Returns what a venue may know of this revision: no token hash and no limit. */
+  /**
+   * Returns what a venue may know of this revision: no token hash and no limit. It has no cluster
+   * version either, since venues upgrade on their own schedule.
+   */
   public ClusterConfig withoutPolicy() {
     return createCopy(
         copy -> {
+          copy.clusterVersion = null;
           copy.tokens = List.of();
           copy.limits = List.of();
         });

@@ -37,6 +37,11 @@ public final class FixedSettings {
   /** Throws if {@code next} changes an immutable setting, or one that only a host's file can. */
   public static void validateChange(ClusterConfig current, ClusterConfig next) {
     requireEqual("the cluster", formatClusterSettings(current), formatClusterSettings(next));
+    if (next.getClusterVersionOrZero() < current.getClusterVersionOrZero()) {
+      throw new IllegalArgumentException(
+          "clusterVersion is %s: expected at least %d, since a finalized upgrade is permanent"
+              .formatted(Objects.toString(next.clusterVersion(), "missing"), current.clusterVersion()));
+    }
     FieldChecks.requireRange(
         "size of coordinators",
         next.coordinators().size(),

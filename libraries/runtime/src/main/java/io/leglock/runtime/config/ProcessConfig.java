@@ -90,10 +90,11 @@ public record ProcessConfig(
   }
 
   private static NameFormat getNameFormat(String processName) {
-    if (processName.startsWith("C")) {
-      return NameFormat.COORDINATOR;
-    }
-    return processName.startsWith("G") ? NameFormat.GATEWAY : NameFormat.VENUE;
+    return switch (processName.isEmpty() ? ' ' : processName.charAt(0)) {
+      case 'C', 'c' -> NameFormat.COORDINATOR;
+      case 'G', 'g' -> NameFormat.GATEWAY;
+      default -> NameFormat.VENUE;
+    };
   }
 
   /** Returns this process, or throws if {@link #getRole} is not {@code expectedRole}. */

@@ -85,12 +85,18 @@ public final class YamlFiles {
 
   /** Parses YAML or JSON. {@code source} names the input in errors. */
   public static <T> T parseBytes(String source, byte[] content, Class<T> type) {
+    return parseBytes(source, content, type, tree -> {});
+  }
+
+  /** Also passes the tree to {@code validator}, before any of its fields is mapped. */
+  static <T> T parseBytes(String source, byte[] content, Class<T> type, Consumer<JsonNode> validator) {
     Map<JsonPointer, String> errorsIfString = new LinkedHashMap<>();
     try (JsonParser parser = createValidatingParser(source, content, errorsIfString)) {
       JsonNode tree = MAPPER.readTree(parser);
       if (tree == null || tree.isNull()) {
         throw new IllegalArgumentException(source + " is empty");
       }
+      validator.accept(tree);
       T value = convertTree(tree, type);
       if (!errorsIfString.isEmpty()) {
         JsonNode typedTree = MAPPER.valueToTree(value);

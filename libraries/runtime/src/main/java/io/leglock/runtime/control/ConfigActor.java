@@ -1,5 +1,6 @@
 package io.leglock.runtime.control;
 
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
@@ -48,6 +49,8 @@ final class ConfigActor implements Actor {
     this.log = log;
     this.metrics = metrics;
     store.saveRecord();
+    metrics.getGauge("min_cluster_version").set(ClusterVersions.SUPPORTED.min());
+    metrics.getGauge("max_cluster_version").set(ClusterVersions.SUPPORTED.max());
   }
 
   static ConfigActor createForNode(
@@ -140,6 +143,8 @@ final class ConfigActor implements Actor {
     metrics.getGauge("config_shards").set(store.getConfig().shards().size());
     ConfigVersion version = store.getVersion();
     metrics.getGauge("config_revision").set(version.isCommitted() ? version.revision() : 0);
+    metrics.getGauge("config_lease").set(store.hasLease() ? 1 : 0);
+    metrics.getGauge("cluster_version").set(store.getConfig().getClusterVersionOrZero());
     return deadlineNs;
   }
 }

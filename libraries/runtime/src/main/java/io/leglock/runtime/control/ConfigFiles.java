@@ -1,5 +1,6 @@
 package io.leglock.runtime.control;
 
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.runtime.config.AccountCounts;
 import io.leglock.runtime.config.ClusterConfig;
@@ -46,6 +47,8 @@ final class ConfigFiles {
       try {
         file.readRecord(fileConfig.clusterId())
             .ifPresent(copy -> copies.put(formatSource(file), copy));
+      } catch (ClusterVersions.UnsupportedException e) {
+        throw e;
       } catch (IllegalArgumentException | UncheckedIOException e) {
         LOG.warn("the config will be fetched from other nodes: {}", e.getMessage());
       }

@@ -1,5 +1,6 @@
 package io.leglock.runtime.control;
 
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ChecksummedYaml;
 import io.leglock.runtime.config.ClusterConfig;
@@ -307,7 +308,7 @@ public record ConfigRecord(
   }
 
   private static ConfigRecord parseDocument(String source, String text) {
-    Document document = ChecksummedYaml.parseText(source, text, Document.class);
+    Document document = ChecksummedYaml.parseText(source, text, Document.class, tree -> ClusterVersions.validateTree(source, tree.path("config")));
     return new ConfigRecord(
         document.logGeneration(),
         document.initialLogNodes(),

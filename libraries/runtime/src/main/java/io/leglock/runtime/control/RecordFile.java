@@ -1,5 +1,6 @@
 package io.leglock.runtime.control;
 
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
@@ -93,6 +94,8 @@ public record RecordFile(Path path) {
   public Optional<ConfigRecord> findValidRecord(String clusterId) {
     try {
       return readRecord(clusterId);
+    } catch (ClusterVersions.UnsupportedException e) {
+      throw e;
     } catch (IllegalArgumentException e) {
       return Optional.empty();
     }

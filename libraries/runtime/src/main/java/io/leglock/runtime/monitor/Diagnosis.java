@@ -1,5 +1,6 @@
 package io.leglock.runtime.monitor;
 
+import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
@@ -52,16 +53,21 @@ public record Diagnosis(
       Instant startTime,
       Instant endTime) {
     List<NodeStatus> nodes = new ArrayList<>();
+    List<NodeStatus.Sample> recentCounts = new ArrayList<>();
     statusesByName.forEach(
         (name, status) -> {
           if (name.startsWith("C")) {
             nodes.add(status);
           }
+          // A refusal at a gateway reaches no leader.
+          if (!ProcessConfig.getRoleOf(name).equals("venue")) {
+            recentCounts.addAll(status.recentCounts());
+          }
         });
     List<ShardStatus> replicas = nodes.stream().flatMap(node -> node.shards().stream()).toList();
     List<Alert> alerts = new ArrayList<>();
     RecentResults results =
-        new RecentResults(nodes.stream().flatMap(node -> node.recentCounts().stream()).toList());
+        new RecentResults(recentCounts);
     results.findAlert(markets).ifPresent(alerts::add);
     List<String> failingVenues = results.listFailingVenues(statusesByName);
     addAlert(

@@ -73,6 +73,19 @@ class ClusterConfigTest {
   }
 
   @Test
+  void neverLowersTheClusterVersionOrRemovesAGateway() {
+    ClusterConfig current =
+        parseConfig(TEXT + "clusterVersion: 7\ngateways: [{name: G0, host: localhost, port: 7500, httpPort: 7501}]");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> FixedSettings.validateChange(current, current.withClusterVersion(null)))
+        .withMessageContaining("clusterVersion is missing: expected at least 7");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> FixedSettings.validateChange(current, current.withGateways(List.of())))
+        .withMessageContaining("size of gateways 0");
+  }
+
+  @Test
   void hasSafeDefaults() {
     assertThat(config.faultControl()).isFalse();
     assertThat(config.usesTls()).isFalse();
@@ -86,6 +99,8 @@ class ClusterConfigTest {
       textBlock =
           """
       formatVersion: 1 | formatVersion: 2 | formatVersion 2 is unsupported
+      revision: 5 | clusterVersion: 8 | clusterVersion is 8, but this release supports 7
+      accounts: [A0007, | gateway: true, accounts: [A0007, | expected a gateway's token to be no admin
       laneCount: 2 | laneCount: 0 | laneCount 0 is outside 1 to 64
       laneCount: 2 | laneCount: two | laneCount: "two" is not an integer
       laneCount: 2 | laneCount: 2.5 | laneCount: "2.5" is not an integer

@@ -5,6 +5,9 @@ import static io.leglock.runtime.TestConfigs.parseConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
+import io.leglock.runtime.config.ChecksummedYaml;
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.protocol.market.Manifest;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.NamedAccount;
@@ -100,6 +103,38 @@ class ConfigStoreTest {
     directory.writeConfig(extended.withMarkets(extended.venues(), new Manifest(1, null, listings)));
 
     assertThat(ConfigStore.open(directory, "C0").getConfig()).isEqualTo(parseConfig(NEXT_TEXT));
+  }
+
+  @Test
+  void refusesAStoredConfigOfALaterReleaseInsteadOfReplacingIt() throws IOException {
+    Path storedFile = RecordFile.ofDirectory(directory.root().resolve("data/C0")).path();
+    String text =
+        ChecksummedYaml.formatValue(Map.of("formatVersion", 5, "config", Map.of("clusterVersion", 8, "newField", 1)));
+    Files.writeString(storedFile, text);
+
+    assertThatThrownBy(() -> openStore(NEXT_TEXT))
+        .hasMessage(storedFile + ": clusterVersion is 8, but this release supports 7: install a later release");
+    assertThatThrownBy(() -> new RecordFile(storedFile).writeIfNewer(ConfigRecord.ofFile(parseConfig(TEXT))))
+        .isInstanceOf(ClusterVersions.UnsupportedException.class);
+    assertThat(storedFile).hasContent(text);
+  }
+
+  @Test
+  void takesTheClusterVersionOnlyFromTheLog() throws IOException {
+    assertThat(openStore("clusterVersion: 7\n" + NEXT_TEXT).getConfig().clusterVersion()).isNull();
+  }
+
+  @Test
+  void gatewayKeepsItsFileCurrentWithoutStoringTokens(@TempDir Path root) {
+    ClusterDirectory host = new ClusterDirectory(root);
+    host.writeConfig(parseConfig(TEXT).withoutPolicy());
+    ConfigStore store = ConfigStore.openForGateway(host);
+
+    store.adoptIfNewer(
+        ConfigRecord.ofFile(parseConfig(TEXT)).createSuccessor(parseConfig(NEXT_TEXT), "admin", "", Instant.EPOCH));
+
+    assertThat(store.getPolicy().findGrantByName("desk")).isNotNull();
+    assertThat(host.readConfig()).isEqualTo(parseConfig(NEXT_TEXT).withoutPolicy());
   }
 
   @Test

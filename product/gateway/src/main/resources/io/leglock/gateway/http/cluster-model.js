@@ -85,6 +85,16 @@ function describeVenue(process, displayName, recentCounts, {failingVenues, overd
   };
 }
 
+function describeGateway(process) {
+  return {
+    ...process,
+    clientCount: getValue(process.samples, "gateway_client_connections"),
+    httpConnectionCount: getValue(process.samples, "http_connections"),
+    fixConnectionCount: getValue(process.samples, "fix_connections"),
+    refusalRate: getRate(process.samples, "groups_refused"),
+  };
+}
+
 /** Sorts the worst venue first. */
 function compareVenues(left, right) {
   const listKeys = (venue) => [!venue.status, venue.overdueLocks > 0, !venue.status?.ready, venue.isFailing, venue.failureCount, venue.rejectRate > 0];
@@ -136,10 +146,13 @@ export function buildModel(response, previousResponse) {
   const replicas = coordinators.flatMap((process) => process.status?.shards.map((shard) => ({...shard, process})) ?? []);
   const replicasByShard = Map.groupBy(replicas, ({shard}) => shard);
   const shards = response.placement.map((names, shard) => describeShard(shard, names, replicasByShard.get(shard) ?? [], coordinators));
-  const samples = coordinators.flatMap((process) => process.samples);
+  const gateways = processes.filter(({role}) => role === "gateway").map(describeGateway);
+  // A refusal at a gateway reaches no leader.
+  const samples = [...coordinators, ...gateways].flatMap((process) => process.samples);
   const listReasons = (result) => sumByLabel(samples, `groups_${result}`, "reason").map((row) => ({...row, result}));
   return {
     coordinators,
+    gateways,
     venues,
     shards,
     alerts: listAlerts(processes, shards, response.diagnosis),

@@ -78,6 +78,20 @@ function renderShards({coordinators, shards}) {
   ], shards, "No coordinator has reported a shard."));
 }
 
+function renderGateways(gateways) {
+  getElement("gateway-section").hidden = gateways.length === 0;
+  const createState = ({status}) => (!status ? createBadge("error", "unreachable")
+    : status.ready ? createBadge("ok", "ready") : createBadge("warning", "not ready"));
+  setContent("gateways", createTable([
+    ["Gateway", (row) => row.name],
+    ["State", createState],
+    ["Java clients", (row) => formatNumber(row.status && row.clientCount), "numeric"],
+    ["HTTP", (row) => formatNumber(row.status && row.httpConnectionCount), "numeric"],
+    ["FIX", (row) => formatNumber(row.status && row.fixConnectionCount), "numeric"],
+    ["Refusals/s", (row) => formatNumber(row.status && row.refusalRate, 1), "numeric"],
+  ], gateways, ""));
+}
+
 function renderReasons(reasons) {
   setContent("reasons", createTable([
     ["Result", (row) => createBadge(row.result === "aborted" ? "warning" : "error", row.result)],
@@ -198,6 +212,7 @@ function renderCluster(response) {
   renderTotals(model);
   renderCharts(model.rates);
   renderShards(model);
+  renderGateways(model.gateways);
   renderReasons(model.reasons);
   renderVenues(model.venues);
 }

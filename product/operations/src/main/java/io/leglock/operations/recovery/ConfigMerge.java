@@ -1,5 +1,6 @@
 package io.leglock.operations.recovery;
 
+import java.util.stream.Stream;
 import io.leglock.operations.ClusterException;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.market.MarketTable;
@@ -152,7 +153,7 @@ final class ConfigMerge {
         && fileConfig.venues().size() == merged.venues().size()) {
       merged = fileConfig.withReplicatedState(merged);
     }
-    merged = raiseCounts(merged);
+    merged = raiseCounts(merged).withClusterVersion(findHighestClusterVersion());
     requireOneIndexPerAccount(merged.accountCount());
     long revision =
         heads.stream()
@@ -165,6 +166,15 @@ final class ConfigMerge {
         "recovered: tokens and limits of revision %d, markets of revision %d"
             .formatted(policy.revision(), layout.revision()),
         time);
+  }
+
+  /** An input may hold data in the formats of its version, so a recovery never lowers that. */
+  private @Nullable Integer findHighestClusterVersion() {
+    return Stream.concat(inputs.stream().map(input -> input.stored().config()), Stream.of(fileConfig))
+        .map(ClusterConfig::clusterVersion)
+        .filter(Objects::nonNull)
+        .max(Comparator.naturalOrder())
+        .orElse(null);
   }
 
   private void requireOneIndexPerAccount(int accountCount) {
