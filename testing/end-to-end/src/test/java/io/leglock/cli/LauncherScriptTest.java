@@ -78,6 +78,33 @@ class LauncherScriptTest {
     assertThat(result.exitCode()).isEqualTo(expectedCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "leglock-cli-0.4.0.jar,                       leglock-cli-0.5.0.jar,                       2",
+    "leglock-cli-0.5.0-SNAPSHOT.jar,              leglock-removed-0.5.0.jar,                   2",
+    "leglock-cli-0.5.0.jar,                       testing/leglock-tools-0.4.0.jar,             2",
+    "netty-epoll-4.2.9.Final-linux-x86_64.jar,    netty-epoll-4.2.21.Final-linux-x86_64.jar,   2",
+    "netty-epoll-4.2.21.Final-linux-aarch_64.jar, netty-epoll-4.2.21.Final-linux-x86_64.jar,   0",
+    "jackson-annotations-2.23.jar,                jackson-core-2.23.0.jar,                     0"
+  })
+  void refusesTheJarsOfTwoReleases(String firstName, String secondName, int expectedCode, @TempDir Path home)
+      throws IOException {
+    Path script = createDistribution(home, System.getProperty("java.class.path"));
+    Files.createDirectory(home.resolve("lib/testing"));
+    for (String name : List.of(firstName, secondName)) {
+      new JarOutputStream(Files.newOutputStream(home.resolve("lib").resolve(name)), new Manifest()).close();
+    }
+    ProcessBuilder builder = new ProcessBuilder("bash", script.toString(), "--version");
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+
+    CliProcess.Result result = CliProcess.runProcess(builder);
+
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedCode);
+    if (expectedCode != 0) {
+      assertThat(result.stderr()).contains("two releases", firstName, Path.of(secondName).getFileName().toString());
+    }
+  }
+
   @Test
   void createsClassArchiveAtFirstStartOfHost(@TempDir Path home, @TempDir Path root)
       throws IOException {
