@@ -1,6 +1,5 @@
 package io.leglock.runtime;
 
-import java.util.stream.IntStream;
 import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.FixedSettings;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -32,7 +32,9 @@ final class DataDirectory implements AutoCloseable {
   /** Also covers {@code GroupId.computeHash}: under another hash, a stored ID would run again. */
   private static final int FORMAT_VERSION = 5;
 
-  /** From this version, opening only raises the number, so that earlier releases refuse the data. */
+  /**
+   * From this version, opening only raises the number, so that earlier releases refuse the data.
+   */
   private static final int LABELLED_VERSION = 3;
 
   /** The version whose files have no labels. Opening upgrades it. */

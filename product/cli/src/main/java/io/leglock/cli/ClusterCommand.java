@@ -1,6 +1,5 @@
 package io.leglock.cli;
 
-import io.leglock.operations.UpgradeFinalizer;
 import io.leglock.operations.ClassArchive;
 import io.leglock.operations.ClusterSpec;
 import io.leglock.operations.ConfigClient;
@@ -11,6 +10,7 @@ import io.leglock.operations.HostList;
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.MovedCertificates;
 import io.leglock.operations.Provisioner;
+import io.leglock.operations.UpgradeFinalizer;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
@@ -174,9 +174,11 @@ final class ClusterCommand {
 
   @Command(
       name = "finalize-upgrade",
-      description = "Raises clusterVersion once every node and gateway runs this release. It ends the option to roll back.")
+      description =
+          "Raises clusterVersion once every node and gateway runs this release. It ends the option to roll back.")
   void finalizeUpgrade(@Mixin OperatorOptions options) {
-    UpgradeFinalizer.finalizeUpgrade(options.getDirectory(), options.createConfigClient(), System.err::println);
+    UpgradeFinalizer.finalizeUpgrade(
+        options.getDirectory(), options.createConfigClient(), System.err::println);
   }
 
   @Command(name = "pull", description = "Replaces cluster.yaml with the cluster's current config.")

@@ -1,7 +1,5 @@
 package io.leglock.cli;
 
-import java.util.TreeMap;
-import io.leglock.runtime.config.ClusterVersions;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.operations.ClusterHealth;
 import io.leglock.operations.LocalCluster;
@@ -10,6 +8,7 @@ import io.leglock.operations.ProcessReport;
 import io.leglock.operations.ShardHealth;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.monitor.Diagnosis;
 import io.leglock.runtime.monitor.LockReport;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +73,7 @@ record ClusterStatus(
       State state,
       @Nullable String waitReason,
       long configRevision,
-@Nullable ClusterVersions supportedVersions) {}
+      @Nullable ClusterVersions supportedVersions) {}
 
   static ClusterStatus fetchStatus(LocalCluster cluster) {
     Instant startTime = Instant.now();
@@ -137,7 +137,7 @@ record ClusterStatus(
     return new ClusterStatus(
         config.clusterId(),
         config.revision(),
-config.clusterVersion(),
+        config.clusterVersion(),
         health.findProblem() == null && !diagnosis.hasError(),
         diagnosis.allAccountsHalted() || !diagnosis.haltedAccounts().isEmpty(),
         processes,
@@ -228,8 +228,10 @@ config.clusterVersion(),
             .add(process.name());
       }
     }
-    StringBuilder line = new StringBuilder("Cluster version ").append(Objects.toString(clusterVersion, "not set"));
-    namesByRange.forEach((range, names) -> line.append("; %s at %s".formatted(range, String.join(" ", names))));
+    StringBuilder line =
+        new StringBuilder("Cluster version ").append(Objects.toString(clusterVersion, "not set"));
+    namesByRange.forEach(
+        (range, names) -> line.append("; %s at %s".formatted(range, String.join(" ", names))));
     return line.toString().replaceFirst("; ", ". Supported: ") + ".";
   }
 
@@ -271,7 +273,7 @@ config.clusterVersion(),
         process.drained() && !isVoter ? State.DRAINED : getState(report, pid.isPresent()),
         report.waitReason(),
         report.configRevision(),
-report.findClusterVersions());
+        report.findClusterVersions());
   }
 
   private static State getState(ProcessReport report, boolean runsLocally) {

@@ -27,7 +27,8 @@ final class GatewayCommand implements Callable<Integer> {
       names = "--dir",
       paramLabel = "DIRECTORY",
       defaultValue = "${env:LEGLOCK_DIR}",
-      description = "Without --config, the directory that holds cluster.yaml (default: $LEGLOCK_DIR).")
+      description =
+          "Without --config, the directory that holds cluster.yaml (default: $LEGLOCK_DIR).")
   private @Nullable Path root;
 
   @Option(
@@ -38,10 +39,16 @@ final class GatewayCommand implements Callable<Integer> {
               + " process serves only the ports below (default: ${DEFAULT-VALUE}).")
   private String name = "C0";
 
-  @Option(names = "--http-port", paramLabel = "PORT", description = "Beside a node, serves the HTTP API on this port.")
+  @Option(
+      names = "--http-port",
+      paramLabel = "PORT",
+      description = "Beside a node, serves the HTTP API on this port.")
   private int httpPort;
 
-  @Option(names = "--fix-port", paramLabel = "PORT", description = "Beside a node, serves FIX on this port.")
+  @Option(
+      names = "--fix-port",
+      paramLabel = "PORT",
+      description = "Beside a node, serves FIX on this port.")
   private int fixPort;
 
   @Override
@@ -64,12 +71,16 @@ final class GatewayCommand implements Callable<Integer> {
     return 0;
   }
 
-  @Command(name = "add", description = "Adds a gateway, prints its name and waits until it is ready.")
+  @Command(
+      name = "add",
+      description = "Adds a gateway, prints its name and waits until it is ready.")
   void addGateway(
       @Mixin OperatorOptions options,
       @Mixin NewProcessOptions host,
-      @Option(names = "--no-wait", description = "Only write its config and credentials.") boolean noWait) {
-    ProcessConfig gateway = host.registerProcess(options.getDirectory(), options.createOperator()::registerGateway);
+      @Option(names = "--no-wait", description = "Only write its config and credentials.")
+          boolean noWait) {
+    ProcessConfig gateway =
+        host.registerProcess(options.getDirectory(), options.createOperator()::registerGateway);
     if (!noWait) {
       NewProcessOptions.awaitStart(options, gateway);
       options.createOperator().awaitReady(gateway.name());
@@ -77,11 +88,14 @@ final class GatewayCommand implements Callable<Integer> {
     }
   }
 
-  @Command(name = "drain", description = "Moves the Java clients off a running or dead gateway, and revokes its token.")
+  @Command(
+      name = "drain",
+      description = "Moves the Java clients off a running or dead gateway, and revokes its token.")
   void drainGateway(
       @Mixin OperatorOptions options,
       @Parameters(paramLabel = "GATEWAY", description = "Such as G1.") String gatewayName) {
-    new GatewayOperator(options.getDirectory(), options.createConfigClient(), System.err::println).drainGateway(gatewayName);
+    new GatewayOperator(options.getDirectory(), options.createConfigClient(), System.err::println)
+        .drainGateway(gatewayName);
     System.err.printf(
         "%s is out of service, and its token is revoked. Stop it on its host with: leglock cluster down --only %s%n",
         gatewayName, gatewayName);
@@ -92,7 +106,8 @@ final class GatewayCommand implements Callable<Integer> {
       @Mixin OperatorOptions options,
       @Mixin NewProcessOptions host,
       @Parameters(paramLabel = "GATEWAY", description = "Such as G1.") String gatewayName) {
-    ProcessConfig oldGateway = options.getDirectory().readConfig().getProcess(gatewayName).requireRole("gateway");
+    ProcessConfig oldGateway =
+        options.getDirectory().readConfig().getProcess(gatewayName).requireRole("gateway");
     addGateway(options, host, /* noWait= */ false);
     drainGateway(options, oldGateway.name());
   }
@@ -102,7 +117,8 @@ final class GatewayCommand implements Callable<Integer> {
       return configFile;
     }
     if (root == null) {
-      throw new IllegalArgumentException("no config is set: expected --config FILE or --dir DIRECTORY");
+      throw new IllegalArgumentException(
+          "no config is set: expected --config FILE or --dir DIRECTORY");
     }
     return new ClusterDirectory(root).configFile();
   }

@@ -15,14 +15,16 @@ final class NewProcessOptions {
   @Option(
       names = "--host",
       paramLabel = "HOST",
-      description = "The new process's host (default: ${DEFAULT-VALUE}, where this command starts it).")
+      description =
+          "The new process's host (default: ${DEFAULT-VALUE}, where this command starts it).")
   private String hostName = Host.LOOPBACK.name();
 
   @Option(names = "--zone", paramLabel = "ZONE", description = "The host's zone.")
   private @Nullable String zone;
 
   /** Prints the name that {@code registrar} assigns, and writes the bundle of a remote host. */
-  ProcessConfig registerProcess(ClusterDirectory directory, Function<Host, ProcessConfig> registrar) {
+  ProcessConfig registerProcess(
+      ClusterDirectory directory, Function<Host, ProcessConfig> registrar) {
     Host host = new Host(hostName, zone);
     ProcessConfig process = registrar.apply(host);
     System.out.println(process.name());

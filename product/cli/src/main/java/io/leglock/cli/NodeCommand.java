@@ -1,12 +1,6 @@
 package io.leglock.cli;
 
-import io.leglock.operations.Host;
-import io.leglock.operations.HostBundles;
-import io.leglock.operations.LocalCluster;
-import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.ProcessConfig;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

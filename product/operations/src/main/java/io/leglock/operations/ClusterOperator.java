@@ -1,6 +1,5 @@
 package io.leglock.operations;
 
-import java.util.function.UnaryOperator;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.config.FileLocks;
@@ -15,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,19 +37,24 @@ public final class ClusterOperator {
 
   /** Adds a coordinator node with no replica to the config, and writes its credentials. */
   public ProcessConfig registerNode(Host host) {
-    List<ProcessConfig> nodes = provisionProcess(current -> Provisioner.provisionNode(directory, current, host)).coordinators();
+    List<ProcessConfig> nodes =
+        provisionProcess(current -> Provisioner.provisionNode(directory, current, host))
+            .coordinators();
     return nodes.get(nodes.size() - 1);
   }
 
   /** Adds a gateway to the config, and writes its credentials. */
   public ProcessConfig registerGateway(Host host) {
-    List<ProcessConfig> gateways = provisionProcess(current -> Provisioner.provisionGateway(directory, current, host)).gateways();
+    List<ProcessConfig> gateways =
+        provisionProcess(current -> Provisioner.provisionGateway(directory, current, host))
+            .gateways();
     return gateways.get(gateways.size() - 1);
   }
 
   /** Without the lock, two commands would write different credentials under one process name. */
   private ClusterConfig provisionProcess(UnaryOperator<ClusterConfig> change) {
-    return FileLocks.callLocked(directory.root().resolve(".provision.lock"), () -> configClient.changeConfig(change));
+    return FileLocks.callLocked(
+        directory.root().resolve(".provision.lock"), () -> configClient.changeConfig(change));
   }
 
   public void awaitReady(String name) {
@@ -87,7 +92,8 @@ public final class ClusterOperator {
 
   /**
    * Restarts local processes one at a time, each only while every shard has all its replicas. A
-   * host without a node has no token with which to read the shards, and waits only for its processes.
+   * host without a node has no token with which to read the shards, and waits only for its
+   * processes.
    */
   public void restartProcesses(LocalCluster cluster, List<String> names) {
     cluster.requireNoForeignProcess(names);

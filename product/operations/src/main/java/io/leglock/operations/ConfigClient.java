@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +119,7 @@ public final class ConfigClient {
 
     // An empty change is how an operator waits for an earlier one that did not complete.
     boolean needsCompletion =
-        !next.tokens().containsAll(current.tokens())
+        !new HashSet<>(next.tokens()).containsAll(current.tokens())
             || !next.limits().equals(current.limits())
             || !Objects.equals(next.markets(), current.markets())
             || next.withRevision(current.revision()).equals(current);

@@ -19,7 +19,8 @@ public final class GatewayOperator {
   private final ConfigClient configClient;
   private final Consumer<String> progress;
 
-  public GatewayOperator(ClusterDirectory directory, ConfigClient configClient, Consumer<String> progress) {
+  public GatewayOperator(
+      ClusterDirectory directory, ConfigClient configClient, Consumer<String> progress) {
     this.directory = directory;
     this.configClient = configClient;
     this.progress = progress;
@@ -37,7 +38,8 @@ public final class GatewayOperator {
     }
     AdminClient admin = new AdminClient(directory, config);
     try {
-      Polling.waitUntilClear(CLIENT_MOVE_TIMEOUT, () -> describeClients(admin, gateway.name()), progress);
+      Polling.waitUntilClear(
+          CLIENT_MOVE_TIMEOUT, () -> describeClients(admin, gateway.name()), progress);
     } catch (ClusterException e) {
       progress.accept("Warning: " + e.getMessage() + ". They fail over once its token is revoked.");
     }
@@ -53,7 +55,11 @@ public final class GatewayOperator {
   /** Returns null if the gateway has no Java client, or does not answer. */
   private static @Nullable String describeClients(AdminClient admin, String name) {
     try {
-      long clientCount = admin.fetchMetrics(name).getOrDefault("leglock_gateway_client_connections", 0.0).longValue();
+      long clientCount =
+          admin
+              .fetchMetrics(name)
+              .getOrDefault("leglock_gateway_client_connections", 0.0)
+              .longValue();
       return clientCount == 0 ? null : name + " still has " + clientCount + " Java clients";
     } catch (IOException e) {
       return null;

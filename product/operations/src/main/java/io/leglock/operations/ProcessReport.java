@@ -1,7 +1,7 @@
 package io.leglock.operations;
 
-import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.monitor.NodeStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

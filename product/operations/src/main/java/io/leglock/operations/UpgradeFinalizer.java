@@ -14,7 +14,8 @@ public final class UpgradeFinalizer {
   private UpgradeFinalizer() {}
 
   /** Does nothing if the cluster has the version. Throws if a process is down or too old. */
-  public static void finalizeUpgrade(ClusterDirectory directory, ConfigClient client, Consumer<String> progress) {
+  public static void finalizeUpgrade(
+      ClusterDirectory directory, ConfigClient client, Consumer<String> progress) {
     int version = ClusterVersions.SUPPORTED.max();
     if (client.fetchConfig().getClusterVersionOrZero() != version) {
       // A node that is still leaving a shard votes and stores entries too.
@@ -22,7 +23,10 @@ public final class UpgradeFinalizer {
       client.changeConfig(
           current -> {
             List<ProcessConfig> processes = current.listServingProcesses();
-            requireSupport(current, new AdminClient(directory, current).fetchHealth(processes).reports(), version);
+            requireSupport(
+                current,
+                new AdminClient(directory, current).fetchHealth(processes).reports(),
+                version);
             return current.withClusterVersion(version);
           });
     }
@@ -30,7 +34,8 @@ public final class UpgradeFinalizer {
   }
 
   /** Throws unless each node and gateway that is not drained has reported {@code version}. */
-  static void requireSupport(ClusterConfig config, Map<String, ProcessReport> reports, int version) {
+  static void requireSupport(
+      ClusterConfig config, Map<String, ProcessReport> reports, int version) {
     for (ProcessConfig process : config.listServingProcesses()) {
       ProcessReport report = Objects.requireNonNull(reports.get(process.name()));
       if (!report.reachable()) {

@@ -3,9 +3,9 @@ package io.leglock.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
@@ -71,11 +71,13 @@ class ProvisionerTest {
   void givesAGatewayHostNoAdminTokenAndNoTokenHash() throws IOException {
     List<Host> hosts = readHosts("a\nedge Gateway");
     ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
-    ClusterConfig config = Provisioner.provisionHosts(directory, new ClusterSpec().setGatewayCount(2), hosts, 7400);
+    ClusterConfig config =
+        Provisioner.provisionHosts(directory, new ClusterSpec().setGatewayCount(2), hosts, 7400);
     HostBundles.writeBundle(directory, config, hosts.get(1));
     ClusterDirectory bundle = new ClusterDirectory(HostBundles.getBundlePath(directory, "edge"));
 
-    assertThat(config.toTopology().gateways()).containsExactly(new Endpoint("edge", 7400), new Endpoint("edge", 7402));
+    assertThat(config.toTopology().gateways())
+        .containsExactly(new Endpoint("edge", 7400), new Endpoint("edge", 7402));
     assertThat(bundle.readConfig().tokens()).isEmpty();
     assertThat(bundle.hasAdminCredentials(config)).isFalse();
     assertThat(bundle.findStatusToken("V00")).isEqualTo(directory.findStatusToken("V00"));

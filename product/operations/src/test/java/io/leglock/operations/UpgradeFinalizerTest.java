@@ -12,15 +12,27 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class UpgradeFinalizerTest {
-  private static final ProcessConfig GATEWAY = new ProcessConfig("G0", "gateway", 1, 2, 0, null, false, null, Map.of());
+  private static final ProcessConfig GATEWAY =
+      new ProcessConfig("G0", "gateway", 1, 2, 0, null, false, null, Map.of());
 
-  private final ClusterConfig config = PlacementPlannerTest.createConfig(3, 1).withGateways(List.of(GATEWAY));
+  private final ClusterConfig config =
+      PlacementPlannerTest.createConfig(3, 1).withGateways(List.of(GATEWAY));
   private final Map<String, ProcessReport> reports =
-      new HashMap<>(Map.of("C0", createReport(8), "C1", createReport(8), "C2", createReport(8), "G0", createReport(8)));
+      new HashMap<>(
+          Map.of(
+              "C0",
+              createReport(8),
+              "C1",
+              createReport(8),
+              "C2",
+              createReport(8),
+              "G0",
+              createReport(8)));
 
   @Test
   void needsNoReportOfAVenue() {
-    assertThatCode(() -> UpgradeFinalizer.requireSupport(config, reports, 8)).doesNotThrowAnyException();
+    assertThatCode(() -> UpgradeFinalizer.requireSupport(config, reports, 8))
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -36,13 +48,18 @@ class UpgradeFinalizerTest {
     reports.put("G0", new ProcessReport("cannot connect", null));
     ClusterConfig drained = config.withGateways(List.of(GATEWAY.markDrained()));
 
-    assertThatThrownBy(() -> UpgradeFinalizer.requireSupport(config, reports, 8)).hasMessageStartingWith("G0 does not answer");
-    assertThatCode(() -> UpgradeFinalizer.requireSupport(drained, reports, 8)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> UpgradeFinalizer.requireSupport(config, reports, 8))
+        .hasMessageStartingWith("G0 does not answer");
+    assertThatCode(() -> UpgradeFinalizer.requireSupport(drained, reports, 8))
+        .doesNotThrowAnyException();
   }
 
   private static ProcessReport createReport(int maxVersion) {
     List<NodeStatus.Sample> metrics =
-        List.of(new NodeStatus.Sample("min_cluster_version", Map.of(), 7), new NodeStatus.Sample("max_cluster_version", Map.of(), maxVersion));
-    return new ProcessReport(null, new NodeStatus("", true, null, 0, List.of(), metrics, List.of(), List.of()));
+        List.of(
+            new NodeStatus.Sample("min_cluster_version", Map.of(), 7),
+            new NodeStatus.Sample("max_cluster_version", Map.of(), maxVersion));
+    return new ProcessReport(
+        null, new NodeStatus("", true, null, 0, List.of(), metrics, List.of(), List.of()));
   }
 }

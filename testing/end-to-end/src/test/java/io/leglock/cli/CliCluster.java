@@ -46,7 +46,8 @@ final class CliCluster implements AutoCloseable {
     List<String> arguments = new ArrayList<>(List.of(command.split(" ")));
     Collections.addAll(arguments, extraArguments);
     Collections.addAll(arguments, "--dir", directory.root().toString());
-    boolean mayAllocatePorts = !directory.hasConfig() || command.matches("(node|gateway) (add|replace).*");
+    boolean mayAllocatePorts =
+        !directory.hasConfig() || command.matches("(node|gateway) (add|replace).*");
     CliProcess.Result result = CliProcess.runCommand(arguments);
     if (mayAllocatePorts && result.exitCode() == 0 && directory.hasConfig()) {
       // The command's own reservation ended with it, and parallel tests create clusters too.

@@ -75,14 +75,17 @@ class GatewayEndToEndTest {
     }
     assertThat(cluster.directory.readConfig().toTopology().gateways())
         .containsExactly(cluster.directory.readConfig().getProcess("G2").getEndpoint());
-    assertThat(cluster.runCommand("token list")).contains("service-G2\tgateway").doesNotContain("service-G0", "service-G1");
+    assertThat(cluster.runCommand("token list"))
+        .contains("service-G2\tgateway")
+        .doesNotContain("service-G0", "service-G1");
     cluster.assertCommandError("token revoke service-G2", "drain the gateway first");
     cluster.assertCommandError("gateway drain C0", "C0 is a coordinator: expected a gateway");
 
     cluster.runCommand("token rotate");
     cluster.runCommand("cluster restart");
     cluster.runCommand("token rotate --finish");
-    assertThat(submitGroup("G2", cluster.directory.readAdminToken(), "last", "A0007").statusCode()).isEqualTo(200);
+    assertThat(submitGroup("G2", cluster.directory.readAdminToken(), "last", "A0007").statusCode())
+        .isEqualTo(200);
     assertThat(cluster.runStatus("--wait"))
         .containsPattern("G0 +DRAINED")
         .containsPattern("G2 +READY")

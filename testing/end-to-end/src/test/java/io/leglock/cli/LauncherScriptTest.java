@@ -87,12 +87,14 @@ class LauncherScriptTest {
     "netty-epoll-4.2.21.Final-linux-aarch_64.jar, netty-epoll-4.2.21.Final-linux-x86_64.jar,   0",
     "jackson-annotations-2.23.jar,                jackson-core-2.23.0.jar,                     0"
   })
-  void refusesTheJarsOfTwoReleases(String firstName, String secondName, int expectedCode, @TempDir Path home)
+  void refusesTheJarsOfTwoReleases(
+      String firstName, String secondName, int expectedCode, @TempDir Path home)
       throws IOException {
     Path script = createDistribution(home, System.getProperty("java.class.path"));
     Files.createDirectory(home.resolve("lib/testing"));
     for (String name : List.of(firstName, secondName)) {
-      new JarOutputStream(Files.newOutputStream(home.resolve("lib").resolve(name)), new Manifest()).close();
+      new JarOutputStream(Files.newOutputStream(home.resolve("lib").resolve(name)), new Manifest())
+          .close();
     }
     ProcessBuilder builder = new ProcessBuilder("bash", script.toString(), "--version");
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
@@ -101,7 +103,8 @@ class LauncherScriptTest {
 
     assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedCode);
     if (expectedCode != 0) {
-      assertThat(result.stderr()).contains("two releases", firstName, Path.of(secondName).getFileName().toString());
+      assertThat(result.stderr())
+          .contains("two releases", firstName, Path.of(secondName).getFileName().toString());
     }
   }
 

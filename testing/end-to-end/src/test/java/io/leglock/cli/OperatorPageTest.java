@@ -139,11 +139,14 @@ class OperatorPageTest {
         """;
     responsesByPath.put(
         "/v1/cluster",
-        CLUSTER.formatted(RESTARTED_VENUE).replace("\"processes\": [", "\"processes\": [" + gateways));
+        CLUSTER
+            .formatted(RESTARTED_VENUE)
+            .replace("\"processes\": [", "\"processes\": [" + gateways));
     try (HeadlessBrowser browser = new HeadlessBrowser()) {
       openPage(browser);
 
-      assertThat(readText(browser, "gateways")).containsPattern("(?s)G0.*ready.*750.*G1.*unreachable");
+      assertThat(readText(browser, "gateways"))
+          .containsPattern("(?s)G0.*ready.*750.*G1.*unreachable");
       assertThat(readText(browser, "reasons")).contains("OVERLOADED");
       assertThat(readText(browser, "alerts")).contains("Unreachable (cannot connect): G1");
     }

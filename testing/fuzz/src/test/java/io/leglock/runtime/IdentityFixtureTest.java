@@ -3,8 +3,6 @@ package io.leglock.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.leglock.formats.Fixtures;
 import io.leglock.runtime.config.ChecksummedYaml;
 import io.leglock.runtime.config.ClusterConfig;
@@ -17,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdentityFixtureTest {
   record StoredConfig(int formatVersion, List<Integer> initialLogNodes, ClusterConfig config) {}

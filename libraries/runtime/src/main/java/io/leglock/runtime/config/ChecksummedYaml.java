@@ -1,9 +1,9 @@
 package io.leglock.runtime.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.function.Consumer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * YAML whose first line is a comment with the checksum of the other lines. Plain text can follow
@@ -29,7 +29,8 @@ public final class ChecksummedYaml {
   }
 
   /** Also passes the tree to {@code validator}, before any of its fields is mapped. */
-  public static <T> T parseText(String source, String text, Class<T> type, Consumer<JsonNode> validator) {
+  public static <T> T parseText(
+      String source, String text, Class<T> type, Consumer<JsonNode> validator) {
     String body = text.substring(text.indexOf('\n') + 1);
     if (!text.startsWith(formatChecksumLine(body))) {
       throw new IllegalArgumentException(source + " does not match its checksum");
@@ -44,7 +45,10 @@ public final class ChecksummedYaml {
   }
 
   private static String[] splitAtEndMarker(String text) {
-    return text.split("(?<=\n)\\Q" + END_MARKER + "\\E", 2);
+    int index = text.indexOf('\n' + END_MARKER) + 1;
+    return index == 0
+        ? new String[] {text}
+        : new String[] {text.substring(0, index), text.substring(index + END_MARKER.length())};
   }
 
   private static String formatChecksumLine(String body) {

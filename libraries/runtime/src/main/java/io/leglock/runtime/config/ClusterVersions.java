@@ -38,7 +38,8 @@ public record ClusterVersions(int min, int max) {
   /** Checks the tree of a config before its other fields, which a later release may have added. */
   public static void validateTree(String source, JsonNode config) {
     JsonNode version = config.path("clusterVersion");
-    SUPPORTED.requireSupported(source + ": clusterVersion", version.isInt() ? version.intValue() : null);
+    SUPPORTED.requireSupported(
+        source + ": clusterVersion", version.isInt() ? version.intValue() : null);
   }
 
   @Override

@@ -40,7 +40,8 @@ public final class FixedSettings {
     if (next.getClusterVersionOrZero() < current.getClusterVersionOrZero()) {
       throw new IllegalArgumentException(
           "clusterVersion is %s: expected at least %d, since a finalized upgrade is permanent"
-              .formatted(Objects.toString(next.clusterVersion(), "missing"), current.clusterVersion()));
+              .formatted(
+                  Objects.toString(next.clusterVersion(), "missing"), current.clusterVersion()));
     }
     FieldChecks.requireRange(
         "size of coordinators",

@@ -89,7 +89,8 @@ public final class YamlFiles {
   }
 
   /** Also passes the tree to {@code validator}, before any of its fields is mapped. */
-  static <T> T parseBytes(String source, byte[] content, Class<T> type, Consumer<JsonNode> validator) {
+  static <T> T parseBytes(
+      String source, byte[] content, Class<T> type, Consumer<JsonNode> validator) {
     Map<JsonPointer, String> errorsIfString = new LinkedHashMap<>();
     try (JsonParser parser = createValidatingParser(source, content, errorsIfString)) {
       JsonNode tree = MAPPER.readTree(parser);

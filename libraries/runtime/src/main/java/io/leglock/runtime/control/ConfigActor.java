@@ -1,6 +1,5 @@
 package io.leglock.runtime.control;
 
-import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
@@ -12,6 +11,7 @@ import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.replica.ConsensusMessage;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.storage.log.DurableLog;
 import java.time.InstantSource;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.leglock.runtime.control;
 
-import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.runtime.config.AccountCounts;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.FixedSettings;
 import io.leglock.runtime.config.MarketDirectory;
 import io.leglock.runtime.config.ProcessConfig;

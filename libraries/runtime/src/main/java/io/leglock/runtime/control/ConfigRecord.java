@@ -1,9 +1,9 @@
 package io.leglock.runtime.control;
 
-import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.config.ChecksummedYaml;
 import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.ParseCache;
 import io.leglock.runtime.config.YamlFiles;
 import java.time.Instant;
@@ -49,6 +49,9 @@ public record ConfigRecord(
   private static final int RECENT_REVISION_COUNT = 50_000;
 
   private static final ParseCache<String, ConfigRecord> CACHE = new ParseCache<>();
+
+  /** A node writes and sends each record several times, and 10,000 tokens take 0.2 s to format. */
+  private static final ParseCache<ConfigRecord, String> TEXT_CACHE = new ParseCache<>();
 
   private record Document(
       int formatVersion,
@@ -298,6 +301,10 @@ public record ConfigRecord(
 
   /** The history is an appendix, because it can outgrow the YAML parser's size limit. */
   public String formatText() {
+    return TEXT_CACHE.getOrParse(this, this::formatDocument);
+  }
+
+  private String formatDocument() {
     return ChecksummedYaml.formatValue(
         new Document(FORMAT_VERSION, logGeneration, initialLogNodes, config, moves),
         history.stream().map(ConfigChange::formatLine).collect(Collectors.joining()));
@@ -308,7 +315,12 @@ public record ConfigRecord(
   }
 
   private static ConfigRecord parseDocument(String source, String text) {
-    Document document = ChecksummedYaml.parseText(source, text, Document.class, tree -> ClusterVersions.validateTree(source, tree.path("config")));
+    Document document =
+        ChecksummedYaml.parseText(
+            source,
+            text,
+            Document.class,
+            tree -> ClusterVersions.validateTree(source, tree.path("config")));
     return new ConfigRecord(
         document.logGeneration(),
         document.initialLogNodes(),

@@ -1,9 +1,9 @@
 package io.leglock.runtime.control;
 
-import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.AtomicFiles;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.FileLocks;
 import io.leglock.runtime.config.ProcessConfig;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.leglock.runtime.monitor;
 
-import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.config.ProcessConfig;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -66,8 +66,7 @@ public record Diagnosis(
         });
     List<ShardStatus> replicas = nodes.stream().flatMap(node -> node.shards().stream()).toList();
     List<Alert> alerts = new ArrayList<>();
-    RecentResults results =
-        new RecentResults(recentCounts);
+    RecentResults results = new RecentResults(recentCounts);
     results.findAlert(markets).ifPresent(alerts::add);
     List<String> failingVenues = results.listFailingVenues(statusesByName);
     addAlert(

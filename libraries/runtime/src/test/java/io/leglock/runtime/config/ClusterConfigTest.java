@@ -75,7 +75,9 @@ class ClusterConfigTest {
   @Test
   void neverLowersTheClusterVersionOrRemovesAGateway() {
     ClusterConfig current =
-        parseConfig(TEXT + "clusterVersion: 7\ngateways: [{name: G0, host: localhost, port: 7500, httpPort: 7501}]");
+        parseConfig(
+            TEXT
+                + "clusterVersion: 7\ngateways: [{name: G0, host: localhost, port: 7500, httpPort: 7501}]");
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> FixedSettings.validateChange(current, current.withClusterVersion(null)))

@@ -2,16 +2,17 @@ package io.leglock.runtime.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ParseCacheTest {
   @Test
-  void reusesOnlyTheLastTwoContents() {
+  void reusesOnlyTheFourMostRecentlyUsedContents() {
     ParseCache<String, Integer> cache = new ParseCache<>();
-    assertThat(cache.getOrParse("a", () -> 1)).isEqualTo(1);
-    assertThat(cache.getOrParse("b", () -> 2)).isEqualTo(2);
-    assertThat(cache.getOrParse("a", () -> 3)).isEqualTo(1);
-    assertThat(cache.getOrParse("c", () -> 4)).isEqualTo(4);
-    assertThat(cache.getOrParse("a", () -> 5)).isEqualTo(5);
+    List.of("a", "b", "c", "d").forEach(content -> cache.getOrParse(content, () -> 1));
+    assertThat(cache.getOrParse("a", () -> 2)).isEqualTo(1);
+    assertThat(cache.getOrParse("e", () -> 3)).isEqualTo(3);
+    assertThat(cache.getOrParse("a", () -> 4)).isEqualTo(1);
+    assertThat(cache.getOrParse("b", () -> 5)).isEqualTo(5);
   }
 }

@@ -5,21 +5,21 @@ import static io.leglock.runtime.TestConfigs.parseConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Map;
-import io.leglock.runtime.config.ChecksummedYaml;
-import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.protocol.market.Manifest;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.NamedAccount;
 import io.leglock.protocol.market.TradingStatus;
+import io.leglock.runtime.config.ChecksummedYaml;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.YamlFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,12 +109,16 @@ class ConfigStoreTest {
   void refusesAStoredConfigOfALaterReleaseInsteadOfReplacingIt() throws IOException {
     Path storedFile = RecordFile.ofDirectory(directory.root().resolve("data/C0")).path();
     String text =
-        ChecksummedYaml.formatValue(Map.of("formatVersion", 5, "config", Map.of("clusterVersion", 8, "newField", 1)));
+        ChecksummedYaml.formatValue(
+            Map.of("formatVersion", 5, "config", Map.of("clusterVersion", 8, "newField", 1)));
     Files.writeString(storedFile, text);
 
     assertThatThrownBy(() -> openStore(NEXT_TEXT))
-        .hasMessage(storedFile + ": clusterVersion is 8, but this release supports 7: install a later release");
-    assertThatThrownBy(() -> new RecordFile(storedFile).writeIfNewer(ConfigRecord.ofFile(parseConfig(TEXT))))
+        .hasMessage(
+            storedFile
+                + ": clusterVersion is 8, but this release supports 7: install a later release");
+    assertThatThrownBy(
+            () -> new RecordFile(storedFile).writeIfNewer(ConfigRecord.ofFile(parseConfig(TEXT))))
         .isInstanceOf(ClusterVersions.UnsupportedException.class);
     assertThat(storedFile).hasContent(text);
   }
@@ -131,7 +135,8 @@ class ConfigStoreTest {
     ConfigStore store = ConfigStore.openForGateway(host);
 
     store.adoptIfNewer(
-        ConfigRecord.ofFile(parseConfig(TEXT)).createSuccessor(parseConfig(NEXT_TEXT), "admin", "", Instant.EPOCH));
+        ConfigRecord.ofFile(parseConfig(TEXT))
+            .createSuccessor(parseConfig(NEXT_TEXT), "admin", "", Instant.EPOCH));
 
     assertThat(store.getPolicy().findGrantByName("desk")).isNotNull();
     assertThat(host.readConfig()).isEqualTo(parseConfig(NEXT_TEXT).withoutPolicy());

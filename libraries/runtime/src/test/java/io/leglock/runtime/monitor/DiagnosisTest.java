@@ -322,6 +322,18 @@ class DiagnosisTest {
         shard, 0, 0, 1, appliedIndex, List.of(0), null, List.of(), null, haltedAccounts);
   }
 
+  @Test
+  void countsTheRefusalsOfAGatewayAndNamesIt() {
+    metrics.getNoLeaderCounter().set(5);
+    metrics.getGauge("disk_size_bytes").set(1_000);
+    Map<String, NodeStatus> statuses = Map.of("G0", createStatus("G0", metrics, List.of()));
+
+    assertThat(Diagnosis.analyzeStatuses(statuses, 1, NAMED_MARKETS, NOW, NOW).alerts())
+        .satisfiesExactly(
+            ratio -> assertThat(ratio.level()).isEqualTo(Alert.Level.ERROR),
+            disk -> assertThat(disk.text()).endsWith("of the disk is free: G0"));
+  }
+
   private Diagnosis analyzeWithVenue(List<LockHistory.Entry> locks) {
     return Diagnosis.analyzeStatuses(
         Map.of(

@@ -1,6 +1,5 @@
 package io.leglock.operations.recovery;
 
-import java.util.stream.Stream;
 import io.leglock.operations.ClusterException;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.market.MarketTable;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives one config from the copies that survive, such that every index keeps its name. */
@@ -170,7 +170,8 @@ final class ConfigMerge {
 
   /** An input may hold data in the formats of its version, so a recovery never lowers that. */
   private @Nullable Integer findHighestClusterVersion() {
-    return Stream.concat(inputs.stream().map(input -> input.stored().config()), Stream.of(fileConfig))
+    return Stream.concat(
+            inputs.stream().map(input -> input.stored().config()), Stream.of(fileConfig))
         .map(ClusterConfig::clusterVersion)
         .filter(Objects::nonNull)
         .max(Comparator.naturalOrder())
