@@ -22,6 +22,7 @@ final class ClientThread implements Actor, AutoCloseable {
   private static final int MAX_REQUESTS_PER_POLL = 1024;
 
   final ClientActor actor;
+  final FeedStreams feedStreams;
 
   private final ActorHost host;
 
@@ -42,6 +43,8 @@ final class ClientThread implements Actor, AutoCloseable {
     actor =
         new ClientActor(
             host.getSeedAddresses(), settings, host, host::updateTopology, new Random(), metrics);
+    feedStreams = new FeedStreams(host, host::wakeUp);
+    actor.setGatewayListener(feedStreams);
     host.start(nowNs -> this);
   }
 
@@ -101,6 +104,7 @@ final class ClientThread implements Actor, AutoCloseable {
     closeReason = reason;
     actor.failOpenRequests(reason, ActorHost.getNowNs());
     failInbox(reason);
+    feedStreams.closeStreams(reason);
   }
 
   private void failInbox(String reason) {

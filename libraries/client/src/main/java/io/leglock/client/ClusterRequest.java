@@ -59,8 +59,9 @@ class ClusterRequest extends Request {
   @Override
   void reportError(ErrorCode code, String detail, long nowNs) {
     reply.completeExceptionally(
-        new RequestFailedException(
-            code, targetShard == NO_SHARD ? detail : "shard " + targetShard + ": " + detail));
+        targetShard == NO_SHARD
+            ? new RequestFailedException(code, detail)
+            : new RequestFailedException(code, targetShard, detail));
   }
 
   @Override

@@ -11,19 +11,32 @@ import java.util.zip.CRC32C;
 
 /**
  * Converts between one feed position for each shard and a checksummed, URL-safe string. Version 2
- * has a checksum of the cluster ID. Version 1, of releases up to 0.3.0, fits any cluster.
+ * has a checksum of the cluster ID. Version 1, of releases up to 0.3.0, fits any cluster. It serves
+ * the gateways too, and is not a stable API.
  */
-final class FeedCursor {
+public final class FeedCursor {
   private static final int VERSION = 2;
   private static final int VERSION_WITHOUT_CLUSTER = 1;
 
-  private FeedCursor() {}
+  private final Encoder out = new Encoder();
+  private final CRC32C checksum = new CRC32C();
+  private final long clusterChecksum;
 
-  static String formatPositions(String clusterId, long[] positions) {
-    return encodeCursor(VERSION, computeChecksum(clusterId.getBytes(UTF_8)), positions);
+  /** Creates a formatter for one thread. */
+  public FeedCursor(String clusterId) {
+    byte[] clusterBytes = clusterId.getBytes(UTF_8);
+    clusterChecksum = computeChecksum(clusterBytes, clusterBytes.length);
   }
 
-  static long[] parsePositions(String cursor, String clusterId, int shardCount) {
+  public String formatPositions(long[] positions) {
+    return encodeCursor(VERSION, clusterChecksum, positions);
+  }
+
+  static String formatPositions(String clusterId, long[] positions) {
+    return new FeedCursor(clusterId).formatPositions(positions);
+  }
+
+  public static long[] parsePositions(String cursor, String clusterId, int shardCount) {
     long[] positions = cursor.isEmpty() ? new long[shardCount] : decodePositions(cursor, clusterId);
     if (positions.length != shardCount) {
       throw new RequestFailedException(
@@ -36,7 +49,8 @@ final class FeedCursor {
 
   /** Returns no position if {@code cursor} is damaged. */
   private static long[] decodePositions(String cursor, String clusterId) {
-    long expectedChecksum = computeChecksum(clusterId.getBytes(UTF_8));
+    FeedCursor format = new FeedCursor(clusterId);
+    long expectedChecksum = format.clusterChecksum;
     try {
       Decoder in = new Decoder(Base64.getUrlDecoder().decode(cursor));
       int version = in.readInt() == VERSION_WITHOUT_CLUSTER ? VERSION_WITHOUT_CLUSTER : VERSION;
@@ -44,7 +58,7 @@ final class FeedCursor {
       long[] positions =
           in.readList(Decoder::readLong).stream().mapToLong(Long::longValue).toArray();
       // Encoding again checks the version and the checksum.
-      if (!encodeCursor(version, clusterChecksum, positions).equals(cursor)) {
+      if (!format.encodeCursor(version, clusterChecksum, positions).equals(cursor)) {
         return new long[0];
       }
       if (clusterChecksum != expectedChecksum) {
@@ -58,10 +72,10 @@ final class FeedCursor {
     }
   }
 
-  private static String encodeCursor(int version, long clusterChecksum, long[] positions) {
-    Encoder out = new Encoder().writeInt(version);
+  private String encodeCursor(int version, long storedChecksum, long[] positions) {
+    out.clear().writeInt(version);
     if (version == VERSION) {
-      out.writeLong(clusterChecksum);
+      out.writeLong(storedChecksum);
     }
     out.writeInt(positions.length);
     for (long position : positions) {
@@ -69,12 +83,13 @@ final class FeedCursor {
     }
     return Base64.getUrlEncoder()
         .withoutPadding()
-        .encodeToString(out.writeLong(computeChecksum(out.toByteArray())).toByteArray());
+        .encodeToString(
+            out.writeLong(computeChecksum(out.getBuffer(), out.getLength())).toByteArray());
   }
 
-  private static long computeChecksum(byte[] bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
+  private long computeChecksum(byte[] bytes, int length) {
+    checksum.reset();
+    checksum.update(bytes, 0, length);
     return checksum.getValue();
   }
 }

@@ -17,8 +17,9 @@ import java.util.stream.IntStream;
 /**
  * Merges at most one page of each shard into a batch of bounded size. It asks the shards in rounds,
  * which grow while the pages are small. A shard whose page is not in the batch keeps its position.
+ * It serves the gateways too, and is not a stable API.
  */
-final class FeedRead {
+public final class FeedRead {
   /** No round starts once the batch has this size. */
   private static final long TARGET_BATCH_BYTES = 4 << 20;
 
@@ -44,7 +45,7 @@ final class FeedRead {
   private int finishedShardCount;
 
   /** {@code pageReader} receives a shard and its position. */
-  FeedRead(
+  public FeedRead(
       String cursor,
       String clusterId,
       int shardCount,
@@ -58,7 +59,7 @@ final class FeedRead {
     unreadShards = new ArrayDeque<>(shards);
   }
 
-  CompletableFuture<FeedBatch> readBatch() {
+  public CompletableFuture<FeedBatch> readBatch() {
     return readRound(FIRST_ROUND_SIZE);
   }
 
@@ -88,10 +89,11 @@ final class FeedRead {
     if (batchBytes >= MAX_BATCH_BYTES) {
       return;
     }
-    long pageBytes = page.groups().stream().mapToLong(FeedRead::estimateBytes).sum();
+    List<FinalGroup> pageGroups = page.groups();
+    long pageBytes = pageGroups.stream().mapToLong(FeedRead::estimateBytes).sum();
     batchBytes += pageBytes;
     maxPageBytes = Math.max(maxPageBytes, pageBytes);
-    groups.addAll(page.groups());
+    groups.addAll(pageGroups);
     positions[shard] = page.nextPosition();
     finishedShardCount += page.atEnd() ? 1 : 0;
   }

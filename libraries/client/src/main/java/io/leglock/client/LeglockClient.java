@@ -4,6 +4,7 @@ import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.feed.FeedFilter;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
@@ -11,6 +12,7 @@ import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ClientReply;
+import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
@@ -57,6 +59,9 @@ public final class LeglockClient implements AutoCloseable {
 
   /** The cursor of the start of the feed. */
   public static final String FIRST_CURSOR = "";
+
+  /** Starts a subscription at the end of the feed. Its first batch is empty, and fixes that end. */
+  public static final String LATEST_CURSOR = "latest";
 
   private static final int MAX_OPEN_CLUSTER_REQUESTS = 65_536;
 
@@ -216,13 +221,34 @@ public final class LeglockClient implements AutoCloseable {
    */
   public CompletableFuture<FeedBatch> readFeed(
       String cursor, @Nullable Instant since, @Nullable LocalDate tradeDate) {
-    long sinceMs =
-        since == null
-            ? 0
-            : Math.max(1, TimeUnit.MILLISECONDS.convert(Duration.between(Instant.EPOCH, since)));
-    int epochDay = TradeDates.toEpochDay(tradeDate);
+    FeedFilter filter = FeedFilter.of(since, tradeDate);
     return readFeedBatch(
-        cursor, (shard, position) -> readFeedPage(shard, position, sinceMs, epochDay));
+        cursor,
+        (shard, position) -> readFeedPage(shard, position, filter.sinceMs(), filter.epochDay()));
+  }
+
+  /** Has the outcomes after {@code cursor} pushed to {@code listener}, for the token's accounts. */
+  public FeedSubscription subscribeFeed(String cursor, FeedListener listener) {
+    return subscribeFeed(cursor, null, null, listener);
+  }
+
+  /** Like {@link #subscribeFeed(String, FeedListener)}, with the filters of {@link #readFeed}. */
+  public FeedSubscription subscribeFeed(
+      String cursor,
+      @Nullable Instant since,
+      @Nullable LocalDate tradeDate,
+      FeedListener listener) {
+    return thread.feedStreams.subscribe(
+        Objects.requireNonNull(cursor, "cursor"),
+        FeedFilter.of(since, tradeDate),
+        Objects.requireNonNull(listener, "listener"));
+  }
+
+  /** Sends a query of one shard's feed. It serves the gateways, and is not a stable API. */
+  public CompletableFuture<ClientReply> sendFeedQuery(
+      int shard, LongFunction<ClientRequest> queryFactory) {
+    return startClusterRequest(
+        new PageRequest(shard, queryFactory, ActorHost.getNowNs() + resultTimeoutNs));
   }
 
   /**
@@ -588,11 +614,8 @@ public final class LeglockClient implements AutoCloseable {
 
   private CompletableFuture<FeedPage> readFeedPage(
       int shard, long position, long sinceMs, int epochDay) {
-    return startClusterRequest(
-            new PageRequest(
-                shard,
-                attemptId -> new FeedQuery(attemptId, shard, position, sinceMs, epochDay),
-                ActorHost.getNowNs() + resultTimeoutNs))
+    return sendFeedQuery(
+            shard, attemptId -> new FeedQuery(attemptId, shard, position, sinceMs, epochDay))
         .thenApply(FeedPage.class::cast);
   }
 }
