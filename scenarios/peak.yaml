@@ -8,6 +8,7 @@ cluster:
   venueCount: 40
   nodeCount: 3
   replicaCount: 3
+  gatewayCount: 0
   laneCount: 6
   shardCount: 6
   lockTtlMs: 50
@@ -28,6 +29,7 @@ venues:
 workload:
   rate: 150000
   accountCount: 3000
+  clientPerAccount: false
   symbolCount: 1000
   minLegCount: 2
   maxLegCount: 6

@@ -79,10 +79,16 @@ final class LoadCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     LoadPlan plan = scenario.readPlan(listDefaults(), shareIndex, shareCount);
     Set<Integer> deadNodes = findDeadNodes();
-    RunClock clock = plan.createClock(getStartTime());
+    requireNearStartTime();
     long endOffsetNs = RunClock.toNanos(plan.scenario().durationSeconds());
-    try (LoadGenerator generator = new LoadGenerator(cluster.getDirectory(), plan, clock)) {
-      generator.startThreads(Objects.requireNonNull(historyDirectory));
+    try (LoadGenerator generator = new LoadGenerator(cluster.getDirectory(), plan)) {
+      generator.connectClients();
+      RunClock clock =
+          plan.createClock(
+              startSeconds == null
+                  ? Instant.now().plus(LoadGenerator.START_DELAY)
+                  : Instant.ofEpochSecond(startSeconds));
+      generator.startLoad(Objects.requireNonNull(historyDirectory), clock);
       new LoadProgress(generator, clock, System.err).waitUntil(endOffsetNs, () -> {});
       LoadGenerator.SendLagMs sendLag = generator.finishLoad(deadNodes, () -> {});
       LoadCounters counters = generator.getCounters();
@@ -125,10 +131,10 @@ final class LoadCommand implements Callable<Integer> {
     return defaults;
   }
 
-  private Instant getStartTime() {
+  private void requireNearStartTime() {
     Instant now = Instant.now();
     if (startSeconds == null) {
-      return now.plus(LoadGenerator.START_DELAY);
+      return;
     }
     long delaySeconds = startSeconds - now.getEpochSecond();
     if (delaySeconds <= 0 || delaySeconds > 86_400) {
@@ -136,6 +142,5 @@ final class LoadCommand implements Callable<Integer> {
           "--start-at %d is not within a day after the current Unix time %d"
               .formatted(startSeconds, now.getEpochSecond()));
     }
-    return Instant.ofEpochSecond(startSeconds);
   }
 }

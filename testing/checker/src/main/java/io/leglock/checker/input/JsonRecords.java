@@ -3,6 +3,7 @@ package io.leglock.checker.input;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.leglock.checker.model.GroupKey;
 import io.leglock.checker.model.LedgerSize;
 import io.leglock.checker.model.LegFill;
@@ -137,7 +138,7 @@ final class JsonRecords {
           .put("venue", Names.formatVenue(leg.venue()))
           .put("symbol", leg.symbol())
           .put("side", leg.side().name())
-          .put("quantity", leg.quantity())
+          .putRawValue("quantity", new RawValue(leg.quantity().toPlainString()))
           .put("limitPrice", leg.limitPrice().toPlainString());
     }
     for (LegFill fill : request.fills()) {
@@ -147,7 +148,7 @@ final class JsonRecords {
       legs.get(fill.legIndex())
           .withArrayProperty("fills")
           .addObject()
-          .put("quantity", fill.quantity())
+          .putRawValue("quantity", new RawValue(fill.quantity().toPlainString()))
           .put("price", fill.price().toPlainString());
     }
     return line;

@@ -26,6 +26,7 @@ final class TargetSelector {
 
   private final List<String> coordinators;
   private final List<String> venues;
+  private final List<String> gateways;
   private final String hotVenue;
   private final String seededCoordinator;
   private final String seededVenue;
@@ -35,6 +36,7 @@ final class TargetSelector {
   TargetSelector(Scenario scenario, SplittableRandom random) {
     coordinators = listNames(NameFormat.COORDINATOR, scenario.cluster().nodeCount());
     venues = listNames(NameFormat.VENUE, scenario.cluster().venueCount());
+    gateways = listNames(NameFormat.GATEWAY, scenario.cluster().gatewayCount());
     hotVenue = scenario.workload().hotVenue();
     seededCoordinator = drawElement(coordinators, random);
     seededVenue = drawElement(venues, random);
@@ -102,6 +104,9 @@ final class TargetSelector {
       case RANDOM_VENUE -> List.of(drawUnclaimed(venues, taken, random));
       case SEEDED_VENUE -> List.of(seededVenue);
       case ALL_VENUES -> venues;
+      case RANDOM_GATEWAY ->
+          gateways.isEmpty() ? gateways : List.of(drawUnclaimed(gateways, taken, random));
+      case ALL_GATEWAYS -> gateways;
     };
   }
 

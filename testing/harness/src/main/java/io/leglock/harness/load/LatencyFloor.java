@@ -13,7 +13,9 @@ import java.util.SplittableRandom;
  * the fastest CONFIRM round trip of injected, independent delays, plus the network's round trips.
  */
 public record LatencyFloor(double p50, double p99) {
-  /** One to the client, three for log entries and two to the venues. */
+  /**
+   * One to the client, three for log entries and two to the venues. A separate gateway adds one.
+   */
   private static final int ROUND_TRIP_COUNT = 6;
 
   private static final int SAMPLE_COUNT = 200_000;
@@ -27,6 +29,7 @@ public record LatencyFloor(double p50, double p99) {
     SplittableRandom random = new SplittableRandom(1);
     Iterator<Arrival> arrivals =
         new PoissonArrivals(scenario.workload(), venues.size(), 1, 0, Long.MAX_VALUE, random);
+    int roundTripCount = ROUND_TRIP_COUNT + Math.min(1, scenario.cluster().gatewayCount());
     double[] samplesMs = new double[SAMPLE_COUNT];
     for (int index = 0; index < SAMPLE_COUNT; index++) {
       double reserveMs = 0;
@@ -40,7 +43,7 @@ public record LatencyFloor(double p50, double p99) {
             Math.min(confirmMs, drawDelayMs(latency, random) + drawDelayMs(latency, random));
       }
       samplesMs[index] =
-          Math.rint(10 * (reserveMs + confirmMs + ROUND_TRIP_COUNT * roundTripMs)) / 10;
+          Math.rint(10 * (reserveMs + confirmMs + roundTripCount * roundTripMs)) / 10;
     }
     Arrays.sort(samplesMs);
     return new LatencyFloor(samplesMs[SAMPLE_COUNT / 2], samplesMs[SAMPLE_COUNT / 100 * 99]);

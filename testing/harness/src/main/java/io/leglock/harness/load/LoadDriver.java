@@ -3,6 +3,7 @@ package io.leglock.harness.load;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
 import io.leglock.protocol.group.Group;
+import io.leglock.transport.ActorHost;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -23,6 +24,7 @@ final class LoadDriver extends ClientDriver {
   /** A histogram that resizes itself does so by an exception, which deoptimizes the send loop. */
   private static final long MAX_SEND_LAG_MICROS = TimeUnit.DAYS.toMicros(365);
 
+  private final RunClock clock;
   private final Queue<Iterator<Arrival>> phases;
   private final OutcomeProber prober;
   private final BasketMix baskets;
@@ -35,8 +37,12 @@ final class LoadDriver extends ClientDriver {
   private @Nullable Arrival nextArrival;
   private double probeCredit;
 
+  /** Valid once finished. Other threads read it. */
+  volatile boolean areStreamsCaughtUp;
+
   LoadDriver(
-      RecordingClient client,
+      ClientPool clients,
+      RunClock clock,
       List<Iterator<Arrival>> phases,
       OutcomeProber prober,
       double probeRatio,
@@ -45,7 +51,8 @@ final class LoadDriver extends ClientDriver {
       LoadCounters counters,
       BasketMix baskets,
       LoadMarkets markets) {
-    super(client);
+    super(clients);
+    this.clock = clock;
     this.baskets = baskets;
     this.markets = markets;
     this.phases = new ArrayDeque<>(phases);
@@ -61,12 +68,13 @@ final class LoadDriver extends ClientDriver {
   public long poll(long nowNs) {
     sendDueArrivals(nowNs);
     prober.sendDueRequests(nowNs);
-    long deadlineNs = Math.min(client.actor().poll(nowNs), prober.getDeadlineNs());
+    long deadlineNs = Math.min(nowNs + MAX_POLL_INTERVAL_NS, prober.getDeadlineNs());
     if (nextArrival == null) {
-      finished = prober.isFinished() && client.actor().getOpenRequestCount() == 0;
+      areStreamsCaughtUp = clients.areStreamsCaughtUp();
+      finished = prober.isFinished() && clients.isIdle();
       return deadlineNs;
     }
-    long dueNs = client.clock().originNs() + nextArrival.offsetNs();
+    long dueNs = clock.originNs() + nextArrival.offsetNs();
     return dueNs <= nowNs
         ? nowNs
         : Math.min(deadlineNs, dueNs + Math.floorMod(-dueNs, TIMER_RESOLUTION_NS));
@@ -86,17 +94,19 @@ final class LoadDriver extends ClientDriver {
   }
 
   private void sendDueArrivals(long nowNs) {
-    long offsetNs = nowNs - client.clock().originNs();
+    long offsetNs = nowNs - clock.originNs();
     for (int count = 0; count < MAX_BATCH_SIZE; count++) {
       if (nextArrival == null || nextArrival.offsetNs() > offsetNs) {
         return;
       }
       Arrival basket = baskets.findBasket(nextArrival);
       Arrival arrival = basket != null ? basket : markets.mapNames(nextArrival);
+      long sentNs = ActorHost.getNowNs();
       if (arrival.offsetNs() >= 0) {
-        sendLagMicros.recordValue((offsetNs - arrival.offsetNs()) / 1_000);
+        sendLagMicros.recordValue((sentNs - clock.originNs() - arrival.offsetNs()) / 1_000);
       }
-      client.submitArrival(arrival, (result, resultNs) -> onResult(arrival, result), nowNs);
+      RecordingClient client = clients.selectClient(arrival.group());
+      client.submitArrival(arrival, result -> onResult(client, arrival, result), sentNs);
       latestGroups.add(arrival.group());
       if (latestGroups.size() > latestGroupLimit) {
         latestGroups.remove();
@@ -110,12 +120,14 @@ final class LoadDriver extends ClientDriver {
     }
   }
 
-  private void onResult(Arrival arrival, GroupResult result) {
+  private void onResult(RecordingClient client, Arrival arrival, GroupResult result) {
     GroupStatus status = result.status();
     baskets.recordResult(arrival.group(), result.outcome(), markets.getMarkets());
     counters.countResult(arrival, status);
     if (status == GroupStatus.UNKNOWN) {
       prober.addUnknownGroup(arrival.group());
+    } else if (result.outcome() != null && !result.replayed()) {
+      client.expectStreamEvent();
     }
   }
 

@@ -1,6 +1,5 @@
 package io.leglock.harness.load;
 
-import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
 import io.leglock.harness.audit.HistoryRecorder;
 import io.leglock.operations.Polling;
@@ -10,8 +9,7 @@ import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.warmup.ClassPreloader;
-import io.leglock.transport.ActorHost;
-import io.leglock.transport.HostSettings;
+import io.leglock.transport.TlsSettings;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,114 +17,159 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Function;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
-/** Offers a {@link LoadPlan} to a cluster. Each thread has its own connections and history file. */
+/** Offers a {@link LoadPlan} to a cluster. Each thread has its own clients and history file. */
 public final class LoadGenerator implements Closeable {
-  /** The time that a generator needs to start its threads and connect, before the warm-up. */
+  /** The time that a generator needs to start its drivers, before the warm-up. */
   public static final Duration START_DELAY = Duration.ofSeconds(1);
 
+  /** The timeout of {@link #connectClients}. */
+  public static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration STREAM_TIMEOUT = Duration.ofSeconds(30);
+
   /** The timeout of {@link #finishLoad}. */
-  public static final Duration FINISH_TIMEOUT = Duration.ofMinutes(2);
+  public static final Duration FINISH_TIMEOUT = DRAIN_TIMEOUT.plus(STREAM_TIMEOUT);
 
-  private static final int MAX_IN_FLIGHT_PER_THREAD = 1_000_000;
+  /** How long complete streams stay open, so that a late duplicate is recorded. */
+  private static final Duration STREAM_LINGER_TIME = Duration.ofSeconds(1);
 
-  private record Worker<D extends ClientDriver>(ActorHost host, D driver) {}
+  private static final int MAX_IN_FLIGHT_PER_CLIENT = 1_000_000;
+
+  private record Worker<D extends ClientDriver>(LoadThread thread, D driver) {}
+
+  /**
+   * The clients of one process, without those of retry storms, and how long all took to connect.
+   */
+  public record Clients(int count, double connectMs) {
+    public static final Clients NONE = new Clients(0, 0);
+  }
 
   /** How long after its scheduled time a group of the measured period was sent. */
   public record SendLagMs(double mean, double p50, double p99, double p999, double max) {}
 
+  private final ClusterDirectory cluster;
   private final LoadPlan plan;
-  private final RunClock clock;
   private final Topology topology;
-  private final HostSettings hostSettings;
-  private final ClientSettings clientSettings;
+  private final @Nullable TlsSettings tls;
   private final LoadCounters counters;
   private final BasketMix baskets;
   private final LoadMarkets markets;
-  private final Metrics metrics = new Metrics();
-  private final List<Worker<?>> workers = new ArrayList<>();
+  private final Map<Integer, LoadThread> loadThreads = new TreeMap<>();
+  private final Map<Integer, LoadThread> stormThreads = new TreeMap<>();
   private final List<Worker<LoadDriver>> loadWorkers = new ArrayList<>();
   private final List<Worker<StormDriver>> stormWorkers = new ArrayList<>();
   private volatile @Nullable Throwable failure;
 
-  public LoadGenerator(ClusterDirectory cluster, LoadPlan plan, RunClock clock) {
+  public LoadGenerator(ClusterDirectory cluster, LoadPlan plan) {
+    this.cluster = cluster;
     this.plan = plan;
-    this.clock = clock;
     ClusterConfig config = cluster.readConfig();
     topology = config.toTopology();
-    hostSettings =
-        HostSettings.forClient(topology.coordinators()).withTls(cluster.findClientTls(config));
-    clientSettings =
-        ClientSettings.of(cluster.readAdminToken()).withMaxInFlight(MAX_IN_FLIGHT_PER_THREAD);
+    tls = cluster.findClientTls(config);
     counters = new LoadCounters(topology);
     baskets = new BasketMix(plan);
     markets = new LoadMarkets(cluster, plan, baskets::resolveTemplates);
   }
 
-  public void startThreads(Path historyDirectory) throws IOException {
+  /** Connects all clients at once, and waits until each is ready. */
+  public Clients connectClients() {
     ClassPreloader.preloadClient();
-    Files.createDirectories(historyDirectory);
-    for (int thread = 0; thread < plan.getThreadCount(); thread++) {
-      int number = plan.shareIndex() * plan.getThreadCount() + thread;
-      loadWorkers.add(
-          startWorker(
-              number,
-              clientSettings,
-              historyDirectory,
-              client -> createLoadDriver(number, client)));
-      if (plan.scenario().getMaxStormGroupCount() > 0) {
-        ClientSettings noBackoff = clientSettings.withRetryBackoff(Duration.ZERO);
-        stormWorkers.add(
-            startWorker(
-                plan.getClientCount() + number, noBackoff, historyDirectory, StormDriver::new));
+    boolean isPerAccount = plan.scenario().workload().clientPerAccount();
+    List<String> accountTokens = isPerAccount ? cluster.readAccountTokens() : List.of();
+    ClientSettings adminSettings = createSettings(cluster.readAdminToken());
+    long startNs = System.nanoTime();
+    List<CompletableFuture<?>> connections = new ArrayList<>();
+    for (int number : plan.streamThreads().toArray()) {
+      LoadThread thread = createThread(loadThreads, number);
+      for (int client : plan.listClients(number)) {
+        connections.add(
+            isPerAccount
+                ? thread.addAccountClient(client, createSettings(accountTokens.get(client)))
+                : thread.addSharedClient(client, adminSettings));
       }
+      if (plan.scenario().getMaxStormGroupCount() > 0) {
+        connections.add(
+            createThread(stormThreads, number)
+                .addSharedClient(
+                    plan.getStormClient(number), adminSettings.withRetryBackoff(Duration.ZERO)));
+      }
+    }
+    Polling.waitUntilClear(
+        CONNECT_TIMEOUT,
+        () -> {
+          checkThreads();
+          connections.removeIf(CompletableFuture::isDone);
+          return connections.isEmpty() ? null : connections.size() + " clients are not connected";
+        });
+    return new Clients(
+        loadThreads.values().stream().mapToInt(LoadThread::getClientCount).sum(),
+        Math.rint((System.nanoTime() - startNs) / 1e6));
+  }
+
+  /** Starts the load on the connected clients. */
+  public void startLoad(Path historyDirectory, RunClock clock) throws IOException {
+    Files.createDirectories(historyDirectory);
+    for (Map.Entry<Integer, LoadThread> entry : loadThreads.entrySet()) {
+      int number = entry.getKey();
+      LoadThread thread = entry.getValue();
+      HistoryRecorder history = createHistory(historyDirectory, number, clock);
+      loadWorkers.add(
+          new Worker<>(
+              thread,
+              thread.startDriver(
+                  history, clock, clients -> createLoadDriver(number, clients, clock))));
+    }
+    for (Map.Entry<Integer, LoadThread> entry : stormThreads.entrySet()) {
+      LoadThread thread = entry.getValue();
+      HistoryRecorder history =
+          createHistory(historyDirectory, plan.getStormClient(entry.getKey()), clock);
+      stormWorkers.add(new Worker<>(thread, thread.startDriver(history, clock, StormDriver::new)));
     }
   }
 
-  private <D extends ClientDriver> Worker<D> startWorker(
-      int number,
-      ClientSettings settings,
-      Path historyDirectory,
-      Function<RecordingClient, D> createDriver)
+  private static ClientSettings createSettings(String token) {
+    return ClientSettings.of(token).withMaxInFlight(MAX_IN_FLIGHT_PER_CLIENT);
+  }
+
+  private LoadThread createThread(Map<Integer, LoadThread> threads, int number) {
+    LoadThread thread = new LoadThread(topology.coordinators(), tls, error -> failure = error);
+    threads.put(number, thread);
+    return thread;
+  }
+
+  private HistoryRecorder createHistory(Path directory, int number, RunClock clock)
       throws IOException {
     // Several loads may share the directory, and none may replace another's history.
     String name = "client-" + number + "-" + clock.originMicros() + ".history";
-    Path file = Files.createFile(historyDirectory.resolve(name));
-    HistoryRecorder history =
-        new HistoryRecorder(file, number, topology.shards().size(), markets::getMarkets);
-
-    ActorHost host =
-        new ActorHost(hostSettings.withUnixSockets(), metrics, error -> failure = error);
-    ClientActor actor =
-        new ClientActor(
-            host.getSeedAddresses(),
-            settings,
-            host,
-            host::updateTopology,
-            new Random(number),
-            metrics);
-    D driver = createDriver.apply(new RecordingClient(actor, history, clock));
-    Worker<D> worker = new Worker<>(host, host.start(nowNs -> driver));
-    workers.add(worker);
-    return worker;
+    return new HistoryRecorder(
+        Files.createFile(directory.resolve(name)),
+        number,
+        topology.shards().size(),
+        markets::getMarkets);
   }
 
-  private LoadDriver createLoadDriver(int number, RecordingClient client) {
+  private LoadDriver createLoadDriver(int number, ClientPool clients, RunClock clock) {
     SplittableRandom random = plan.createRandom(number);
     return new LoadDriver(
-        client,
+        clients,
+        clock,
         plan.createPhases(number, random.split()),
-        new OutcomeProber(client, topology, random.split()),
+        new OutcomeProber(clients, topology, random.split()),
         plan.scenario().workload().probeRatio(),
-        // Staggered, so that the ratio holds even if each client sends only a few groups.
-        (double) number / plan.getClientCount(),
-        plan.divideAmongClients(plan.scenario().getMaxStormGroupCount()),
+        // Staggered, so that the ratio holds even if each thread sends only a few groups.
+        (double) number / plan.getTotalThreadCount(),
+        plan.divideAmongThreads(plan.scenario().getMaxStormGroupCount()),
         counters,
         baskets,
         markets);
@@ -137,8 +180,9 @@ public final class LoadGenerator implements Closeable {
     return baskets.getFirstTrade();
   }
 
-  public Metrics getMetrics() {
-    return metrics;
+  /** Returns the metrics of each thread's clients. */
+  public List<Metrics> listMetrics() {
+    return loadThreads.values().stream().map(LoadThread::getMetrics).toList();
   }
 
   public LoadCounters getCounters() {
@@ -147,7 +191,7 @@ public final class LoadGenerator implements Closeable {
 
   /** Returns false on a host that offers no load. */
   public boolean isStarted() {
-    return !workers.isEmpty();
+    return !loadWorkers.isEmpty();
   }
 
   /** Resends the latest {@code groupCount} groups {@code repeatCount} times, all at once. */
@@ -158,10 +202,10 @@ public final class LoadGenerator implements Closeable {
       Runnable handOver =
           () -> {
             List<Group> groups =
-                load.driver().listLatestGroups(plan.divideAmongClients(groupCount));
-            storm.host().execute(() -> storm.driver().beginStorm(groups, repeatCount));
+                load.driver().listLatestGroups(plan.divideAmongThreads(groupCount));
+            storm.thread().executeTask(() -> storm.driver().beginStorm(groups, repeatCount));
           };
-      load.host().execute(handOver);
+      load.thread().executeTask(handOver);
     }
   }
 
@@ -177,18 +221,23 @@ public final class LoadGenerator implements Closeable {
    * Waits for the open requests, resolves unknown groups and reads old outcomes once more, on every
    * coordinator node except {@code deadNodes}.
    */
-  public SendLagMs finishLoad(Set<Integer> deadNodes, Runnable healthCheck) {
+  public SendLagMs finishLoad(Set<Integer> deadNodes, Runnable healthCheck)
+      throws InterruptedException {
     loadWorkers.forEach(
-        worker -> worker.host().execute(() -> worker.driver().beginFinalReads(deadNodes)));
+        worker -> worker.thread().executeTask(() -> worker.driver().beginFinalReads(deadNodes)));
     Polling.waitUntilClear(
-        FINISH_TIMEOUT,
+        DRAIN_TIMEOUT,
         () -> {
           checkThreads();
           healthCheck.run();
-          return workers.stream().allMatch(worker -> worker.driver().finished)
+          return Stream.concat(loadWorkers.stream(), stormWorkers.stream())
+                  .allMatch(worker -> worker.driver().finished)
               ? null
               : "some groups are still pending or unanswered after the load ended";
         });
+    if (plan.scenario().workload().clientPerAccount()) {
+      awaitStreams(healthCheck);
+    }
     Histogram lagMicros = new Histogram(3);
     loadWorkers.forEach(worker -> lagMicros.add(worker.driver().getSendLagMicros()));
     return new SendLagMs(
@@ -199,16 +248,28 @@ public final class LoadGenerator implements Closeable {
         getPercentileMs(lagMicros, 100));
   }
 
+  /** A timeout is no error, because the audit reports each outcome that a stream lacks. */
+  private void awaitStreams(Runnable healthCheck) throws InterruptedException {
+    long deadlineNs = System.nanoTime() + STREAM_TIMEOUT.toNanos();
+    boolean wereCaughtUp;
+    do {
+      wereCaughtUp = loadWorkers.stream().allMatch(worker -> worker.driver().areStreamsCaughtUp);
+      Thread.sleep(STREAM_LINGER_TIME.toMillis());
+      checkThreads();
+      healthCheck.run();
+    } while (!wereCaughtUp && System.nanoTime() < deadlineNs);
+  }
+
   private static double getPercentileMs(Histogram micros, double percentile) {
     return (double) micros.getValueAtPercentile(percentile) / 1_000;
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     markets.close();
-    workers.forEach(worker -> worker.host().close());
-    for (Worker<?> worker : workers) {
-      worker.driver().client.history().close();
-    }
+    CloseHelper.closeAll(loadThreads.values());
+    CloseHelper.closeAll(stormThreads.values());
+    loadThreads.clear();
+    stormThreads.clear();
   }
 }

@@ -3,17 +3,17 @@ package io.leglock.harness.load;
 import io.leglock.client.ClientActor;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
-import io.leglock.client.ResultCallback;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Group;
+import io.leglock.transport.ActorHost;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /**
  * Asks again about groups, so that the history can show an outcome that changed or was lost (P2),
@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
  */
 final class OutcomeProber {
   private static final long STEP_DELAY_NS = 10_000_000;
+  private static final long TOPOLOGY_REFRESH_INTERVAL_NS = 250_000_000;
   private static final int OLD_SAMPLE_SIZE = 1_024;
   private static final int MAX_QUEUED_COUNT = 2_000_000;
   private static final int MAX_OPEN_FINAL_READS = 256;
@@ -39,18 +40,19 @@ final class OutcomeProber {
   /** A status read that is repeated until the group has an outcome or is not found. */
   private record FinalRead(Group group, int node, long dueNs) {}
 
-  private final RecordingClient client;
-  private final Topology topology;
+  private final ClientPool clients;
   private final SplittableRandom random;
   private final Queue<Probe> probes = new ArrayDeque<>();
   private final Queue<FinalRead> finalReads = new ArrayDeque<>();
   private final List<Group> oldSample = new ArrayList<>();
+  private Topology topology;
+  private long nextRefreshNs;
   private long probedCount;
   private int openFinalReadCount;
   private boolean finishing;
 
-  OutcomeProber(RecordingClient client, Topology topology, SplittableRandom random) {
-    this.client = client;
+  OutcomeProber(ClientPool clients, Topology topology, SplittableRandom random) {
+    this.clients = clients;
     this.topology = topology;
     this.random = random;
   }
@@ -87,6 +89,11 @@ final class OutcomeProber {
   }
 
   void sendDueRequests(long nowNs) {
+    if (nowNs >= nextRefreshNs) {
+      // An operator may move replicas while the load runs.
+      nextRefreshNs = nowNs + TOPOLOGY_REFRESH_INTERVAL_NS;
+      var unused = clients.getTopology().thenAccept(current -> topology = current);
+    }
     while (!probes.isEmpty() && probes.element().dueNs() <= nowNs) {
       sendStep(probes.remove(), nowNs);
     }
@@ -107,7 +114,8 @@ final class OutcomeProber {
   }
 
   private void sendStep(Probe probe, long nowNs) {
-    ResultCallback callback = (result, resultNs) -> onStepResult(probe, result, resultNs);
+    RecordingClient client = clients.selectClient(probe.group());
+    Consumer<GroupResult> callback = result -> onStepResult(probe, result, ActorHost.getNowNs());
     if (PROBE_STEPS.get(probe.stepIndex()) == Step.RESUBMIT) {
       client.resubmitGroup(probe.group(), callback, nowNs);
     } else {
@@ -141,21 +149,23 @@ final class OutcomeProber {
 
   private void sendFinalRead(FinalRead read, long nowNs) {
     openFinalReadCount++;
+    RecordingClient client = clients.selectClient(read.group());
     client.queryStatus(
         read.group(),
         read.node(),
-        (result, resultNs) -> {
+        result -> {
           openFinalReadCount--;
           if (result.outcome() == null && result.status() != GroupStatus.NOT_FOUND) {
-            finalReads.add(new FinalRead(read.group(), read.node(), resultNs + STEP_DELAY_NS));
+            finalReads.add(
+                new FinalRead(read.group(), read.node(), ActorHost.getNowNs() + STEP_DELAY_NS));
+          } else if (result.outcome() != null && read.node() == ClientActor.ANY_NODE) {
+            client.expectStreamEvent();
           }
         },
         nowNs);
   }
 
   private List<Integer> listReplicas(Group group) {
-    // An operator may have moved replicas since the load started.
-    Topology current = Objects.requireNonNullElse(client.actor().getTopology(), topology);
-    return current.shards().get(group.id().computeShard(current.shards().size())).nodes();
+    return topology.shards().get(group.id().computeShard(topology.shards().size())).nodes();
   }
 }

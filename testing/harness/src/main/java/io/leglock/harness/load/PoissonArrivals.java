@@ -2,7 +2,6 @@ package io.leglock.harness.load;
 
 import io.leglock.harness.scenario.Workload;
 import io.leglock.harness.scenario.Workload.Bursts;
-import io.leglock.harness.scenario.Workload.ExtraAccount;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.NameFormat;
 import java.util.Iterator;
@@ -17,6 +16,7 @@ final class PoissonArrivals implements Iterator<Arrival> {
   private static final double RAMP_FRACTION = 0.75;
 
   private final Workload workload;
+  private final AccountShare share;
   private final GroupSampler sampler;
   private final SplittableRandom random;
   private final long warmUpNs;
@@ -27,14 +27,31 @@ final class PoissonArrivals implements Iterator<Arrival> {
   private final double meanCandidateGapNs;
   private double offsetNs;
 
-  /** {@code share} is the fraction of the workload's rate that this instance produces. */
+  /** {@code fraction} is the part of the workload's rate that this instance produces. */
   PoissonArrivals(
       Workload workload,
       int venueCount,
-      double share,
+      double fraction,
       long warmUpNs,
       long endOffsetNs,
       SplittableRandom random) {
+    this(
+        workload,
+        venueCount,
+        AccountShare.ofFraction(workload, fraction),
+        warmUpNs,
+        endOffsetNs,
+        random);
+  }
+
+  PoissonArrivals(
+      Workload workload,
+      int venueCount,
+      AccountShare share,
+      long warmUpNs,
+      long endOffsetNs,
+      SplittableRandom random) {
+    this.share = share;
     this.workload = workload;
     this.random = random;
     this.warmUpNs = warmUpNs;
@@ -44,9 +61,9 @@ final class PoissonArrivals implements Iterator<Arrival> {
         workload.extraAccounts().stream()
             .mapToInt(extra -> NameFormat.ACCOUNT.parse(extra.account()))
             .toArray();
-    totalRateFactor = workload.getAccountRateFactor();
+    totalRateFactor = share.sumRateFactors();
     peakFactor = workload.getBurstRateFactor();
-    meanCandidateGapNs = 1e9 / (workload.getPeakRate() * share);
+    meanCandidateGapNs = 1e9 / (workload.rate() * peakFactor * totalRateFactor);
     offsetNs = (double) -warmUpNs;
     advanceOffset();
   }
@@ -66,13 +83,13 @@ final class PoissonArrivals implements Iterator<Arrival> {
   private Group drawGroup() {
     double position = random.nextDouble() * totalRateFactor;
     for (int index = 0; index < extraAccounts.length; index++) {
-      ExtraAccount extra = workload.extraAccounts().get(index);
-      position -= extra.rateFactor();
+      position -= share.extraRateFactors().get(index);
       if (position < 0) {
-        return sampler.drawGroup(extraAccounts[index], extra.doomed());
+        return sampler.drawGroup(
+            extraAccounts[index], workload.extraAccounts().get(index).doomed());
       }
     }
-    return sampler.drawGroup();
+    return sampler.drawGroup(share.accounts().drawIndex(random), /* doomed= */ false);
   }
 
   private void advanceOffset() {

@@ -8,8 +8,8 @@ final class StormDriver extends ClientDriver {
   private List<Group> groups = List.of();
   private int remainingCount;
 
-  StormDriver(RecordingClient client) {
-    super(client);
+  StormDriver(ClientPool clients) {
+    super(clients);
   }
 
   void beginStorm(List<Group> oldestFirst, int repeatCount) {
@@ -21,11 +21,10 @@ final class StormDriver extends ClientDriver {
   public long poll(long nowNs) {
     // Each pass starts with the newest groups, which are the open ones.
     for (int count = 0; count < MAX_BATCH_SIZE && remainingCount > 0; count++) {
-      client.resubmitGroup(
-          groups.get(--remainingCount % groups.size()), (result, resultNs) -> {}, nowNs);
+      Group group = groups.get(--remainingCount % groups.size());
+      clients.selectClient(group).resubmitGroup(group, result -> {}, nowNs);
     }
-    long deadlineNs = client.actor().poll(nowNs);
-    finished = remainingCount == 0 && client.actor().getOpenRequestCount() == 0;
-    return remainingCount > 0 ? nowNs : deadlineNs;
+    finished = remainingCount == 0 && clients.isIdle();
+    return remainingCount > 0 ? nowNs : nowNs + MAX_POLL_INTERVAL_NS;
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.harness.scenario.Scenario;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.market.Markets;
 import java.io.BufferedReader;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** Recorded groups, validated and sorted by their send time. */
 public final class Trace {
@@ -84,11 +86,9 @@ public final class Trace {
     return (double) arrivals.size() / (double) getDurationSeconds();
   }
 
-  /** Splits by ID, so that the repetitions of an ID keep their order. */
-  Iterator<Arrival> selectShare(int index, int count, long endOffsetNs) {
+  Iterator<Arrival> selectShare(Predicate<GroupId> isInShare, long endOffsetNs) {
     return arrivals.stream()
-        .filter(arrival -> arrival.offsetNs() < endOffsetNs)
-        .filter(arrival -> Math.floorMod(arrival.group().id().hashCode(), count) == index)
+        .filter(arrival -> arrival.offsetNs() < endOffsetNs && isInShare.test(arrival.group().id()))
         .toList()
         .iterator();
   }

@@ -47,9 +47,13 @@ final class CounterCollector {
     cluster.findPid(name).ifPresent(pid -> addValues(name, pid, fetchValues(name)));
   }
 
-  void readLoadGenerator(Metrics metrics) {
-    addValues(
-        LOAD_NAME, LOAD_PID, ClusterHttpClient.parseMetrics(PrometheusText.encodeMetrics(metrics)));
+  void readLoadGenerator(List<Metrics> threadMetrics) {
+    Map<String, Double> sums = new HashMap<>();
+    for (Metrics metrics : threadMetrics) {
+      ClusterHttpClient.parseMetrics(PrometheusText.encodeMetrics(metrics))
+          .forEach((series, value) -> sums.merge(series, value, Double::sum));
+    }
+    addValues(LOAD_NAME, LOAD_PID, sums);
   }
 
   /** Returns the current sum of the series that start with {@code prefix}, over all processes. */

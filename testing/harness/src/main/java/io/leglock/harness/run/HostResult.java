@@ -22,6 +22,7 @@ record HostResult(
     List<StealTimeline.Step> cpuSteal,
     Map<String, Map<String, Double>> metricsByProcess,
     Map<String, Double> loadMetrics,
+    LoadGenerator.Clients clients,
     LoadGenerator.SendLagMs sendLagMs,
     List<Long> roundRecoveryMs,
     String quiescenceError) {}

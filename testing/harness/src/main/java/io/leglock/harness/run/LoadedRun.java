@@ -9,7 +9,6 @@ import io.leglock.harness.load.LoadGenerator;
 import io.leglock.harness.load.LoadPlan;
 import io.leglock.harness.load.LoadProgress;
 import io.leglock.harness.load.RunClock;
-import io.leglock.harness.load.Trace;
 import io.leglock.harness.scenario.Scenario;
 import io.leglock.operations.ClusterException;
 import io.leglock.operations.LocalCluster;
@@ -26,7 +25,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one host's part of a ready cluster through warm-up, the measured period, healing,
@@ -49,28 +47,35 @@ final class LoadedRun {
   private final ClockProbe.Reading clockReading;
   private final boolean isGenerator;
   private final LoadPlan plan;
+  private final LoadGenerator generator;
+  private final LoadGenerator.Clients clients;
   private final CounterCollector counters;
   private final ResourceMonitor resources;
   private final StealTimeline steal = new StealTimeline();
   private final RunClock clock;
   private Map<Integer, String> leadersByShard = Map.of();
 
-  LoadedRun(RunContext context, @Nullable Trace trace, ClockProbe.Reading clockReading) {
+  LoadedRun(
+      RunContext context, LoadPlan plan, LoadGenerator generator, ClockProbe.Reading clockReading) {
+    this.plan = plan;
+    this.generator = generator;
     this.context = context;
     this.clockReading = clockReading;
     scenario = context.scenario();
     cluster = context.cluster();
     group = context.group();
     progress = context.progress();
-    List<String> generators = context.hosts().listGenerators();
-    int shareIndex = generators.indexOf(context.hosts().getName());
-    isGenerator = shareIndex >= 0;
-    plan = new LoadPlan(scenario, trace, Math.max(0, shareIndex), generators.size());
+    isGenerator = context.hosts().listGenerators().contains(context.hosts().getName());
     counters = new CounterCollector(cluster, context.listLocalNames());
     resources =
         new ResourceMonitor(cluster, context.listLocalNames(), scenario.workload().hotVenue());
     // The first read loads classes in every process, which should not happen under load.
     counters.readAllProcesses();
+    // Otherwise the time to connect would include the start of the other hosts' processes.
+    group.awaitHosts("processes ready");
+    group.beginPhase("client connection", LoadGenerator.CONNECT_TIMEOUT);
+    clients = isGenerator ? generator.connectClients() : LoadGenerator.Clients.NONE;
+    group.awaitHosts("clients connected");
     group.beginPhase("load", context.getLoadDuration().plus(LoadGenerator.START_DELAY));
     clock = agreeOnClock();
   }
@@ -85,9 +90,9 @@ final class LoadedRun {
     FaultSchedule faults;
     MachineCounters.Usage machine;
     LoadGenerator.SendLagMs sendLag;
-    try (LoadGenerator generator = new LoadGenerator(cluster.getDirectory(), plan, clock)) {
+    try (generator) {
       if (isGenerator) {
-        generator.startThreads(historyDirectory);
+        generator.startLoad(historyDirectory, clock);
       }
       faults =
           new FaultSchedule(
@@ -100,12 +105,12 @@ final class LoadedRun {
                   clock,
                   counters::readProcess,
                   progress));
-      machine = runLoadAndFaults(generator, faults);
+      machine = runLoadAndFaults(faults);
       group.beginPhase("load drain", LoadGenerator.FINISH_TIMEOUT);
       progress.print(generator.getFirstBasket());
       progress.println("Resolving open groups and reading old outcomes again");
       sendLag = generator.finishLoad(Set.of(), this::checkProcesses);
-      counters.readLoadGenerator(generator.getMetrics());
+      counters.readLoadGenerator(generator.listMetrics());
     }
     String quiescenceError = awaitQuiescence();
     counters.readAllProcesses();
@@ -125,6 +130,7 @@ final class LoadedRun {
         steal.listSteps(),
         counters.getIncreasesByProcess(),
         counters.getLoadIncreases(),
+        clients,
         sendLag,
         faults.listRoundRecoveryMs(),
         quiescenceError);
@@ -144,7 +150,7 @@ final class LoadedRun {
     return new RunClock(local.originNs(), local.originMicros() + offsetMicros);
   }
 
-  private MachineCounters.Usage runLoadAndFaults(LoadGenerator generator, FaultSchedule faults)
+  private MachineCounters.Usage runLoadAndFaults(FaultSchedule faults)
       throws IOException, InterruptedException {
     LoadProgress load =
         new LoadProgress(
@@ -162,7 +168,7 @@ final class LoadedRun {
     try {
       load.waitUntil(-BASELINE_LEAD_NS, healthCheck);
       counters.readAllProcesses();
-      counters.readLoadGenerator(generator.getMetrics());
+      counters.readLoadGenerator(generator.listMetrics());
       counters.resetSums();
       leadersByShard = ShardLeaders.fetchLocalLeaders(cluster, context.listLocalNames());
       faults.startFaults();

@@ -26,11 +26,15 @@ record MergedResults(Scenario scenario, ClusterConfig config, List<HostResult> h
     Map<String, Map<String, Long>> counters = sumCountersByRole();
     Map<String, Object> sections = new LinkedHashMap<>();
     LoadGenerator.SendLagMs sendLag = findMaxHost(host -> host.sendLagMs().p99()).sendLagMs();
+    sections.put("clientCount", hosts.stream().mapToInt(host -> host.clients().count()).sum());
+    sections.put(
+        "clientConnectMs", findMaxHost(host -> host.clients().connectMs()).clients().connectMs());
     sections.put("sendLagMs", sendLag);
     List<Map<String, Double>> metrics = new ArrayList<>(getMetricsByProcess().values());
     hosts.forEach(host -> metrics.add(host.loadMetrics()));
     Map<String, StageLatency> stages =
-        StageLatency.computeStages(sendLag, metrics, getRoundTripMs(), 0);
+        StageLatency.computeStages(
+            sendLag, metrics, getRoundTripMs(), config.gateways().isEmpty() ? 0 : getRoundTripMs());
     sections.put("stageLatencyMs", stages);
     sections.put("stageSumMs", StageLatency.sumStages(stages.values()));
     if (sumCpuMicros("gateway") > 0 && committedCount > 0) {

@@ -3,6 +3,8 @@ package io.leglock.harness.run;
 import io.leglock.checker.model.AuditSettings;
 import io.leglock.checker.remote.HostGroup;
 import io.leglock.checker.result.AuditResult;
+import io.leglock.harness.load.LoadGenerator;
+import io.leglock.harness.load.LoadPlan;
 import io.leglock.harness.load.Trace;
 import io.leglock.harness.report.Report;
 import io.leglock.harness.scenario.ClusterSize;
@@ -111,15 +113,23 @@ public final class ScenarioRunner {
           ClockProbe.measureClock(hosts, group, "first clock exchange");
       group.beginPhase("start-up", LocalCluster.READY_TIMEOUT);
       progress.printf(
-          "Starting %d coordinator nodes and %d venues%n",
+          "Starting %d coordinator nodes, %d gateways and %d venues%n",
           hosts.selectLocalNames(cluster.getConfig().coordinators()).size(),
+          hosts.selectLocalNames(cluster.getConfig().gateways()).size(),
           hosts.selectLocalNames(cluster.getConfig().venues()).size());
       CpuAffinity.avoidDiskInterrupts(dataDirectory);
       context.listLocalNames().forEach(cluster::start);
       cluster.awaitReady(context.listLocalNames());
-      LoadedRun run = new LoadedRun(context, trace, clockReading);
-      List<HostResult> results =
-          group.collectValues("measurements", run.executeRun(), HostResult.class);
+      List<String> generators = hosts.listGenerators();
+      LoadPlan plan =
+          new LoadPlan(
+              scenario, trace, Math.max(0, generators.indexOf(hosts.getName())), generators.size());
+      LoadedRun run;
+      List<HostResult> results;
+      try (LoadGenerator generator = new LoadGenerator(cluster.getDirectory(), plan)) {
+        run = new LoadedRun(context, plan, generator, clockReading);
+        results = group.collectValues("measurements", run.executeRun(), HostResult.class);
+      }
       progress.println("Auditing the ledgers and the client histories");
       Verdict verdict =
           auditRun(context, new RunAudit(context, run.getClock(), clockReading), results);
@@ -163,6 +173,8 @@ public final class ScenarioRunner {
             .setVenueCount(size.venueCount())
             .setNodeCount(size.nodeCount())
             .setReplicaCount(size.replicaCount())
+            .setGatewayCount(size.gatewayCount())
+            .setAccountTokens(scenario.workload().clientPerAccount())
             .setLockTtlMs(size.lockTtlMs())
             .setSymbolCount(scenario.workload().symbolCount())
             .setAccountCount(scenario.workload().accountCount())

@@ -10,6 +10,7 @@ public record ClusterSize(
     int venueCount,
     int nodeCount,
     int replicaCount,
+    int gatewayCount,
     @Nullable Integer laneCount,
     @Nullable Integer shardCount,
     int lockTtlMs,
@@ -18,5 +19,6 @@ public record ClusterSize(
     requireRange("venueCount", venueCount, 2, MAX_PROCESS_COUNT);
     requireRange("nodeCount", nodeCount, 1, MAX_PROCESS_COUNT);
     requireRange("replicaCount", replicaCount, 1, nodeCount);
+    requireRange("gatewayCount", gatewayCount, 0, MAX_PROCESS_COUNT);
   }
 }

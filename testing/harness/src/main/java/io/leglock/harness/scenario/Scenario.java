@@ -39,6 +39,10 @@ public record Scenario(
     workload.validateVenueCount(cluster.venueCount());
     venues.createSettings(cluster, workload, seed);
     ScenarioChecks.validateFaults(cluster, durationSeconds, faults, chaos);
+    if (workload.clientPerAccount() && (markets != null || baskets != null)) {
+      throw new IllegalArgumentException(
+          "workload.clientPerAccount needs the numbered accounts alone: remove markets and baskets");
+    }
     Markets initialMarkets = createMarkets(cluster, workload, markets);
     if (baskets != null) {
       baskets.resolveGroups(initialMarkets);

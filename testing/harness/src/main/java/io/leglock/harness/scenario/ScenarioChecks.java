@@ -8,8 +8,11 @@ import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.venue.settings.VenueSettings;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +56,15 @@ final class ScenarioChecks {
 
   private void validateFault(String path, FaultSpec fault, boolean repeats) {
     for (String target : fault.target()) {
-      boolean venue = selectsVenues(path + ".target", target);
+      NameFormat format = getNameFormat(path + ".target", target);
+      boolean venue = format == NameFormat.VENUE;
+      if (format == NameFormat.GATEWAY
+          && fault.action() != FaultSpec.Action.PAUSE
+          && (fault.action() != FaultSpec.Action.KILL || fault.disk() != FaultSpec.Disk.INTACT)) {
+        throw new IllegalArgumentException(
+            "%s.target is %s: a gateway takes only the actions pause and kill, without disk"
+                .formatted(path, target));
+      }
       if (fault.action().isVenueOnly() && !venue) {
         throw new IllegalArgumentException(
             "%s.target is %s: action %s needs a venue".formatted(path, target, fault.action()));
@@ -63,8 +74,11 @@ final class ScenarioChecks {
       }
     }
     for (String peer : fault.peers()) {
-      if (!peer.equals(FaultRequest.CLIENTS)) {
-        selectsVenues(path + ".peers", peer);
+      if (!peer.equals(FaultRequest.CLIENTS)
+          && getNameFormat(path + ".peers", peer) == NameFormat.GATEWAY) {
+        throw new IllegalArgumentException(
+            "%s.peers is %s: use %s, which includes the gateways"
+                .formatted(path, peer, FaultRequest.CLIENTS));
       }
     }
     YamlFiles.applyOverrides(
@@ -91,23 +105,26 @@ final class ScenarioChecks {
     }
   }
 
-  private boolean selectsVenues(String field, String target) {
+  private NameFormat getNameFormat(String field, String target) {
     TargetRole role = TargetRole.findRole(target);
     if (role != null) {
-      return role.selectsVenues();
+      return role.getNameFormat();
     }
-    boolean venue = findName(target, NameFormat.VENUE, cluster.venueCount()) >= 0;
-    if (!venue && findName(target, NameFormat.COORDINATOR, cluster.nodeCount()) < 0) {
-      throw new IllegalArgumentException(
-          "%s \"%s\" is unknown: expected %s, %s, or one of %s"
-              .formatted(
-                  field,
-                  target,
-                  formatNames(NameFormat.COORDINATOR, cluster.nodeCount()),
-                  formatNames(NameFormat.VENUE, cluster.venueCount()),
-                  Arrays.toString(TargetRole.values())));
+    Map<NameFormat, Integer> countsByFormat = new LinkedHashMap<>();
+    countsByFormat.put(NameFormat.COORDINATOR, cluster.nodeCount());
+    countsByFormat.put(NameFormat.VENUE, cluster.venueCount());
+    countsByFormat.put(NameFormat.GATEWAY, cluster.gatewayCount());
+    countsByFormat.values().removeIf(count -> count == 0);
+    StringJoiner expected = new StringJoiner(", ");
+    for (Map.Entry<NameFormat, Integer> names : countsByFormat.entrySet()) {
+      if (findName(target, names.getKey(), names.getValue()) >= 0) {
+        return names.getKey();
+      }
+      expected.add(formatNames(names.getKey(), names.getValue()));
     }
-    return venue;
+    throw new IllegalArgumentException(
+        "%s \"%s\" is unknown: expected %s, or one of %s"
+            .formatted(field, target, expected, Arrays.toString(TargetRole.values())));
   }
 
   private static int findName(String name, NameFormat format, int count) {

@@ -1,5 +1,6 @@
 package io.leglock.harness.scenario;
 
+import io.leglock.protocol.group.NameFormat;
 import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -7,18 +8,27 @@ import org.jspecify.annotations.Nullable;
 /** Selects the processes of a fault at the time when it starts. */
 public enum TargetRole {
   /** The coordinator node that leads the most shards. */
-  BUSIEST_LEADER,
+  BUSIEST_LEADER(NameFormat.COORDINATOR),
   /** A coordinator node that has no other fault. */
-  RANDOM_COORDINATOR,
+  RANDOM_COORDINATOR(NameFormat.COORDINATOR),
   /** One coordinator node, which the seed fixes for the whole run. */
-  SEEDED_COORDINATOR,
-  ALL_COORDINATORS,
-  HOT_VENUE,
+  SEEDED_COORDINATOR(NameFormat.COORDINATOR),
+  ALL_COORDINATORS(NameFormat.COORDINATOR),
+  HOT_VENUE(NameFormat.VENUE),
   /** A venue that has no other fault. */
-  RANDOM_VENUE,
+  RANDOM_VENUE(NameFormat.VENUE),
   /** One venue, which the seed fixes for the whole run. */
-  SEEDED_VENUE,
-  ALL_VENUES;
+  SEEDED_VENUE(NameFormat.VENUE),
+  ALL_VENUES(NameFormat.VENUE),
+  /** A gateway that has no other fault, or nothing in a cluster without separate gateways. */
+  RANDOM_GATEWAY(NameFormat.GATEWAY),
+  ALL_GATEWAYS(NameFormat.GATEWAY);
+
+  private final NameFormat nameFormat;
+
+  TargetRole(NameFormat nameFormat) {
+    this.nameFormat = nameFormat;
+  }
 
   /** Returns the role that is spelled {@code target}, or null if there is none. */
   public static @Nullable TargetRole findRole(String target) {
@@ -28,8 +38,9 @@ public enum TargetRole {
         .orElse(null);
   }
 
-  public boolean selectsVenues() {
-    return this == HOT_VENUE || this == RANDOM_VENUE || this == SEEDED_VENUE || this == ALL_VENUES;
+  /** Returns the format of the names of the processes that this role selects. */
+  NameFormat getNameFormat() {
+    return nameFormat;
   }
 
   @Override

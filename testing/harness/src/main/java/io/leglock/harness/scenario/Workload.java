@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * The groups that clients offer.
  *
  * @param rate the mean of the Poisson arrivals, in groups per second
- * @param clientCount the clients, each with its own thread and connections; if absent, the fewest
- *     that can offer the rate
+ * @param clientCount the clients that share all accounts; if absent, one for each thread
+ * @param clientPerAccount whether each account is a client with its own token, which follows its
+ *     own outcomes
+ * @param threadCount the threads of each load process; if absent, the fewest that can offer the
+ *     rate
  * @param hotLegShare the fraction of all legs that is on {@code hotVenue}
  * @param distinctVenues whether each leg of a group is on another venue; one is then the hot venue
  * @param probeRatio the fraction of groups that is also resubmitted and read on several nodes
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public record Workload(
     double rate,
     @Nullable Integer clientCount,
+    boolean clientPerAccount,
+    @Nullable Integer threadCount,
     int accountCount,
     int symbolCount,
     int minLegCount,
@@ -38,6 +43,14 @@ public record Workload(
     requireRange("rate", rate, 0.1, MAX_RATE);
     if (clientCount != null) {
       requireRange("clientCount", clientCount, 1, 10_000);
+    }
+    if (threadCount != null) {
+      requireRange("threadCount", threadCount, 1, 256);
+    }
+    if (clientPerAccount && clientCount != null && clientCount != accountCount) {
+      throw new IllegalArgumentException(
+          "clientCount is %d, but clientPerAccount gives %d clients: set accountCount instead"
+              .formatted(clientCount, accountCount));
     }
     requireRange("accountCount", accountCount, 1, 1_000_000);
     requireRange("symbolCount", symbolCount, 1, 1_000_000);

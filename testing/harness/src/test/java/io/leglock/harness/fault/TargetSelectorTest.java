@@ -40,4 +40,16 @@ class TargetSelectorTest {
     assertThat(selector.resolvePeers(List.of(), List.of("C1", "V00"), states, random))
         .containsExactly("C0", "C2", "V01", "V02", "clients");
   }
+
+  @Test
+  void selectsGatewaysOnlyIfTheClusterHasSome() {
+    TargetSelector withGateways =
+        new TargetSelector(
+            ScenarioReader.readBuiltIn("peak.yaml", Map.of("cluster.gatewayCount", "2")), random);
+    List<String> targets = List.of("random_gateway", "random_gateway");
+
+    assertThat(withGateways.resolveTargets(targets, states, random))
+        .containsExactlyInAnyOrder("G0", "G1");
+    assertThat(selector.resolveTargets(targets, states, random)).isEmpty();
+  }
 }

@@ -16,10 +16,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadPlanTest {
   private static final String TRACE_LINE =
@@ -36,13 +39,41 @@ class LoadPlanTest {
     Scenario scenario = readScenario(Map.of("warmUpSeconds", "0", "workload.clientCount", "299"));
     LoadPlan plan = new LoadPlan(scenario, null, 1, 3);
 
-    assertThat(plan.getClientCount()).isEqualTo(300);
+    assertThat(plan.getThreadCount()).isEqualTo(8);
+    assertThat(listClients(plan))
+        .containsExactlyElementsOf(IntStream.range(100, 200).boxed().toList());
     assertThat(listArrivals(plan).size()).isCloseTo(50_000, withinPercentage(2));
   }
 
   @Test
-  void drawsTheReferenceWorkload() {
-    List<Group> groups = listGroups(readScenario(Map.of("warmUpSeconds", "0")));
+  void givesEachAccountToOneThreadAndBalancesTheThreads() {
+    Scenario scenario =
+        readScenario(Map.of("warmUpSeconds", "0", "workload.clientPerAccount", "true"));
+    List<Integer> clients = new ArrayList<>();
+    for (int share = 0; share < 2; share++) {
+      LoadPlan plan = new LoadPlan(scenario, null, share, 2);
+      clients.addAll(listClients(plan));
+      for (int thread : plan.streamThreads().toArray()) {
+        List<Integer> accounts = new ArrayList<>();
+        plan.createPhases(thread, plan.createRandom(thread))
+            .get(0)
+            .forEachRemaining(arrival -> accounts.add(arrival.group().id().account()));
+        assertThat(accounts.size()).isCloseTo(25_000, withinPercentage(3));
+        assertThat(Set.copyOf(accounts))
+            .isSubsetOf(IntStream.of(plan.listClients(thread)).boxed().toList());
+      }
+    }
+
+    assertThat(clients).hasSize(3_000).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"false", "true"})
+  void drawsTheReferenceWorkload(String clientPerAccount) {
+    List<Group> groups =
+        listGroups(
+            readScenario(
+                Map.of("warmUpSeconds", "0", "workload.clientPerAccount", clientPerAccount)));
     List<Leg> legs = groups.stream().flatMap(group -> group.legs().stream()).toList();
 
     assertThat(groups.size()).isCloseTo(150_000, withinPercentage(1));
@@ -107,14 +138,21 @@ class LoadPlanTest {
             group -> group.legs().size() >= 4 && group.listVenues().size() == group.legs().size());
   }
 
-  @Test
-  void addsDoomedGroupsOfOneAccount() {
+  @ParameterizedTest
+  @ValueSource(strings = {"false", "true"})
+  void addsDoomedGroupsOfOneAccount(String clientPerAccount) {
     List<Group> groups =
         listGroups(
             readScenario(
                 Map.of(
-                    "workload.rate", "1000",
-                    "workload.extraAccounts", "[{account: A2999, rateFactor: 1, doomed: true}]")));
+                    "workload.rate",
+                    "1000",
+                    "workload.threadCount",
+                    clientPerAccount.equals("true") ? "3" : "1",
+                    "workload.clientPerAccount",
+                    clientPerAccount,
+                    "workload.extraAccounts",
+                    "[{account: A2999, rateFactor: 1, doomed: true}]")));
 
     assertFraction(
         groups, group -> group.id().account() == 2_999 && !isMarketable(group.legs().get(0)), 0.5);
@@ -188,6 +226,14 @@ class LoadPlanTest {
 
   private static Scenario readScenario(Map<String, String> overrides) {
     return ScenarioReader.readBuiltIn("peak.yaml", overrides).withDuration(1);
+  }
+
+  private static List<Integer> listClients(LoadPlan plan) {
+    return plan.streamThreads()
+        .flatMap(thread -> IntStream.of(plan.listClients(thread)))
+        .sorted()
+        .boxed()
+        .toList();
   }
 
   private static List<Group> listGroups(Scenario scenario) {

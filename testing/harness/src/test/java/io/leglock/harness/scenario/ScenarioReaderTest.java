@@ -36,6 +36,23 @@ class ScenarioReaderTest {
   }
 
   @Test
+  void fullSizeIsPeakFaultsWithSeparateClientsAndAGatewayCrash() {
+    Scenario fullSize =
+        ScenarioReader.readFile(Path.of("../../scenarios/full-size.yaml"), Map.of());
+    Scenario peakFaults =
+        ScenarioReader.readFile(Path.of("../../scenarios/peak-faults.yaml"), Map.of());
+
+    assertThat(fullSize.faults())
+        .containsAll(peakFaults.faults())
+        .anyMatch(fault -> fault.target().equals(List.of("random_gateway")));
+    assertThat(fullSize)
+        .usingRecursiveComparison()
+        .ignoringFields(
+            "description", "faults", "cluster.gatewayCount", "workload.clientPerAccount")
+        .isEqualTo(peakFaults);
+  }
+
+  @Test
   void mergesMappingsAndReplacesLists() throws IOException {
     Files.writeString(
         directory.resolve("base.yaml"),
@@ -122,6 +139,10 @@ class ScenarioReaderTest {
           faults: [{action: clock_step, target: C0, stepMs: 1}] | needs a venue
           faults: [{action: kill, target: [C0, C1], disk: old}] | at most 1 of the coordinator nodes
           faults: [{action: kill, target: all_venues, disk: old}] | at most 1 venue
+          faults: [{action: kill, target: G0}]                  | target "G0" is unknown
+          faults: [{action: kill, target: all_gateways, disk: old}] | only the actions pause and kill
+          faults: [{action: partition, target: C0, peers: all_gateways}] | use clients
+          workload: {clientPerAccount: true, clientCount: 600}  | set accountCount instead
           """)
   void namesTheFieldOfBadInput(String yaml, String expectedMessage) {
     assertThatIllegalArgumentException()
