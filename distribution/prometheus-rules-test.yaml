@@ -89,3 +89,12 @@ tests:
       - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
         eval_time: 25h
         exp_samples: [{labels: '{alertname="LeglockUpgradeNotFinalized"}', value: 1}]
+  - name: a disk runs out of inodes
+    interval: 1m
+    input_series:
+      - {series: 'leglock_disk_free_inodes{job="leglock"}', values: 5000x5 500x10 50x10}
+      - {series: 'leglock_disk_size_inodes{job="leglock"}', values: 10000x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - {expr: 'count by (severity) (ALERTS)', eval_time: 15m, exp_samples: [{labels: '{severity="warning"}', value: 1}]}
+      - {expr: 'count(ALERTS{severity="critical"})', eval_time: 20m, exp_samples: [{labels: "{}", value: 1}]}

@@ -120,6 +120,15 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of the data disk is free."}
+      - alert: LeglockInodesLow
+        expr: leglock_disk_free_inodes / leglock_disk_size_inodes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the data disk's inodes are free."}
+      - alert: LeglockInodesExhausted
+        expr: leglock_disk_free_inodes < 100
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value }} free inodes, and exits if it cannot create a file."}
       - alert: LeglockCertificateExpiring
         expr: leglock_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

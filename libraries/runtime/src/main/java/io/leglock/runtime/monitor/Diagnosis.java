@@ -40,6 +40,7 @@ public record Diagnosis(
   private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(5);
 
   private static final int MIN_FREE_DISK_PERCENT = 10;
+  private static final int MIN_FREE_INODE_COUNT = 100;
   private static final Comparator<LockReport> LOCK_ORDER =
       Comparator.comparing((LockReport lock) -> lock.nextStep() != null)
           .thenComparing(LockReport::overdueAt)
@@ -112,7 +113,24 @@ public record Diagnosis(
         alerts,
         Alert.Level.WARNING,
         "Less than " + MIN_FREE_DISK_PERCENT + "% of the disk is free",
-        selectNames(statusesByName, markets, Diagnosis::isDiskLow));
+        selectNames(statusesByName, markets, status -> isDiskLow(status, "bytes")));
+    addAlert(
+        alerts,
+        Alert.Level.WARNING,
+        "Less than " + MIN_FREE_DISK_PERCENT + "% of the disk's inodes are free",
+        selectNames(statusesByName, markets, status -> isDiskLow(status, "inodes")));
+    addAlert(
+        alerts,
+        Alert.Level.ERROR,
+        "The disk has under %d free inodes, and the process exits if it cannot create a file"
+            .formatted(MIN_FREE_INODE_COUNT),
+        selectNames(
+            statusesByName,
+            markets,
+            status ->
+                status
+                    .streamValues("disk_free_inodes")
+                    .anyMatch(count -> count < MIN_FREE_INODE_COUNT)));
     addAlert(
         alerts,
         Alert.Level.WARNING,
@@ -223,9 +241,9 @@ public record Diagnosis(
     return locks;
   }
 
-  private static boolean isDiskLow(NodeStatus status) {
-    return status.streamValues("disk_free_bytes").sum()
-        < status.streamValues("disk_size_bytes").sum() / 100 * MIN_FREE_DISK_PERCENT;
+  private static boolean isDiskLow(NodeStatus status, String unit) {
+    return status.streamValues("disk_free_" + unit).sum()
+        < status.streamValues("disk_size_" + unit).sum() / 100 * MIN_FREE_DISK_PERCENT;
   }
 
   private static List<String> selectNames(

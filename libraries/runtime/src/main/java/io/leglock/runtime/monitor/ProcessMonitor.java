@@ -141,11 +141,7 @@ public final class ProcessMonitor implements AutoCloseable {
   }
 
   public void watchDiskSpace(Path directory) {
-    repeatEverySecond(
-        () -> {
-          metrics.getGauge("disk_free_bytes").set(directory.toFile().getUsableSpace());
-          metrics.getGauge("disk_size_bytes").set(directory.toFile().getTotalSpace());
-        });
+    repeatEverySecond(new DiskSpaceSampler(directory, metrics)::sampleSpace);
   }
 
   /** Counts the quarantine directories in {@code parents}, which only an operator deletes. */

@@ -334,6 +334,16 @@ class DiagnosisTest {
             disk -> assertThat(disk.text()).endsWith("of the disk is free: G0"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000,", "999,WARNING", "99,ERROR"})
+  void alertsOnFewFreeInodes(int freeCount, Alert.Level expectedLevel) {
+    metrics.getGauge("disk_size_inodes").set(10_000);
+    metrics.getGauge("disk_free_inodes").set(freeCount);
+
+    assertThat(listAlerts().stream().map(Alert::level).findFirst().orElse(null))
+        .isEqualTo(expectedLevel);
+  }
+
   private Diagnosis analyzeWithVenue(List<LockHistory.Entry> locks) {
     return Diagnosis.analyzeStatuses(
         Map.of(
