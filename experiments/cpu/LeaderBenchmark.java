@@ -93,7 +93,7 @@ public final class LeaderBenchmark implements DoubleSupplier {
 
   private CoordinatorLane createLane(MemoryLog log) {
     Endpoint endpoint = new Endpoint("", 0);
-    Grant grant = new Grant("admin", List.of(AccountRange.ALL), false);
+    Grant grant = new Grant("admin", List.of(AccountRange.ALL), /* admin= */ true);
     return new CoordinatorLane(
         Address.ofCoordinator(0, 0),
         new Topology(

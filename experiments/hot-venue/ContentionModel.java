@@ -110,7 +110,7 @@ public final class ContentionModel {
   private ClientActor startCluster(Scenario scenario) {
     Topology topology = createTopology(scenario);
     Random random = new Random(scenario.seed());
-    Grant grant = new Grant(TOKEN, List.of(AccountRange.ALL), false);
+    Grant grant = new Grant(TOKEN, List.of(AccountRange.ALL), /* admin= */ true);
     AccessPolicy policy = new AccessPolicy(Map.of(AccessPolicy.hashToken(TOKEN), grant), List.of());
     List<Address> lanes = new ArrayList<>();
     for (int index = 0; index < COORDINATOR_COUNT * LANE_COUNT; index++) {
@@ -143,7 +143,7 @@ public final class ContentionModel {
         Address.ofClient(0),
         0,
         (network, log) ->
-            new ClientActor(
+            ClientActor.createForShards(
                 lanes,
                 ClientSettings.of(TOKEN).withMaxInFlight(1_000_000),
                 network,

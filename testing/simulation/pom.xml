@@ -21,6 +21,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.leglock.product</groupId>
+      <artifactId>leglock-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.leglock.testing</groupId>
       <artifactId>leglock-venue-simulator</artifactId>
       <version>${project.version}</version>

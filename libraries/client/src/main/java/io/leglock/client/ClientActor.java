@@ -2,6 +2,7 @@ package io.leglock.client;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.ConnectionRefusal;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.cluster.TradeDateChange;
@@ -18,6 +19,8 @@ import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.TradeDateReply;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.protocol.metrics.Stage;
+import io.leglock.protocol.metrics.StageHistogram;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -39,14 +42,16 @@ public final class ClientActor implements Actor {
   private final int maxInFlight;
   private final long resultTimeoutNs;
   private final Consumer<Topology> topologyListener;
-  private final NodeLinks links;
+  private final Links links;
+  private final StageHistogram clientStage;
   private final Dispatcher dispatcher;
   private final AtomicLong callCounter;
   private final OpenStatusReads statusReads = new OpenStatusReads();
   private GatewayListener gatewayListener = GatewayListener.NONE;
+  private boolean isTokenRejected;
 
   /**
-   * Creates a client that learns the topology from one of {@code seeds}.
+   * Creates a trader's client, which learns the gateways from one of {@code seeds} and uses one.
    *
    * @param topologyListener receives each newer topology, before any message is sent to its nodes
    */
@@ -57,14 +62,40 @@ public final class ClientActor implements Actor {
       Consumer<Topology> topologyListener,
       Random random,
       Metrics metrics) {
+    this(/* usesGateway= */ true, seeds, settings, network, topologyListener, random, metrics);
+  }
+
+  private ClientActor(
+      boolean usesGateway,
+      List<Address> seeds,
+      ClientSettings settings,
+      Network network,
+      Consumer<Topology> topologyListener,
+      Random random,
+      Metrics metrics) {
     this.topologyListener = topologyListener;
     callCounter = new AtomicLong(random.nextInt(Submitter.MAX_CALL_ID));
     maxInFlight = settings.maxInFlight();
     resultTimeoutNs = settings.resultTimeout().toNanos();
-    links = new NodeLinks(seeds, settings.token(), network, random);
+    clientStage = new StageHistogram(metrics, Stage.CLIENT);
+    links =
+        usesGateway
+            ? new GatewayLinks(seeds, settings.token(), network, random, new LinkOwner())
+            : new ShardLinks(seeds, settings.token(), network, random);
     dispatcher =
-        new Dispatcher(
-            links, network, new Backoff(settings.retryBackoff().toNanos(), random), metrics);
+        new Dispatcher(links, new Backoff(settings.retryBackoff().toNanos(), random), metrics);
+  }
+
+  /** Creates a client that connects to the lanes, which accept only a gateway's or admin token. */
+  public static ClientActor createForShards(
+      List<Address> seeds,
+      ClientSettings settings,
+      Network network,
+      Consumer<Topology> topologyListener,
+      Random random,
+      Metrics metrics) {
+    return new ClientActor(
+        /* usesGateway= */ false, seeds, settings, network, topologyListener, random, metrics);
   }
 
   public void setGatewayListener(GatewayListener listener) {
@@ -94,13 +125,33 @@ public final class ClientActor implements Actor {
     return request.reply.thenApply(reply -> ((TradeDateReply) reply).statuses());
   }
 
-  /** Returns whether the client has the topology and an authenticated connection to a replica. */
+  /** Returns whether the client has the topology and an authenticated connection. */
   public boolean isReady() {
-    return links.hasReadyReplica();
+    return links.isReady();
   }
 
   public @Nullable Topology getTopology() {
-    return dispatcher.getTopology();
+    return links.topology;
+  }
+
+  /** Adopts {@code offered} unless it is older. A restart can change endpoints within a version. */
+  public void applyTopology(Topology offered, long nowNs) {
+    Topology known = links.topology;
+    if (known == null || (offered.version() >= known.version() && !offered.equals(known))) {
+      topologyListener.accept(offered);
+      links.applyTopology(offered, nowNs);
+      dispatcher.routeWaitingRequests(offered, nowNs);
+    }
+  }
+
+  /** See {@link Welcome#unreachableShardCount}. It is 0 for a trader's client. */
+  public int countUnreachableShards() {
+    return links instanceof ShardLinks shardLinks ? shardLinks.countUnreachableShards() : 0;
+  }
+
+  /** Returns whether the last answer to a Hello rejected the token, and no link is ready. */
+  public boolean isTokenRejected() {
+    return isTokenRejected;
   }
 
   public int getOpenRequestCount() {
@@ -114,22 +165,33 @@ public final class ClientActor implements Actor {
 
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
+    NodeLink link = links.getLink(sender);
+    links.onInput(link, message instanceof Welcome, nowNs);
     if (gatewayListener.tryConsumeMessage(sender, message, nowNs)) {
       return;
     }
     if (message instanceof Welcome welcome) {
-      onWelcome(links.getLink(sender), welcome, nowNs);
+      onWelcome(link, welcome, nowNs);
     } else if (message instanceof LeaderNotice notice) {
-      NodeLink link = links.getLink(sender);
-      if (!link.isReady) {
-        links.probeLink(link);
-      }
       dispatcher.onLeaderNotice(link, notice);
     } else if (message instanceof Rejection rejection) {
-      onRejection(links.getLink(sender), rejection, nowNs);
-    } else {
-      dispatcher.onReply(sender, (ClientReply) message, nowNs);
+      onRejection(link, rejection, nowNs);
+    } else if (message instanceof ClientReply reply) {
+      dispatcher.onReply(link, reply, nowNs);
     }
+  }
+
+  @Override
+  public void onConnectionRefused(
+      Address peer, ConnectionRefusal reason, String detail, long nowNs) {
+    links.onConnectionRefused(links.getLink(peer), reason, nowNs);
+    ErrorCode code =
+        switch (reason) {
+          case INCOMPATIBLE_VERSION -> ErrorCode.INVALID;
+          case TOO_MANY_CONNECTIONS -> ErrorCode.OVERLOADED;
+          case TLS_FAILURE, OTHER -> ErrorCode.NO_QUORUM;
+        };
+    dispatcher.setConnectionError(new Rejection(0, code, "the connection was refused: " + detail));
   }
 
   @Override
@@ -138,12 +200,13 @@ public final class ClientActor implements Actor {
     if (link.isReady) {
       dispatcher.onLinkLost(link, nowNs);
     }
-    links.resetLink(link, nowNs);
+    links.onDisconnect(link, nowNs);
+    dispatcher.failIncompatibleRequests(nowNs);
   }
 
   @Override
   public long poll(long nowNs) {
-    long deadlineNs = Math.min(dispatcher.runTimers(nowNs), links.sendDueHellos(nowNs));
+    long deadlineNs = Math.min(dispatcher.runTimers(nowNs), links.poll(nowNs));
     return Math.min(deadlineNs, gatewayListener.poll(nowNs));
   }
 
@@ -162,6 +225,7 @@ public final class ClientActor implements Actor {
         startTimeoutNs,
         resultTimeoutNs,
         statusReads,
+        clientStage,
         callback,
         nowNs);
   }
@@ -191,26 +255,49 @@ public final class ClientActor implements Actor {
   }
 
   private void onWelcome(NodeLink link, Welcome welcome, long nowNs) {
+    isTokenRejected = false;
+    dispatcher.setConnectionError(null);
     links.onWelcome(link, welcome, nowNs);
     dispatcher.schedulePacing();
-    Topology known = getTopology();
-    Topology offered = welcome.topology();
-    if (offered != null && (known == null || offered.version() > known.version())) {
-      topologyListener.accept(offered);
-      links.applyTopology(offered);
-      dispatcher.applyTopology(offered, nowNs);
+    if (welcome.topology() != null) {
+      applyTopology(welcome.topology(), nowNs);
     }
   }
 
   private void onRejection(NodeLink link, Rejection rejection, long nowNs) {
-    if (link.isReady && rejection.code() == ErrorCode.UNAUTHENTICATED) {
-      links.resetLink(link, nowNs);
+    boolean answersHello = Links.isHelloId(rejection.requestId());
+    if (answersHello || rejection.code() == ErrorCode.UNAUTHENTICATED) {
+      links.onTokenRejected(link, nowNs);
     }
-    if (!NodeLinks.isHelloId(rejection.requestId())) {
-      dispatcher.onReply(link.address, rejection, nowNs);
-    } else if (!links.hasReadyReplica()) {
+    if (!answersHello) {
+      dispatcher.onReply(link, rejection, nowNs);
+    } else if (!links.isReady()) {
       // While a new token is rolled out, some nodes accept it and some do not.
+      isTokenRejected = true;
       dispatcher.failAllRequests(rejection.code(), rejection.detail(), nowNs);
+    }
+  }
+
+  private final class LinkOwner implements GatewayLinks.Owner {
+    @Override
+    public boolean hasOpenRequests() {
+      return getOpenRequestCount() > 0;
+    }
+
+    @Override
+    public boolean awaitsReply(NodeLink link) {
+      return dispatcher.awaitsReply(link);
+    }
+
+    @Override
+    public void onGatewayChange(@Nullable NodeLink lost, @Nullable NodeLink next, long nowNs) {
+      if (lost != null) {
+        dispatcher.onLinkLost(lost, nowNs);
+      }
+      if (next != null) {
+        dispatcher.resendWaitingRequests();
+      }
+      gatewayListener.onGatewayChange(next == null ? null : next.address, nowNs);
     }
   }
 }

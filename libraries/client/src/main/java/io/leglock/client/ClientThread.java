@@ -7,6 +7,8 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
+import io.leglock.transport.LinkRole;
+import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -40,9 +42,12 @@ final class ClientThread implements Actor, AutoCloseable {
         threads == null
             ? new ActorHost(hostSettings, metrics, fatalHandler)
             : new ActorHost(hostSettings, metrics, fatalHandler, threads.assignThread());
+    List<Address> seeds = host.getSeedAddresses();
     actor =
-        new ClientActor(
-            host.getSeedAddresses(), settings, host, host::updateTopology, new Random(), metrics);
+        hostSettings.role() == LinkRole.CLIENT
+            ? new ClientActor(seeds, settings, host, host::updateTopology, new Random(), metrics)
+            : ClientActor.createForShards(
+                seeds, settings, host, host::updateTopology, new Random(), metrics);
     feedStreams = new FeedStreams(host, host::wakeUp);
     actor.setGatewayListener(feedStreams);
     host.start(nowNs -> this);

@@ -1,7 +1,7 @@
 package io.leglock.client;
 
+import io.leglock.client.Links.LeaderState;
 import io.leglock.protocol.actor.Actor;
-import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.InvalidGroupException;
@@ -13,16 +13,17 @@ import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.protocol.metrics.Stage;
-import io.leglock.protocol.metrics.StageHistogram;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Sends each open request to its shard, and retries it until it has a result or times out. */
+/** Sends each open request over its link, and retries it until it has a result or times out. */
 final class Dispatcher {
   /** Far above a normal group's latency. A failover is announced, and does not wait for this. */
   static final long ATTEMPT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -46,78 +47,70 @@ final class Dispatcher {
   private static final int LEADERLESS_BACKOFF_DOUBLINGS = 4;
 
   private final RequestTable requests = new RequestTable();
-  private final List<ShardRoute> routes = new ArrayList<>();
-  private final NodeLinks links;
+
+  /** The requests that are sent, paced, as soon as their shard has a link. */
+  private final Map<Integer, Set<Request>> queuesByShard = new TreeMap<>();
+
+  private final Links links;
   private final Network network;
   private final Backoff backoff;
   private final AtomicLong retryCount;
-  private final StageHistogram clientStage;
-  private @Nullable Topology topology;
   private long nextPacingNs = Actor.NO_DEADLINE;
   private long lastPacingNs;
 
-  Dispatcher(NodeLinks links, Network network, Backoff backoff, Metrics metrics) {
-    this.links = links;
-    this.network = network;
-    this.backoff = backoff;
-    this.clientStage = new StageHistogram(metrics, Stage.CLIENT);
-    this.retryCount = metrics.getCounter("client_retries");
-  }
+  /** Why the last connection was refused, which explains a later timeout. */
+  private @Nullable Rejection connectionError;
 
-  @Nullable Topology getTopology() {
-    return topology;
+  Dispatcher(Links links, Backoff backoff, Metrics metrics) {
+    this.links = links;
+    this.network = links.network;
+    this.backoff = backoff;
+    this.retryCount = metrics.getCounter("client_retries");
   }
 
   int getOpenRequestCount() {
     return requests.getSize();
   }
 
-  void applyTopology(Topology newTopology, long nowNs) {
-    topology = newTopology;
-    for (int shard = 0; shard < newTopology.shards().size(); shard++) {
-      if (shard == routes.size()) {
-        routes.add(new ShardRoute());
-      }
-      List<NodeLink> replicas = new ArrayList<>();
-      for (int node : newTopology.shards().get(shard).nodes()) {
-        replicas.add(getReplicaLink(shard, node));
-      }
-      routes.get(shard).setReplicas(replicas);
-    }
+  boolean awaitsReply(NodeLink link) {
+    return !requests.listRequests(open -> link.equals(open.getSentLink())).isEmpty();
+  }
+
+  /** Sends the requests that have waited for {@code topology}. */
+  void routeWaitingRequests(Topology topology, long nowNs) {
     for (Request request : requests.listRequests(open -> open.shard == Request.NO_SHARD)) {
-      routeRequest(request, newTopology, nowNs);
+      routeRequest(request, topology, nowNs);
     }
   }
 
   void startRequest(Request request, long nowNs) {
     requests.addRequest(request);
+    request.startedNs = nowNs;
+    Topology topology = links.topology;
     if (topology == null) {
-      links.probeAllLinks();
-      requests.setTimer(request, Actor.NO_DEADLINE);
+      sendRequest(request, nowNs);
     } else {
       routeRequest(request, topology, nowNs);
     }
   }
 
-  void onReply(Address sender, ClientReply reply, long nowNs) {
+  void onReply(NodeLink sender, ClientReply reply, long nowNs) {
     Request request = requests.findByAttemptId(reply.requestId());
     if (request == null) {
       return;
     }
-    NodeLink sentLink = request.getSentLink();
-    if (sentLink != null && sentLink.address.equals(sender)) {
-      sentLink.trustedUntilNs = nowNs + ATTEMPT_TIMEOUT_NS / 2;
+    if (sender.equals(request.getSentLink())) {
+      sender.trustedUntilNs = nowNs + ATTEMPT_TIMEOUT_NS / 2;
       if (request.getAttemptCount() == 1) {
-        sentLink.highestAnsweredSequence =
-            Math.max(sentLink.highestAnsweredSequence, request.sequence);
+        sender.highestAnsweredSequence = Math.max(sender.highestAnsweredSequence, request.sequence);
       }
     }
     if (reply instanceof Redirect redirect) {
-      onRedirect(links.getLink(sender), request, redirect, nowNs);
+      onRedirect(sender, request, redirect, nowNs);
     } else if (reply instanceof Rejection rejection) {
-      onRejection(links.getLink(sender), request, rejection, nowNs);
-    } else if (reply instanceof LeaderTiming timing && request instanceof SubmitRequest submit) {
-      clientStage.recordDuration(submit.getAgeNs(nowNs) - timing.durationNs());
+      onRejection(sender, request, rejection, nowNs);
+    } else if (reply instanceof LeaderTiming timing) {
+      request.onLeaderTiming(timing.durationNs(), nowNs);
     } else if (request.tryConsumeInterimReply(reply)) {
       if (request.recordAnswer(reply.requestId(), /* startedNothing= */ true)) {
         sendRequest(request, nowNs);
@@ -129,8 +122,7 @@ final class Dispatcher {
   }
 
   void onLeaderNotice(NodeLink sender, LeaderNotice notice) {
-    if (notice.shard() < routes.size()
-        && routes.get(notice.shard()).acceptNotice(sender, notice.term())) {
+    if (links.acceptNotice(sender, notice)) {
       requests
           .listRequests(
               open ->
@@ -147,9 +139,32 @@ final class Dispatcher {
     }
   }
 
+  /** Ends the backoff of every request that is not in flight, since a new gateway may take it. */
+  void resendWaitingRequests() {
+    requests
+        .listRequests(open -> open.shard != Request.NO_SHARD && open.getSentLink() == null)
+        .forEach(this::enqueueRequest);
+  }
+
+  /** Sets or clears why connections are refused. */
+  void setConnectionError(@Nullable Rejection error) {
+    connectionError = error;
+  }
+
+  /** Ends the requests that only a peer of another wire version could take. */
+  void failIncompatibleRequests(long nowNs) {
+    if (connectionError != null && connectionError.code() == ErrorCode.INVALID) {
+      for (Request request : requests.listRequests(open -> links.isUnreachable(open, nowNs))) {
+        failAfterTimeout(request, nowNs);
+      }
+    }
+  }
+
   /** Has the queues examined at the next pacing interval. */
   void schedulePacing() {
-    nextPacingNs = lastPacingNs + PACING_INTERVAL_NS;
+    if (!queuesByShard.isEmpty()) {
+      nextPacingNs = lastPacingNs + PACING_INTERVAL_NS;
+    }
   }
 
   void failAllRequests(ErrorCode code, String detail, long nowNs) {
@@ -166,9 +181,10 @@ final class Dispatcher {
     if (nowNs >= nextPacingNs) {
       lastPacingNs = nowNs;
       nextPacingNs = Actor.NO_DEADLINE;
-      for (ShardRoute route : routes) {
-        sendPacedBatch(route, nowNs);
+      for (int shard : List.copyOf(queuesByShard.keySet())) {
+        sendPacedBatch(shard, nowNs);
       }
+      queuesByShard.values().removeIf(Set::isEmpty);
     }
     return Math.min(requests.getNextTimerNs(), nextPacingNs);
   }
@@ -184,78 +200,63 @@ final class Dispatcher {
       removeRequest(request);
       request.reportReply(new Welcome(0, 0, knownTopology), nowNs);
     } else {
-      links.connectShard(knownTopology, request.shard);
       sendRequest(request, nowNs);
     }
   }
 
   private void sendRequest(Request request, long nowNs) {
-    if (request.acceptsAnyShard) {
-      routes.get(request.shard).queue.remove(request);
-      request.shard = selectNextShard(request.shard);
+    if (request.isWithdrawn()) {
+      failRequest(request, ErrorCode.UNAUTHENTICATED, "the token is revoked", nowNs);
+      return;
     }
-    ShardRoute route = routes.get(request.shard);
-    NodeLink link =
-        request.pinnedNode == ClientActor.ANY_NODE
-            ? route.selectLink(request.sequence + request.getAttemptCount())
-            : getReplicaLink(request.shard, request.pinnedNode);
-    if (link == null) {
-      route.getReplicas().forEach(links::probeLink);
-      enqueueRequest(request);
-      if (request.acceptsAnyShard) {
+    dequeueRequest(request);
+    NodeLink link = links.selectLink(request, nowNs);
+    if (request.shard == Request.NO_SHARD) {
+      requests.setTimer(request, Actor.NO_DEADLINE);
+    } else if (link == null) {
+      if (request.acceptsAnyShard || request.pinnedNode != ClientActor.ANY_NODE) {
         requests.setTimer(request, nowNs + LINK_WAIT_NS);
+      } else {
+        enqueueRequest(request);
       }
-    } else if (!link.isReady) {
-      links.probeLink(link);
-      requests.setTimer(request, nowNs + LINK_WAIT_NS);
     } else {
       if (request.getAttemptCount() > 0) {
         retryCount.incrementAndGet();
       }
       link.isRequested = true;
       network.send(link.address, request.startAttempt(link, nowNs));
-      requests.setTimer(request, nowNs + ATTEMPT_TIMEOUT_NS);
+      awaitAnswer(request, link, nowNs);
     }
   }
 
-  /** Returns the first shard after {@code shard} that has a connection, or else the next one. */
-  private int selectNextShard(int shard) {
-    for (int offset = 1; offset <= routes.size(); offset++) {
-      int candidate = (shard + offset) % routes.size();
-      if (routes.get(candidate).selectLink(0) != null) {
-        return candidate;
-      }
-    }
-    return (shard + 1) % routes.size();
+  private void awaitAnswer(Request request, NodeLink link, long nowNs) {
+    requests.setTimer(request, nowNs + ATTEMPT_TIMEOUT_NS + link.roundTripNs);
   }
 
   private void onRedirect(NodeLink sender, Request request, Redirect redirect, long nowNs) {
     if (!request.recordAnswer(redirect.requestId(), !redirect.hasOutcome())) {
       return;
     }
-    request.pinnedNode = ClientActor.ANY_NODE;
-    NodeLink leader =
-        redirect.leaderNode() < 0 ? null : getReplicaLink(request.shard, redirect.leaderNode());
-    if (leader != null && !leader.isReady) {
-      links.probeLink(leader);
-    }
-    ShardRoute route = routes.get(request.shard);
-    route.acceptRedirect(sender, leader);
-    if (route.hasReadyLeader() && request.getAttemptCount() <= MAX_IMMEDIATE_REDIRECTS) {
+    LeaderState leaderState = links.acceptRedirect(sender, request, redirect, nowNs);
+    request.hasOutageEvidence |= leaderState == LeaderState.ABSENT;
+    boolean hasLeader = leaderState == LeaderState.READY;
+    if (hasLeader && request.getAttemptCount() <= MAX_IMMEDIATE_REDIRECTS) {
       sendRequest(request, nowNs);
     } else {
-      scheduleRetry(request, route.hasReadyLeader() ? 0 : LEADERLESS_BACKOFF_DOUBLINGS, nowNs);
+      scheduleRetry(request, hasLeader ? 0 : LEADERLESS_BACKOFF_DOUBLINGS, nowNs);
     }
   }
 
   private void onRejection(NodeLink sender, Request request, Rejection rejection, long nowNs) {
     ErrorCode code = rejection.code();
+    if (code == ErrorCode.NO_QUORUM) {
+      request.hasOutageEvidence = true;
+      request.lastRejectionDetail = rejection.detail();
+    }
     if (!request.recordAnswer(rejection.requestId(), code != ErrorCode.UNKNOWN)) {
       // A group that waited for its whole timeout can be refused between two attempts.
       boolean isLastAnswer =
-          request instanceof SubmitRequest
-              && !request.mayHaveStarted()
-              && code != ErrorCode.NO_QUORUM;
+          request.needsLookup() && !request.mayHaveStarted() && code != ErrorCode.NO_QUORUM;
       if (code.isRefusal() && (isLastAnswer || nowNs >= request.getDeadlineNs())) {
         rejectRequest(request, rejection, nowNs);
       }
@@ -285,39 +286,64 @@ final class Dispatcher {
   private void onTimer(Request request, long nowNs) {
     NodeLink sentLink = request.getSentLink();
     if (sentLink != null
-        && request instanceof PageRequest page
-        && page.tryAwaitTransfer(
+        && request.tryAwaitTransfer(
             sentLink, network.getLastPartialInputNs(sentLink.address), nowNs)) {
       links.probeLink(sentLink);
-      requests.setTimer(request, nowNs + ATTEMPT_TIMEOUT_NS);
+      awaitAnswer(request, sentLink, nowNs);
     } else if (nowNs >= request.getDeadlineNs()) {
-      failRequest(request, ErrorCode.NO_QUORUM, describeTimeout(request), nowNs);
+      onDeadline(request, nowNs);
     } else if (sentLink == null) {
       sendRequest(request, nowNs);
     } else if (nowNs >= sentLink.trustedUntilNs) {
-      routes.get(request.shard).suspectLeader(sentLink);
-      links.probeLink(sentLink);
+      links.suspectLink(sentLink, request);
       scheduleRetry(request, nowNs);
     } else if (sentLink.highestAnsweredSequence < request.sequence) {
       // The node is still answering earlier requests, and a retry would lengthen its backlog.
-      requests.setTimer(request, nowNs + ATTEMPT_TIMEOUT_NS);
+      awaitAnswer(request, sentLink, nowNs);
     } else {
       // The attempt was lost, or its group waits in the start queue of a healthy leader.
       scheduleRetry(request, nowNs);
     }
   }
 
+  /**
+   * Rule C2: only an outage is a reason to refuse an ID that no leader has looked up. Behind a slow
+   * link or a full gateway the request goes on, and the leader enforces its start deadline.
+   */
+  private void onDeadline(Request request, long nowNs) {
+    if (request.hasOutageEvidence || links.isUnreachable(request, nowNs)) {
+      failAfterTimeout(request, nowNs);
+    } else if (request.tryPostponeDeadline(LINK_WAIT_NS, nowNs)) {
+      sendRequest(request, nowNs);
+    } else if (request.needsLookup() && !request.mayHaveStarted()) {
+      failRequest(
+          request,
+          ErrorCode.UNKNOWN,
+          "no leader looked the ID up before the timeout, so an earlier submission may have traded",
+          nowNs);
+    } else {
+      failAfterTimeout(request, nowNs);
+    }
+  }
+
+  private void failAfterTimeout(Request request, long nowNs) {
+    if (connectionError != null && !links.isReady()) {
+      failRequest(request, connectionError.code(), connectionError.detail(), nowNs);
+    } else {
+      failRequest(request, ErrorCode.NO_QUORUM, describeTimeout(request), nowNs);
+    }
+  }
+
   private String describeTimeout(Request request) {
-    if (topology == null) {
+    if (links.topology == null) {
       return "no seed answered in time: check that the cluster runs, the endpoints and TLS";
     }
-    if (request.lastRejectionDetail != null) {
-      return "no result arrived before the timeout; the last error was: "
-          + request.lastRejectionDetail;
+    String lastDetail = request.lastRejectionDetail;
+    if (request.mayHaveStarted()) {
+      return "no result arrived before the timeout"
+          + (lastDetail == null ? "" : "; the last error was: " + lastDetail);
     }
-    return request.mayHaveStarted()
-        ? "no result arrived before the timeout"
-        : "the shard had no reachable leader before the timeout";
+    return lastDetail == null ? "the shard had no reachable leader before the timeout" : lastDetail;
   }
 
   private void scheduleRetry(Request request, long nowNs) {
@@ -326,6 +352,7 @@ final class Dispatcher {
 
   private void scheduleRetry(Request request, int extraDoublings, long nowNs) {
     request.abandonAttempt();
+    dequeueRequest(request);
     requests.setTimer(
         request, nowNs + backoff.computeDelayNs(request.getAttemptCount() + extraDoublings));
   }
@@ -333,20 +360,27 @@ final class Dispatcher {
   private void enqueueRequest(Request request) {
     request.abandonAttempt();
     requests.setTimer(request, Actor.NO_DEADLINE);
-    routes.get(request.shard).queue.add(request);
+    request.queue = queuesByShard.computeIfAbsent(request.shard, shard -> new LinkedHashSet<>());
+    request.queue.add(request);
     schedulePacing();
   }
 
-  private void sendPacedBatch(ShardRoute route, long nowNs) {
-    if (route.selectLink(0) == null) {
+  private static void dequeueRequest(Request request) {
+    if (request.queue != null) {
+      request.queue.remove(request);
+      request.queue = null;
+    }
+  }
+
+  private void sendPacedBatch(int shard, long nowNs) {
+    if (!links.hasLink(shard)) {
       return;
     }
-    for (int count = 0; count < PACED_BATCH_SIZE && !route.queue.isEmpty(); count++) {
-      Request request = route.queue.iterator().next();
-      route.queue.remove(request);
-      sendRequest(request, nowNs);
+    Set<Request> queue = Objects.requireNonNull(queuesByShard.get(shard));
+    for (int count = 0; count < PACED_BATCH_SIZE && !queue.isEmpty(); count++) {
+      sendRequest(queue.iterator().next(), nowNs);
     }
-    if (!route.queue.isEmpty()) {
+    if (!queue.isEmpty()) {
       schedulePacing();
     }
   }
@@ -358,13 +392,7 @@ final class Dispatcher {
   }
 
   private boolean removeRequest(Request request) {
-    if (request.shard != Request.NO_SHARD && request.getSentLink() == null) {
-      routes.get(request.shard).queue.remove(request);
-    }
+    dequeueRequest(request);
     return requests.removeRequest(request);
-  }
-
-  private NodeLink getReplicaLink(int shard, int node) {
-    return links.getLink(Objects.requireNonNull(topology).getReplicaAddress(shard, node));
   }
 }

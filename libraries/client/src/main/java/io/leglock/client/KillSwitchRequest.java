@@ -41,6 +41,6 @@ final class KillSwitchRequest extends ClusterRequest {
 
   @Override
   boolean hasSideEffects() {
-    return action != HaltRequest.Action.READ;
+    return !action.isRead();
   }
 }

@@ -27,6 +27,7 @@ import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
+import io.leglock.transport.LinkRole;
 import io.leglock.transport.TlsSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A thread-safe, asynchronous client of one cluster. It connects in the background, pipelines
- * requests, routes them to shard leaders and retries them under the same group ID.
+ * requests through one gateway, and retries them under the same group ID.
  *
  * <p>A future of a {@link GroupResult} always completes normally. The other futures fail with
  * {@link RequestFailedException}. Futures complete on the client's thread, so a dependent action
@@ -116,6 +117,20 @@ public final class LeglockClient implements AutoCloseable {
       @Nullable TlsSettings tls,
       ClientThreads threads) {
     return new LeglockClient(HostSettings.forClient(seeds).withTls(tls), settings, threads);
+  }
+
+  /**
+   * Creates a client that connects to the shards' replicas, and so needs no gateway. It needs an
+   * admin's or a gateway's token. It serves gateways and operator commands, and is not a stable
+   * API.
+   *
+   * @param hostSettings from {@link HostSettings#forGateway} or {@link HostSettings#forOperator}
+   */
+  public static LeglockClient connectToShards(HostSettings hostSettings, ClientSettings settings) {
+    if (hostSettings.role() != LinkRole.GATEWAY) {
+      throw new IllegalArgumentException("role is " + hostSettings.role() + ": expected GATEWAY");
+    }
+    return new LeglockClient(hostSettings, settings, /* threads= */ null);
   }
 
   /** Submits {@code group} with {@link ClientSettings#DEFAULT_START_TIMEOUT}. */

@@ -1,16 +1,22 @@
 package io.leglock.client;
 
 import io.leglock.protocol.actor.Address;
+import java.util.concurrent.TimeUnit;
 
 /**
- * The client's view of its connection to one coordinator lane. {@link NodeLinks} changes it.
+ * The client's view of its connection to one gateway or coordinator lane. {@link Links} changes it.
  *
  * <pre>
  * not ready -> ready       on Welcome
- * ready -> not ready       on a disconnect, a rejected token or an unanswered Hello
+ * ready -> not ready       on a disconnect, a rejected token or a lane's unanswered Hello
  * </pre>
  */
 final class NodeLink {
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** A peer that sends nothing for this long counts as down, and no longer as slow. */
+  static final long OUTAGE_SILENCE_NS = TimeUnit.SECONDS.toNanos(5);
+
   final Address address;
   final NodeClock clock = new NodeClock();
 
@@ -23,9 +29,21 @@ final class NodeLink {
   /** Whether a request has needed this link since its last Hello. */
   boolean isRequested;
 
+  /** Whether the last attempt to connect ended in a disconnect. */
+  boolean hasFailedDial;
+
+  /** From the peer's last Welcome. */
+  int unreachableShardCount;
+
   int unansweredHelloCount;
   long lastHelloNs;
   long nextHelloNs;
+
+  /** The time of the first Hello after which no message has arrived, or {@link #NEVER}. */
+  long silentSinceNs = NEVER;
+
+  /** The shortest of this connection. Every timeout on the link is longer by it. */
+  long roundTripNs;
 
   /** Until this time, a recent answer shows that the node works. */
   long trustedUntilNs = Long.MIN_VALUE;
@@ -38,5 +56,9 @@ final class NodeLink {
 
   NodeLink(Address address) {
     this.address = address;
+  }
+
+  boolean isDown(long nowNs) {
+    return hasFailedDial || nowNs - OUTAGE_SILENCE_NS >= silentSinceNs;
   }
 }

@@ -8,7 +8,7 @@ import java.util.function.LongFunction;
  * A read whose reply can take seconds to transfer. A resend would queue a second copy behind the
  * first, so it waits while bytes arrive, and that time does not count toward its timeout.
  */
-final class PageRequest extends ClusterRequest {
+class PageRequest extends ClusterRequest {
   /** On a saturated link, TCP can stall one connection this long while the others transfer. */
   private static final long STALL_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -29,6 +29,7 @@ final class PageRequest extends ClusterRequest {
    * Returns whether the reply may be in transit on {@code link}, after an attempt timeout. It is
    * not if the node has answered a Hello that was sent after the first such timeout.
    */
+  @Override
   boolean tryAwaitTransfer(NodeLink link, long lastPartialInputNs, long nowNs) {
     if (link.minHelloNs > sentNs + Dispatcher.ATTEMPT_TIMEOUT_NS
         || nowNs - Math.max(sentNs, lastPartialInputNs) >= STALL_TIMEOUT_NS) {

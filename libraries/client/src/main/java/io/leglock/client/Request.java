@@ -5,6 +5,7 @@ import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
+import java.util.Set;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,11 @@ import org.jspecify.annotations.Nullable;
 abstract class Request {
   static final int NO_SHARD = -1;
 
+  static final long NO_TIMER = Long.MIN_VALUE;
   private static final int ATTEMPT_BITS = 16;
 
   long sequence;
+  long startedNs;
   int shard = NO_SHARD;
   int pinnedNode = ClientActor.ANY_NODE;
 
@@ -38,8 +41,14 @@ abstract class Request {
   /** Whether the rejection that ends this request came from a leader that looked its ID up. */
   boolean isLookedUp;
 
+  /** Whether a replica or a gateway has reported that the shard has no reachable leader. */
+  boolean hasOutageEvidence;
+
+  /** The {@link Dispatcher}'s queue in which this request waits. */
+  @Nullable Set<Request> queue;
+
   /** When this request next needs attention. Only {@link RequestTable} changes it. */
-  long timerNs;
+  long timerNs = NO_TIMER;
 
   /** The neighbors in the {@link RequestTable}'s list of timers. */
   @Nullable Request previousTimer;
@@ -47,6 +56,7 @@ abstract class Request {
   @Nullable Request nextTimer;
 
   private long resultDeadlineNs;
+  private long minDeadlineNs;
   private int attemptCount;
   private @Nullable NodeLink sentLink;
 
@@ -92,6 +102,26 @@ abstract class Request {
     return false;
   }
 
+  /**
+   * Returns whether the reply may still be in transit on {@code link}, after an attempt timeout.
+   */
+  boolean tryAwaitTransfer(NodeLink link, long lastPartialInputNs, long nowNs) {
+    return false;
+  }
+
+  /** Receives how long the next hop held a sampled group. */
+  void onLeaderTiming(long durationNs, long nowNs) {}
+
+  /** Returns whether the caller has gone or lost its token, so that no attempt may follow. */
+  boolean isWithdrawn() {
+    return false;
+  }
+
+  /** Returns whether a failure would be a refusal, which an ID that has begun must not get. */
+  boolean needsLookup() {
+    return false;
+  }
+
   /** Returns when a request that has started nothing stops waiting for a leader. */
   long getStartDeadlineNs() {
     return resultDeadlineNs;
@@ -102,7 +132,21 @@ abstract class Request {
   }
 
   final long getDeadlineNs() {
-    return mayHaveStarted() ? resultDeadlineNs : getStartDeadlineNs();
+    return sentLink != null || mayHaveStarted()
+        ? resultDeadlineNs
+        : Math.max(getStartDeadlineNs(), minDeadlineNs);
+  }
+
+  /** Moves the deadline towards the result deadline. Returns false if that has passed. */
+  final boolean tryPostponeDeadline(long minDelayNs, long nowNs) {
+    long delayNs = Math.max(minDelayNs, (nowNs - Math.max(getStartDeadlineNs(), startedNs)) / 2);
+    minDeadlineNs = Math.min(resultDeadlineNs, nowNs + delayNs);
+    return nowNs < resultDeadlineNs;
+  }
+
+  /** Returns whether an answer has said that the ID may have begun. */
+  final boolean isReportedUnknown() {
+    return isReportedUnknown;
   }
 
   /** Returns false only if every attempt was answered as having started nothing. */

@@ -79,7 +79,7 @@ final class RequestTable {
       linkTimers(request.previousTimer, request.nextTimer);
       request.previousTimer = null;
       request.nextTimer = null;
-    } else if (request.timerNs != 0) {
+    } else if (request.timerNs != Request.NO_TIMER) {
       timerTree.remove(request);
     }
   }

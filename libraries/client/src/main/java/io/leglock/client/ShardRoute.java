@@ -1,15 +1,10 @@
 package io.leglock.client;
 
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Where one shard's requests go, and the requests that wait to go there. */
+/** Where one shard's requests go. */
 final class ShardRoute {
-  /** Requests that are sent, paced, as soon as a replica is connected. */
-  final Set<Request> queue = new LinkedHashSet<>();
-
   private List<NodeLink> replicas = List.of();
   private @Nullable NodeLink leader;
 
@@ -54,6 +49,11 @@ final class ShardRoute {
     if (link.equals(leader)) {
       leader = null;
     }
+  }
+
+  /** A shard whose replicas answer and name no leader is not cut off: no other route is better. */
+  boolean isCutOff() {
+    return leader != null ? !leader.isReady : selectLink(0) == null;
   }
 
   boolean hasReadyLeader() {

@@ -35,18 +35,23 @@ final class StatusRequest extends Request {
 
   @Override
   int resolveShard(Topology topology) {
+    int resolvedShard = resolveShard(topology, id, pinnedNode);
+    statusReads.addRead(this);
+    return resolvedShard;
+  }
+
+  static int resolveShard(Topology topology, GroupId id, int node) {
     topology.catalog().validateId(id);
     int nodeCount = topology.coordinators().size();
-    if (pinnedNode < ClientActor.ANY_NODE || pinnedNode >= nodeCount) {
-      throw new InvalidGroupException("node " + pinnedNode + " is outside 0 to " + (nodeCount - 1));
+    if (node < ClientActor.ANY_NODE || node >= nodeCount) {
+      throw new InvalidGroupException("node " + node + " is outside 0 to " + (nodeCount - 1));
     }
-    statusReads.addRead(this);
     return id.computeShard(topology.shards().size());
   }
 
   @Override
   ClientRequest createMessage(long attemptId, NodeLink link, long nowNs) {
-    return new StatusQuery(attemptId, id);
+    return new StatusQuery(attemptId, id, pinnedNode);
   }
 
   @Override

@@ -11,19 +11,15 @@ import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
+import io.leglock.protocol.metrics.StageHistogram;
 import java.time.Duration;
 
-/** Starts a group and waits for its outcome. Every attempt has the same start deadline. */
-final class SubmitRequest extends Request {
-  private static final long MAX_START_TIMEOUT_NS = ClientSettings.MAX_TIMEOUT.toNanos();
-
-  /** How long a request that may have started retries refusals before it asks for an abort. */
-  private static final long MAX_REFUSAL_RETRY_NS = ClientSettings.DEFAULT_START_TIMEOUT.toNanos();
-
+/** A call of {@code submit}. */
+final class SubmitRequest extends SubmissionRequest {
   private final Group group;
   private final Submitter submitter;
   private final long startTimeoutNs;
-  private final long createdNs;
+  private final StageHistogram clientStage;
   private final OpenStatusReads statusReads;
   private final ResultCallback callback;
 
@@ -33,13 +29,14 @@ final class SubmitRequest extends Request {
       long startTimeoutNs,
       long resultTimeoutNs,
       OpenStatusReads statusReads,
+      StageHistogram clientStage,
       ResultCallback callback,
       long nowNs) {
-    super(nowNs + replaceInvalidTimeout(startTimeoutNs) + resultTimeoutNs);
+    super(nowNs + replaceInvalidTimeout(startTimeoutNs), resultTimeoutNs, nowNs);
     this.group = group;
     this.submitter = submitter;
     this.startTimeoutNs = startTimeoutNs;
-    this.createdNs = nowNs;
+    this.clientStage = clientStage;
     this.statusReads = statusReads;
     this.callback = callback;
   }
@@ -59,14 +56,8 @@ final class SubmitRequest extends Request {
 
   @Override
   ClientRequest createMessage(long attemptId, NodeLink link, long nowNs) {
-    boolean needsOutcome =
-        mayHaveStarted() && nowNs - createdNs >= Math.min(startTimeoutNs, MAX_REFUSAL_RETRY_NS);
     return new Submit(
-        attemptId,
-        group,
-        link.clock.toNodeDeadlineNs(getStartDeadlineNs()),
-        needsOutcome,
-        submitter);
+        attemptId, group, convertStartDeadlineNs(link), needsOutcome(nowNs), submitter);
   }
 
   @Override
@@ -84,17 +75,8 @@ final class SubmitRequest extends Request {
   }
 
   @Override
-  boolean hasSideEffects() {
-    return true;
-  }
-
-  @Override
-  long getStartDeadlineNs() {
-    return createdNs + replaceInvalidTimeout(startTimeoutNs);
-  }
-
-  long getAgeNs(long nowNs) {
-    return nowNs - createdNs;
+  void onLeaderTiming(long durationNs, long nowNs) {
+    clientStage.recordDuration(nowNs - createdNs - durationNs);
   }
 
   /** An invalid timeout is reported with the other fields, once the topology is known. */

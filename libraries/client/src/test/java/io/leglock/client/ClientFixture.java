@@ -78,7 +78,9 @@ final class ClientFixture {
             return Math.min(nowNs, partialInputEndNs);
           }
         };
-    client = new ClientActor(seeds, settings, network, unused -> {}, new Random(1), new Metrics());
+    client =
+        ClientActor.createForShards(
+            seeds, settings, network, unused -> {}, new Random(1), new Metrics());
   }
 
   static Topology createTopology(long version, List<Integer> nodes) {

@@ -163,6 +163,17 @@ public final class ServerContext implements AutoCloseable {
     return host;
   }
 
+  /** Returns the unstarted host of a gateway thread, which dials the lanes and is given clients. */
+  public ActorHost createGatewayHost() {
+    ClusterConfig config = configStore.getConfig();
+    HostSettings settings =
+        HostSettings.forGateway(config.clusterId(), self.getIndex(), config.listSeeds())
+            .withTls(tls)
+            .withLinkFaults(linkFaults)
+            .withUnixSockets();
+    return addResource(new ActorHost(settings, metrics, fatalHandler));
+  }
+
   /** Opens the log of the actor on {@code host}. {@link #close} closes the host, then the log. */
   public FileLog openLog(String name, ActorHost host) throws IOException {
     try {
@@ -287,7 +298,7 @@ public final class ServerContext implements AutoCloseable {
 
   public LeglockClient connectClient() {
     LeglockClient client =
-        addResource(directory.connectClient(configStore.getConfig(), readServiceToken()));
+        addResource(directory.connectToShards(configStore.getConfig(), readServiceToken()));
     monitor.watchThread("gateway client " + ++clientCount, client::runProbe);
     return client;
   }

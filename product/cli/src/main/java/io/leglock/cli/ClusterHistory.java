@@ -31,7 +31,7 @@ final class ClusterHistory {
     }
     ClusterDirectory directory = options.getDirectory();
     try (LeglockClient client =
-        directory.connectClient(directory.readConfigOrFallback(), directory.readCallerToken())) {
+        directory.connectToShards(directory.readConfigOrFallback(), directory.readCallerToken())) {
       List<HaltChange> changes = client.listHaltChanges().join();
       Markets markets = client.getMarkets().join();
       changes.forEach(change -> rows.add(toRow(change, markets)));

@@ -8,6 +8,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
+import io.leglock.transport.HostSettings;
 import io.leglock.transport.TlsIdentity;
 import io.leglock.transport.TlsSettings;
 import java.io.IOException;
@@ -77,7 +78,7 @@ final class KillSwitchCommand implements Runnable {
    */
   private LeglockClient connectClient(ClusterDirectory directory, ClusterConfig config) {
     if (position == Position.OFF || !config.usesTls()) {
-      return directory.connectClient(config, directory.readCallerToken());
+      return directory.connectToShards(config, directory.readCallerToken());
     }
     List<Path> certificateFiles =
         config.coordinators().stream()
@@ -85,10 +86,10 @@ final class KillSwitchCommand implements Runnable {
             .map(node -> directory.getCertificateFile(node.name()))
             .filter(KillSwitchCommand::isExpired)
             .toList();
-    return LeglockClient.connect(
-        config.listSeeds(),
-        ClientSettings.of(directory.readCallerToken()),
-        TlsSettings.forPinningClient(directory.getCaFile(), certificateFiles));
+    return LeglockClient.connectToShards(
+        HostSettings.forOperator(config.listSeeds())
+            .withTls(TlsSettings.forPinningClient(directory.getCaFile(), certificateFiles)),
+        ClientSettings.of(directory.readCallerToken()));
   }
 
   /** A missing or damaged file must not keep the kill switch from the other nodes. */

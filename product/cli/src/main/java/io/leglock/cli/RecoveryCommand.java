@@ -60,7 +60,7 @@ abstract class RecoveryCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config = new ConfigClient(directory, TIMEOUT, System.err::println).fetchConfig();
-    try (LeglockClient client = directory.connectClient(config, directory.readCallerToken())) {
+    try (LeglockClient client = directory.connectToShards(config, directory.readCallerToken())) {
       return runOnShards(
           config,
           client.getMarkets().join(),

@@ -37,7 +37,7 @@ final class WaiveCommand implements Runnable {
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config = directory.readConfigOrFallback();
     List<Integer> venues = names.stream().map(name -> parseVenue(config, name)).distinct().toList();
-    try (LeglockClient client = directory.connectClient(config, directory.readCallerToken())) {
+    try (LeglockClient client = directory.connectToShards(config, directory.readCallerToken())) {
       List<Integer> awaitedVenues = client.waiveVenues(venues).join();
       System.err.printf("No shard waits for %s.%n", formatVenues(venues));
       if (!awaitedVenues.isEmpty()) {

@@ -12,20 +12,19 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Submitter;
-import io.leglock.protocol.market.MarketTable;
-import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.FeedTailQuery;
+import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.MarketTableQuery;
-import io.leglock.protocol.message.client.MarketTableReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.StatusQuery;
+import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.WaiverRequest;
@@ -37,7 +36,10 @@ import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Authenticates a lane's clients, and passes their valid, authorized requests to the shards. */
+/**
+ * Authenticates the few gateways and operator tools that connect to a lane, and passes their valid,
+ * authorized requests to the shards. Traders connect to gateways.
+ */
 final class ClientConnections {
   private record Credential(String token, Grant grant) {}
 
@@ -57,18 +59,32 @@ final class ClientConnections {
       authenticateClient(requester, hello);
     } else if (credential == null) {
       requester.sendError(ErrorCode.UNAUTHENTICATED, "this connection has no valid token");
-    } else {
-      try {
-        routeRequest(requester, credential.grant(), request);
-      } catch (InvalidGroupException e) {
-        requester.sendError(ErrorCode.INVALID, Objects.requireNonNull(e.getMessage()));
-      } catch (CorruptLogException e) {
-        // The archive has recorded the damage. Another replica answers while it is repaired.
-        boolean hasOutcome =
-            request instanceof SubmitView submit && hasOutcome(submit.getGroup().id());
-        requester.sendReply(
-            new Redirect(requester.requestId(), getReadShard(request), -1, hasOutcome));
+    } else if (request instanceof ForwardedRequest forwarded) {
+      Grant caller = lane.policy.findGrantByName(forwarded.tokenName());
+      if (caller == null) {
+        // The gateway may have a new token before this node, so its client tries again.
+        requester.sendError(
+            ErrorCode.NO_QUORUM, "the node has no token \"" + forwarded.tokenName() + "\"");
+      } else {
+        ClientRequest body = forwarded.body();
+        serveRequest(requester, caller, body instanceof Submit ? SubmitView.of(body) : body);
       }
+    } else {
+      serveRequest(requester, credential.grant(), request);
+    }
+  }
+
+  private void serveRequest(Requester requester, Grant grant, ClientRequest request) {
+    try {
+      routeRequest(requester, grant, request);
+    } catch (InvalidGroupException e) {
+      requester.sendError(ErrorCode.INVALID, Objects.requireNonNull(e.getMessage()));
+    } catch (CorruptLogException e) {
+      // The archive has recorded the damage. Another replica answers while it is repaired.
+      boolean hasOutcome =
+          request instanceof SubmitView submit && hasOutcome(submit.getGroup().id());
+      requester.sendReply(
+          new Redirect(requester.requestId(), getReadShard(request), -1, hasOutcome));
     }
   }
 
@@ -91,14 +107,7 @@ final class ClientConnections {
   /** Applies a changed policy to the open connections, so that a revoked token stops at once. */
   void refreshGrants() {
     new HashMap<>(credentials)
-        .forEach(
-            (client, credential) -> {
-              if (applyToken(client, credential.token())
-                  && !credential.equals(credentials.get(client))) {
-                // The new version makes the client fetch the names of its accounts again.
-                lane.getNetwork().send(client, new Welcome(0, lane.nowNs, lane.topology));
-              }
-            });
+        .forEach((client, credential) -> applyToken(client, credential.token()));
   }
 
   /** Sends the topology without waiting for each client's next Hello. */
@@ -116,7 +125,12 @@ final class ClientConnections {
     if (!applyToken(requester.client(), hello.token())) {
       // An expired policy may lack a new token. The client repeats an unanswered Hello.
       if (!isPolicyExpired()) {
-        requester.sendError(ErrorCode.UNAUTHENTICATED, "the token is unknown");
+        Grant grant = lane.policy.findGrant(hello.token());
+        if (grant == null) {
+          requester.sendError(ErrorCode.UNAUTHENTICATED, "the token is unknown");
+        } else {
+          sendAdminError(requester, grant);
+        }
       }
       return;
     }
@@ -130,7 +144,7 @@ final class ClientConnections {
 
   private boolean applyToken(Address client, String token) {
     Grant grant = lane.policy.findGrant(token);
-    if (grant == null) {
+    if (grant == null || !grant.mayForward()) {
       removeClient(client);
       return false;
     }
@@ -183,8 +197,7 @@ final class ClientConnections {
     } else if (request instanceof MarketTableQuery query) {
       sendMarketTable(requester, grant, query);
     } else if (!grant.admin() && !isForwardedHalt(grant, request)) {
-      requester.sendError(
-          ErrorCode.FORBIDDEN, "token \"" + grant.name() + "\" is not an admin token");
+      sendAdminError(requester, grant);
     } else if (request instanceof RecoveryRequest recovery) {
       ShardReplica shard = findReplicaOrRedirect(requester, recovery.shard());
       if (shard != null) {
@@ -218,9 +231,7 @@ final class ClientConnections {
       return false;
     }
     Grant author = lane.policy.findGrantByName(halt.author());
-    return halt.action() == HaltRequest.Action.READ
-        || halt.action() == HaltRequest.Action.READ_HISTORY
-        || (author != null && author.admin());
+    return halt.action().isRead() || (author != null && author.admin());
   }
 
   private static boolean mayReadTail(Grant grant) {
@@ -271,22 +282,10 @@ final class ClientConnections {
   }
 
   private void sendMarketTable(Requester requester, Grant grant, MarketTableQuery query) {
-    Markets markets = lane.policy.markets();
-    MarketTable table = markets.getTablesByHash().get(query.hash());
     if (isPolicyExpired()) {
       requester.sendError(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
-    } else if (table == null || lane.topology.version() < query.minVersion()) {
-      requester.sendError(
-          ErrorCode.NOT_FOUND, "the node has other markets than the client's topology");
     } else {
-      boolean needsMask =
-          table.equals(markets.getAccounts())
-              && !grant.mayForward()
-              && !grant.accounts().contains(AccountRange.ALL);
-      requester.sendReply(
-          new MarketTableReply(
-              requester.requestId(),
-              needsMask ? table.encodeVisibleAccounts(grant::allowsAccount) : table.getBytes()));
+      requester.sendReply(query.createReply(lane.policy.markets(), lane.topology.version(), grant));
     }
   }
 
@@ -300,11 +299,12 @@ final class ClientConnections {
 
   private void sendAccountError(Requester requester, Grant grant, GroupKey id) {
     requester.sendError(
-        ErrorCode.FORBIDDEN,
-        "token \""
-            + grant.name()
-            + "\" does not cover account "
-            + lane.policy.markets().formatAccount(id.account()));
+        ErrorCode.FORBIDDEN, lane.policy.describeUncoveredAccount(grant, id.account()));
+  }
+
+  private static void sendAdminError(Requester requester, Grant grant) {
+    requester.sendError(
+        ErrorCode.FORBIDDEN, "token \"" + grant.name() + "\" is not an admin token");
   }
 
   private @Nullable ShardReplica findReplicaOrRedirect(Requester requester, int index) {

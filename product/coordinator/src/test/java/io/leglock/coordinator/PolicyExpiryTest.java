@@ -8,10 +8,15 @@ import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Submitter;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.Redirect;
+import io.leglock.protocol.message.client.Rejection;
+import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitView;
+import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.commit.Reserve;
 import java.util.List;
 import java.util.Map;
@@ -19,18 +24,51 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.junit.jupiter.api.Test;
 
 class PolicyExpiryTest {
-  @Test
-  void neitherAcceptsNorRejectsATokenUnderAnExpiredPolicy() {
-    ScriptedShard script = new ScriptedShard().electLeader();
-    Grant grant = new Grant("desk", List.of(new AccountRange(1, 1)), false);
+  private final ScriptedShard script = new ScriptedShard().electLeader();
+  private final ClientConnections clients = connectGateway(script);
+
+  private static ClientConnections connectGateway(ScriptedShard script) {
     script.lane.policy =
-        new AccessPolicy(Map.of(AccessPolicy.hashToken("secret"), grant), List.of());
+        new AccessPolicy(
+            Map.of(
+                AccessPolicy.hashToken("secret"), new Grant("service-G0", List.of(), false, true),
+                AccessPolicy.hashToken("trader"),
+                    new Grant("desk", List.of(new AccountRange(1, 1)), false)),
+            List.of());
     Int2ObjectHashMap<ShardReplica> shards = new Int2ObjectHashMap<>();
     shards.put(0, script.shard);
     ClientConnections clients = new ClientConnections(script.lane, shards);
     clients.onRequest(CLIENT, new Hello(-1, "secret", 1));
     script.discardMessages();
+    return clients;
+  }
 
+  @Test
+  void aLaneServesNoTrader() {
+    Address trader = Address.ofClient(1);
+    clients.onRequest(trader, new Hello(-1, "trader", 1));
+
+    assertThat(script.takeMessages(trader))
+        .containsExactly(
+            new Rejection(-1, ErrorCode.FORBIDDEN, "token \"desk\" is not an admin token"));
+  }
+
+  @Test
+  void aForwardedRequestHasOnlyTheGrantOfItsName() {
+    StatusQuery query = new StatusQuery(1, ScriptedShard.createGroup(2, "a").id());
+    clients.onRequest(CLIENT, new ForwardedRequest("desk", query));
+    clients.onRequest(CLIENT, new ForwardedRequest("desk", new WaiverRequest(2, 0, List.of())));
+    clients.onRequest(CLIENT, new ForwardedRequest("other", query));
+
+    assertThat(script.takeMessages(CLIENT))
+        .containsExactly(
+            new Rejection(1, ErrorCode.FORBIDDEN, "token \"desk\" does not cover account A0002"),
+            new Rejection(2, ErrorCode.FORBIDDEN, "token \"desk\" is not an admin token"),
+            new Rejection(1, ErrorCode.NO_QUORUM, "the node has no token \"other\""));
+  }
+
+  @Test
+  void neitherAcceptsNorRejectsATokenUnderAnExpiredPolicy() {
     script.lane.policyExpiryNs = script.lane.nowNs;
     Address newClient = Address.ofClient(1);
     clients.onRequest(newClient, new Hello(-1, "newer token", 1));
@@ -62,7 +100,7 @@ class PolicyExpiryTest {
                 ScriptedShard.createGroup(account, "a"),
                 deadlineNs,
                 false,
-                new Submitter("", 1))));
+                new Submitter("desk", 1))));
     script.commitLog();
   }
 }

@@ -40,7 +40,7 @@ public final class MarketOperator implements AutoCloseable {
     this.progress = progress;
     configClient = new ConfigClient(directory, timeout, progress);
     ClusterConfig config = directory.readConfigOrFallback();
-    client = directory.connectClient(config, new AdminClient(directory, config).readToken());
+    client = directory.connectToShards(config, new AdminClient(directory, config).readToken());
   }
 
   public Markets fetchMarkets() {

@@ -5,6 +5,7 @@ import io.leglock.consensus.ConsensusSettings;
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
 import io.leglock.coordinator.leader.LeaderMetrics;
+import io.leglock.gateway.binary.BinaryGateway;
 import io.leglock.gateway.http.HttpGateway;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
@@ -44,6 +45,9 @@ final class CoordinatorServer implements Server {
   /** Keeps a stop within the 10 s after which {@code cluster down} kills the process. */
   private static final int MAX_DRAIN_MS = 6_000;
 
+  /** Few, so that traders cannot take the cores of the lanes. */
+  private static final int MAX_GATEWAY_THREAD_COUNT = 2;
+
   private static final long LOOKUP_TIMEOUT_MS = 1_000;
 
   private final ServerContext context;
@@ -56,6 +60,7 @@ final class CoordinatorServer implements Server {
 
   private final List<ServerContext.HostedActor<CoordinatorLane>> lanes = new ArrayList<>();
 
+  private final BinaryGateway gateway;
   private volatile boolean stopping;
 
   private CoordinatorServer(ServerContext context) throws IOException {
@@ -72,6 +77,8 @@ final class CoordinatorServer implements Server {
         IntStream.range(0, config.laneCount())
             .mapToObj(lane -> context.createHost(Address.ofCoordinator(node, lane)))
             .toList();
+    gateway = GatewayServer.startBinary(context, MAX_GATEWAY_THREAD_COUNT);
+    hosts.forEach(host -> host.setClientHosts(gateway.listHosts()));
     context.addResource(new VenueSockets(hosts, context.listStandbyVenues())).start();
     for (int lane = 0; lane < config.laneCount(); lane++) {
       // A shard that leaves this node and returns gets the archive that is still open.
@@ -178,6 +185,7 @@ final class CoordinatorServer implements Server {
     LeaderMetrics.registerSeries(context.metrics, config.venues().size());
     Topology topology = config.toTopology();
     AccessPolicy policy = context.configStore.getPolicy();
+    gateway.applyConfig(topology, policy);
     for (ServerContext.HostedActor<CoordinatorLane> lane : lanes) {
       lane.runOnActor(
           actor -> {
@@ -190,11 +198,13 @@ final class CoordinatorServer implements Server {
   @Override
   public void extendLease(long expiryNs) {
     lanes.forEach(lane -> lane.runOnActor(actor -> actor.setPolicyExpiry(expiryNs)));
+    gateway.extendLease(expiryNs);
   }
 
   @Override
   public void prepareShutdown() {
     stopping = true;
+    gateway.beginShutdown();
     lanes.forEach(lane -> lane.runOnActor(CoordinatorLane::beginShutdown));
     // The successor may need this node's vote, so stepping down is not enough.
     Set<Integer> pendingShards = new HashSet<>();
@@ -219,6 +229,7 @@ final class CoordinatorServer implements Server {
         }
       }
     } while (!pendingShards.isEmpty() && System.nanoTime() - lastDrainingNs < HANDOVER_TIMEOUT_NS);
+    gateway.awaitDrain();
   }
 
   private CompletableFuture<Boolean> mayHaveOutcome(GroupId id) {

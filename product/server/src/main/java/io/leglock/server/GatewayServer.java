@@ -1,6 +1,7 @@
 package io.leglock.server;
 
 import io.leglock.gateway.LocalOutcomes;
+import io.leglock.gateway.binary.BinaryGateway;
 import io.leglock.gateway.fix.FixGateway;
 import io.leglock.gateway.fix.FixSettings;
 import io.leglock.gateway.http.HttpGateway;
@@ -17,11 +18,15 @@ import io.leglock.runtime.http.HttpSettings;
 import io.leglock.runtime.http.NodeInfo;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
+import io.leglock.transport.Listener;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,9 +40,15 @@ public final class GatewayServer implements Server {
   private static final String TOKEN_HINT =
       "no node answers a gateway whose service.token is revoked";
 
+  private static final int MAX_THREAD_COUNT = 4;
+
   private final ServerContext context;
   private final ActorHost configHost;
   private final NodeInfo nodeInfo;
+
+  /** Null beside a node, which has the only binary port of its name. */
+  private final @Nullable BinaryGateway binaryGateway;
+
   private volatile boolean stopping;
 
   /** Starts polling the nodes for the config. */
@@ -45,9 +56,11 @@ public final class GatewayServer implements Server {
     this.context = context;
     ClusterConfig config = context.configStore.getConfig();
     HostSettings settings =
-        HostSettings.forClient(config.listSeeds()).withTls(context.directory.findClientTls(config));
+        HostSettings.forOperator(config.listSeeds())
+            .withTls(context.directory.findClientTls(config));
     configHost =
         context.addResource(new ActorHost(settings, new Metrics(), ServerRunner::haltProcess));
+    binaryGateway = context.self.isGateway() ? startBinary(context, MAX_THREAD_COUNT) : null;
     nodeInfo = context.registerServer(this, Map.of());
     context
         .createConfigService(configHost, configHost)
@@ -58,6 +71,10 @@ public final class GatewayServer implements Server {
   /** Starts a gateway of the config. It listens at once, so hosts can start in any order. */
   static Server start(ServerContext context) throws IOException {
     GatewayServer server = new GatewayServer(context);
+    context.addResource(
+        Listener.openForGateway(
+            new Endpoint(context.getBindHost(), context.self.port()),
+            Objects.requireNonNull(server.binaryGateway).listHosts()));
     server.openTextPorts(context.self.httpPort(), context.self.fixPort());
     return server;
   }
@@ -86,6 +103,16 @@ public final class GatewayServer implements Server {
   @Override
   public void applyConfig(ClusterConfig config) {
     configHost.updateTopology(config.toTopology());
+    if (binaryGateway != null) {
+      binaryGateway.applyConfig(config.toTopology(), context.configStore.getPolicy());
+    }
+  }
+
+  @Override
+  public void extendLease(long expiryNs) {
+    if (binaryGateway != null) {
+      binaryGateway.extendLease(expiryNs);
+    }
   }
 
   @Override
@@ -121,6 +148,27 @@ public final class GatewayServer implements Server {
   @Override
   public void prepareShutdown() {
     stopping = true;
+    if (binaryGateway != null) {
+      binaryGateway.beginShutdown();
+      binaryGateway.awaitDrain();
+    }
+  }
+
+  /** Starts one thread for each two cores. */
+  static BinaryGateway startBinary(ServerContext context, int maxThreadCount) {
+    int threadCount =
+        Math.min(maxThreadCount, (Runtime.getRuntime().availableProcessors() + 1) / 2);
+    BinaryGateway gateway =
+        new BinaryGateway(
+            Stream.generate(context::createGatewayHost).limit(threadCount).toList(),
+            context.readServiceToken(),
+            context.configStore.getConfig().toTopology(),
+            context.configStore.getPolicy(),
+            context.metrics);
+    for (int index = 0; index < threadCount; index++) {
+      context.monitor.watchThread("binary gateway " + index, gateway.listHosts().get(index));
+    }
+    return gateway;
   }
 
   /** Opens the HTTP port last, since {@code cluster up} waits for it. */

@@ -31,7 +31,9 @@ class SimulationTest {
       termination_healed termination_peers_only termination_shard_only tombstone_written
       venue_empty_disk venue_message_relayed venue_old_disk
       intent_absent intent_recovered lock_released_by_witness
-      trade_date_dropped archive_drop_received script_halts_during_pending_group""";
+      trade_date_dropped archive_drop_received script_halts_during_pending_group
+      gateway_crash gateway_pause gateway_isolation gateway_message_fault gateway_connection_reset
+      gateway_lease_loss gateway_drain gateway_token_replacement""";
 
   @Test
   void fixedSeedsKeepEveryInvariantAndReachEveryRareBranch() {

@@ -11,6 +11,7 @@ import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.FeedSubscribe;
 import io.leglock.protocol.message.client.FeedTailPage;
 import io.leglock.protocol.message.client.FeedTailQuery;
+import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.message.client.HaltReply;
 import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.Hello;
@@ -115,6 +116,7 @@ public enum MessageType {
   RECOVERY_REPLY(47, 7, RecoveryReply::decode),
   WAIVER_REQUEST(48, 7, WaiverRequest::decode),
   WAIVER_REPLY(49, 7, WaiverReply::decode),
+  FORWARDED_REQUEST(50, 7, ForwardedRequest::decode),
   FEED_TAIL_QUERY(60, 7, FeedTailQuery::decode),
   FEED_TAIL_PAGE(61, 7, FeedTailPage::decode),
   FEED_MARK(62, 7, FeedMark::decode),
@@ -160,7 +162,7 @@ public enum MessageType {
     return decode(in).decodeRecord(in);
   }
 
-  static MessageType decode(Decoder in) {
+  public static MessageType decode(Decoder in) {
     int code = in.readInt();
     MessageType type = code < TYPES_BY_CODE.length ? TYPES_BY_CODE[code] : null;
     if (type == null) {
@@ -169,7 +171,7 @@ public enum MessageType {
     return type;
   }
 
-  Message decodeRecord(Decoder in) {
+  public Message decodeRecord(Decoder in) {
     return decoder.decode(in);
   }
 

@@ -10,6 +10,7 @@ import io.leglock.runtime.control.ConfigRecord;
 import io.leglock.runtime.control.RecordFile;
 import io.leglock.storage.disk.DurableFiles;
 import io.leglock.transport.AuthorityFiles;
+import io.leglock.transport.HostSettings;
 import io.leglock.transport.TlsSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -208,6 +209,13 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
   public LeglockClient connectClient(ClusterConfig config, String token) {
     return LeglockClient.connect(
         config.listSeeds(), ClientSettings.of(token), findClientTls(config));
+  }
+
+  /** Like {@link #connectClient}, for an admin's or a gateway's token. It needs no gateway. */
+  public LeglockClient connectToShards(ClusterConfig config, String token) {
+    return LeglockClient.connectToShards(
+        HostSettings.forOperator(config.listSeeds()).withTls(findClientTls(config)),
+        ClientSettings.of(token));
   }
 
   public @Nullable TlsSettings findClientTls(ClusterConfig config) {

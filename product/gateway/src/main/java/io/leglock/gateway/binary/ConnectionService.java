@@ -2,6 +2,7 @@ package io.leglock.gateway.binary;
 
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ public interface ConnectionService {
 
   /** {@code grant} is null if the connection has closed or its token is revoked. */
   void onGrantChange(Address client, @Nullable Grant grant);
+
+  /** Receives a message from a lane that answers no request. */
+  default void onShardMessage(Message message, long nowNs) {}
 
   /**
    * Returns the time of the next timer.

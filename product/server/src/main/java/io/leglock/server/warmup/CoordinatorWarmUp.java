@@ -88,7 +88,7 @@ public final class CoordinatorWarmUp {
         cluster.addActor(
             Address.ofClient(0),
             network ->
-                new ClientActor(
+                ClientActor.createForShards(
                     ADDRESSES, ClientSettings.of(TOKEN), network, topology -> {}, random, metrics));
   }
 
@@ -153,7 +153,7 @@ public final class CoordinatorWarmUp {
   }
 
   private CoordinatorLane startLane(Address address) {
-    Grant grant = new Grant(TOKEN, List.of(AccountRange.ALL), false);
+    Grant grant = new Grant(TOKEN, List.of(AccountRange.ALL), /* admin= */ true);
     AccessPolicy policy = new AccessPolicy(Map.of(AccessPolicy.hashToken(TOKEN), grant), List.of());
     return cluster.addActor(
         address,

@@ -12,8 +12,10 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltRequest;
+import io.leglock.protocol.message.client.Hello;
 import io.leglock.simulation.invariant.ClientInvariants;
 import io.leglock.simulation.runtime.EventLoop;
+import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.simulation.runtime.SeededRandom;
 import io.leglock.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
@@ -21,7 +23,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** A production {@link ClientActor}, each of whose results is checked. It never crashes. */
 final class ClientProcess extends SimulatedProcess {
@@ -29,21 +30,19 @@ final class ClientProcess extends SimulatedProcess {
   private final ClientInvariants invariants;
   private final ClientActor actor;
   private final Network link;
+  private boolean isRevoked;
 
-  ClientProcess(Cluster cluster, int index) {
+  ClientProcess(Cluster cluster, int index, String token) {
     super(cluster.getContext(), "client-" + index);
     address = Address.ofClient(index);
     invariants = cluster.getClientInvariants();
     SeededRandom random = context.random();
     ClientSettings settings =
-        ClientSettings.of(ClusterShape.TOKEN)
+        ClientSettings.of(token)
             .withResultTimeout(Duration.ofMillis(random.nextLogUniform(300, 2_000)))
             .withRetryBackoff(Duration.ofMillis(random.nextLogUniform(10, 50)));
-    List<Address> seeds =
-        IntStream.range(0, cluster.getShape().nodeCount())
-            .mapToObj(node -> Address.ofCoordinator(node, 0))
-            .toList();
-    link = cluster.getNetwork().createLink(address);
+    List<Address> seeds = List.of(GatewayProcess.toAddress(GatewayProcess.toEndpoint(0)));
+    link = cluster.getNetwork().createLink(address, GatewayProcess::toAddress);
     actor =
         new ClientActor(
             seeds,
@@ -54,15 +53,26 @@ final class ClientProcess extends SimulatedProcess {
             context.metrics());
   }
 
+  /** From now on, no request of this client may start a group or learn of one. */
+  void markRevoked() {
+    isRevoked = true;
+  }
+
   void submitGroup(Group group, long startTimeoutNs, Consumer<GroupResult> resultConsumer) {
-    ResultCallback callback =
-        toCallback(invariants.startSubmit(address.index(), group).andThen(resultConsumer));
+    Consumer<GroupResult> check =
+        isRevoked
+            ? invariants.startRevokedSubmit(group, startTimeoutNs)
+            : invariants.startSubmit(address.index(), group, startTimeoutNs);
+    ResultCallback callback = toCallback(check.andThen(resultConsumer));
     submitTask(0, nowNs -> actor.submit(group, startTimeoutNs, callback, nowNs));
   }
 
   void readStatus(GroupId id, int node, Consumer<GroupResult> resultConsumer) {
-    ResultCallback callback =
-        toCallback(invariants.startStatusRead(address.index(), id).andThen(resultConsumer));
+    Consumer<GroupResult> check =
+        isRevoked
+            ? invariants.startRevokedRead(id)
+            : invariants.startStatusRead(address.index(), id);
+    ResultCallback callback = toCallback(check.andThen(resultConsumer));
     submitTask(0, nowNs -> actor.queryStatus(id, node, callback, nowNs));
   }
 
@@ -83,15 +93,16 @@ final class ClientProcess extends SimulatedProcess {
                             .scheduleAfter(0, () -> statusConsumer.accept(statuses))));
   }
 
-  /** Sends one attempt to {@code replica}. The actor ignores the reply, which it does not await. */
+  /** Sends one attempt to {@code replica}, as an admin. The actor ignores the replies. */
   void sendHalt(Address replica, int shard, int account) {
+    HaltRequest halt =
+        new HaltRequest(Long.MAX_VALUE, shard, HaltRequest.Action.ON, new Halt(account, 0), 0, "");
     submitTask(
-        0,
-        nowNs ->
-            link.send(
-                replica,
-                new HaltRequest(
-                    Long.MAX_VALUE, shard, HaltRequest.Action.ON, new Halt(account, 0), 0, "")));
+        0, nowNs -> link.send(replica, new Hello(0, ClusterShape.ADMIN_TOKEN, Long.MAX_VALUE)));
+    context
+        .scheduler()
+        .scheduleAfter(
+            Scheduler.MILLISECOND_NS, () -> submitTask(0, nowNs -> link.send(replica, halt)));
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.leglock.simulation.cluster;
 
+import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.Topology;
@@ -19,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The processes of one run, wired to the simulated network and to the invariants. */
@@ -35,7 +38,10 @@ public final class Cluster {
   private final List<CoordinatorProcess> coordinators = new ArrayList<>();
   private final List<VenueProcess> venues = new ArrayList<>();
   private final List<ClientProcess> clients = new ArrayList<>();
+  private final List<GatewayProcess> gateways = new ArrayList<>();
+  private final ClientProcess revocableClient;
   private Topology topology;
+  private AccessPolicy policy = ClusterShape.createPolicy(ClusterShape.REVOCABLE_TOKEN);
 
   /** Creates the processes, which are all stopped. */
   public Cluster(RunContext context, ClusterShape shape, History history) {
@@ -47,13 +53,15 @@ public final class Cluster {
     network = new SimulatedNetwork(context);
     messageInvariants = new MessageInvariants(history);
     network.addObserver(messageInvariants);
+    network.addObserver(clientInvariants);
     topology =
         shape.createTopology(
             1,
             Stream.generate(() -> shape.drawReplicaNodes(context.random()))
                 .limit(shape.shardCount())
                 .map(nodes -> new ShardPlacement(nodes, nodes))
-                .toList());
+                .toList(),
+            drawGatewayEndpoints());
     for (int node = 0; node < shape.nodeCount(); node++) {
       coordinators.add(new CoordinatorProcess(this, node));
       for (int lane = 0; lane < shape.laneCount(); lane++) {
@@ -64,10 +72,13 @@ public final class Cluster {
       venues.add(new VenueProcess(this, venue));
       network.registerActor(Address.ofVenue(venue), venues.get(venue));
     }
-    for (int client = 0; client < ClusterShape.CLIENT_COUNT; client++) {
-      clients.add(new ClientProcess(this, client));
-      network.registerActor(Address.ofClient(client), clients.get(client));
+    for (int gateway = 0; gateway < ClusterShape.GATEWAY_COUNT; gateway++) {
+      gateways.add(new GatewayProcess(this, gateway));
+      network.registerGateway(gateways.get(gateway).getAddress(), gateways.get(gateway));
     }
+    clients.add(createClient(0, ClusterShape.ADMIN_TOKEN));
+    clients.add(createClient(1, ClusterShape.TRADER_TOKEN));
+    revocableClient = createClient(2, ClusterShape.REVOCABLE_TOKEN);
   }
 
   public RunContext getContext() {
@@ -102,12 +113,18 @@ public final class Cluster {
     return venues;
   }
 
+  public List<GatewayProcess> getGateways() {
+    return gateways;
+  }
+
   public List<NodeProcess> listNodes() {
     return Stream.<NodeProcess>concat(coordinators.stream(), venues.stream()).toList();
   }
 
   public List<SimulatedProcess> listProcesses() {
-    return Stream.<SimulatedProcess>concat(listNodes().stream(), clients.stream()).toList();
+    return Stream.of(listNodes(), gateways, clients, List.of(revocableClient))
+        .<SimulatedProcess>flatMap(List::stream)
+        .toList();
   }
 
   /** Returns the nodes on which the operator has placed {@code shard}. */
@@ -173,12 +190,46 @@ public final class Cluster {
     context.trace().recordEvent("place shard " + shard + " on " + nodes);
     List<ShardPlacement> placements = new ArrayList<>(topology.shards());
     placements.set(shard, new ShardPlacement(placements.get(shard).initialNodes(), nodes));
-    topology = shape.createTopology(topology.version() + 1, placements);
+    topology = shape.createTopology(topology.version() + 1, placements, topology.gateways());
+    gateways.forEach(this::scheduleReload);
     for (NodeProcess node : listNodes()) {
       context
           .scheduler()
           .scheduleAfter(context.random().nextLong(MAX_RELOAD_DELAY_NS), node::reloadTopology);
     }
+  }
+
+  /** Adds and drains gateways at random. */
+  public void drawGatewaysInService() {
+    topology =
+        shape.createTopology(topology.version() + 1, topology.shards(), drawGatewayEndpoints());
+    gateways.forEach(this::scheduleReload);
+  }
+
+  /** Gives the name of the revocable client's token to another token, so no lane can notice it. */
+  public void replaceRevocableToken() {
+    policy = ClusterShape.createPolicy("replacement");
+    gateways.forEach(GatewayProcess::reloadConfig);
+    revocableClient.markRevoked();
+  }
+
+  private void scheduleReload(GatewayProcess gateway) {
+    context
+        .scheduler()
+        .scheduleAfter(context.random().nextLong(MAX_RELOAD_DELAY_NS), gateway::reloadConfig);
+  }
+
+  private List<Endpoint> drawGatewayEndpoints() {
+    return IntStream.range(1, ClusterShape.GATEWAY_COUNT)
+        .filter(unused -> context.random().nextBoolean(0.75))
+        .mapToObj(GatewayProcess::toEndpoint)
+        .toList();
+  }
+
+  private ClientProcess createClient(int index, String token) {
+    ClientProcess client = new ClientProcess(this, index, token);
+    network.registerActor(Address.ofClient(index), client);
+    return client;
   }
 
   private boolean hasIntactGroupFiles(CoordinatorProcess replica, int shard) {
@@ -195,6 +246,18 @@ public final class Cluster {
 
   Topology getTopology() {
     return topology;
+  }
+
+  AccessPolicy getPolicy() {
+    return policy;
+  }
+
+  ClientProcess getAdminClient() {
+    return clients.get(0);
+  }
+
+  ClientProcess getRevocableClient() {
+    return revocableClient;
   }
 
   List<ClientProcess> getClients() {

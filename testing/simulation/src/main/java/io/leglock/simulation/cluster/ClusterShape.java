@@ -1,6 +1,9 @@
 package io.leglock.simulation.cluster;
 
 import io.leglock.consensus.ConsensusSettings;
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
@@ -8,6 +11,7 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.simulation.runtime.SeededRandom;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -25,10 +29,28 @@ public record ClusterShape(
     ConsensusSettings consensus,
     int indexBatchKeyCount,
     long idHashMask) {
-  static final int CLIENT_COUNT = 2;
   static final int SYMBOL_COUNT = 2;
   static final int ACCOUNT_COUNT = 4;
-  static final String TOKEN = "simulation";
+
+  /** Gateway 0 stands for those that the nodes embed, and is the seed. */
+  static final int GATEWAY_COUNT = 3;
+
+  static final String ADMIN_TOKEN = "admin";
+  static final String TRADER_TOKEN = "trader";
+  static final String GATEWAY_TOKEN = "gateway";
+  static final String REVOCABLE_TOKEN = "revocable";
+
+  /** The holder of {@code revocableToken} keeps its name when the token is replaced. */
+  static AccessPolicy createPolicy(String revocableToken) {
+    List<AccountRange> allAccounts = List.of(AccountRange.ALL);
+    return new AccessPolicy(
+        Map.of(
+            AccessPolicy.hashToken(ADMIN_TOKEN), new Grant("admin", allAccounts, true),
+            AccessPolicy.hashToken(TRADER_TOKEN), new Grant("trader", allAccounts, false),
+            AccessPolicy.hashToken(revocableToken), new Grant("revocable", allAccounts, false),
+            AccessPolicy.hashToken(GATEWAY_TOKEN), new Grant("service-G0", List.of(), false, true)),
+        List.of());
+  }
 
   public static ClusterShape drawShape(SeededRandom random) {
     int replicaCount = random.pickElement(List.of(3, 3, 5));
@@ -61,14 +83,15 @@ public record ClusterShape(
     return random.pickElements(IntStream.range(0, nodeCount).boxed().toList(), replicaCount);
   }
 
-  Topology createTopology(long version, List<ShardPlacement> placements) {
-    Endpoint unusedEndpoint = new Endpoint("simulated", 1);
+  Topology createTopology(long version, List<ShardPlacement> placements, List<Endpoint> gateways) {
+    Endpoint seedEndpoint = GatewayProcess.toEndpoint(0);
     return new Topology(
         version,
         new Catalog(venueCount, SYMBOL_COUNT, ACCOUNT_COUNT),
         laneCount,
-        Collections.nCopies(nodeCount, unusedEndpoint),
-        Collections.nCopies(venueCount, unusedEndpoint),
-        List.copyOf(placements));
+        Collections.nCopies(nodeCount, seedEndpoint),
+        Collections.nCopies(venueCount, seedEndpoint),
+        List.copyOf(placements),
+        gateways);
   }
 }

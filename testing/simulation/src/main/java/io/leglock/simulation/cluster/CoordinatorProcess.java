@@ -2,9 +2,6 @@ package io.leglock.simulation.cluster;
 
 import io.leglock.coordinator.CoordinatorLane;
 import io.leglock.coordinator.ShardSettings;
-import io.leglock.protocol.access.AccessPolicy;
-import io.leglock.protocol.access.AccountRange;
-import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.codec.Decoder;
@@ -32,13 +29,6 @@ import java.util.stream.IntStream;
 
 /** A coordinator node: a production {@link CoordinatorLane} for each lane, on simulated disks. */
 public final class CoordinatorProcess extends NodeProcess {
-  private static final AccessPolicy POLICY =
-      new AccessPolicy(
-          Map.of(
-              AccessPolicy.hashToken(ClusterShape.TOKEN),
-              new Grant("simulation", List.of(AccountRange.ALL), true)),
-          List.of());
-
   /** So few rows that every run wraps the rings and uses overflow rows. */
   private static final int RING_SIZE = 8;
 
@@ -104,7 +94,7 @@ public final class CoordinatorProcess extends NodeProcess {
 
   @Override
   void reloadTopology() {
-    submitToLanes(lane -> lane.updateConfiguration(cluster.getTopology(), POLICY));
+    submitToLanes(lane -> lane.updateConfiguration(cluster.getTopology(), cluster.getPolicy()));
   }
 
   @Override
@@ -129,7 +119,7 @@ public final class CoordinatorProcess extends NodeProcess {
         new CoordinatorLane(
             address,
             cluster.getTopology(),
-            POLICY,
+            cluster.getPolicy(),
             new ShardSettings(shape.lockTtlMs(), RING_SIZE, shape.consensus()),
             cluster.getNetwork().createLink(address),
             log,

@@ -70,9 +70,8 @@ public final class TradeDateOperator {
     if (change.state() == State.DROPPED) {
       cluster.getHistory().getArchive(shard).permitDrop(epochDay);
     }
-    context
-        .random()
-        .pickElement(cluster.getClients())
+    cluster
+        .getAdminClient()
         .changeTradeDate(
             shard,
             change,

@@ -58,6 +58,18 @@ public final class Workload {
     }
   }
 
+  /** Submits a new group, or repeats or reads a known one, with a token that may be revoked. */
+  public void sendRevocableRequest() {
+    ClientProcess client = cluster.getRevocableClient();
+    if (groups.isEmpty() || random.nextBoolean()) {
+      client.submitGroup(new Group(createId(), drawLegs()), SECOND_NS, result -> {});
+    } else if (random.nextBoolean()) {
+      client.submitGroup(random.pickElement(groups), SECOND_NS, result -> {});
+    } else {
+      client.readStatus(random.pickElement(groups).id(), ClientActor.ANY_NODE, result -> {});
+    }
+  }
+
   /** Sends 5 to 19 requests, and lets up to 20 ms pass after each. */
   public void sendRandomRequests() {
     for (int count = random.nextInt(5, 20); count > 0; count--) {
@@ -107,7 +119,10 @@ public final class Workload {
     cluster
         .findLeaderStatus(shard)
         .ifPresent(
-            leader -> pickClient().sendHalt(Address.ofCoordinator(leader.node(), lane), shard, 0));
+            leader ->
+                cluster
+                    .getAdminClient()
+                    .sendHalt(Address.ofCoordinator(leader.node(), lane), shard, 0));
   }
 
   public List<GroupId> listBegunIds() {

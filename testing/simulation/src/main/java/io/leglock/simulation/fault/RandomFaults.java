@@ -75,6 +75,9 @@ public final class RandomFaults implements MessageObserver {
         this::isActive,
         () -> random.nextLong(3 * SECOND_NS),
         () -> workload.getTradeDates().advanceDate(this::isActive));
+    if (random.nextBoolean(0.4)) {
+      addGatewayFaults();
+    }
     scheduler.runFor(durationNs);
     submitBurst();
     scheduler.runFor(random.nextLong(4 * MILLISECOND_NS, 20 * MILLISECOND_NS));
@@ -88,13 +91,28 @@ public final class RandomFaults implements MessageObserver {
         && random.nextBoolean(0.3)) {
       nextTriggerNs = scheduler.getNowNs() + random.nextLong(2 * meanFaultIntervalNs);
       NodeProcess node =
-          random.nextBoolean() ? (NodeProcess) cluster.getNetwork().getProcess(sender) : pickNode();
+          random.nextBoolean()
+                  && cluster.getNetwork().getProcess(sender) instanceof NodeProcess source
+              ? source
+              : pickNode();
       scheduleFaults(node, MILLISECOND_NS);
     }
   }
 
   private boolean isActive() {
     return scheduler.getNowNs() < endNs;
+  }
+
+  private void addGatewayFaults() {
+    long meanIntervalNs = random.nextLogUniform(50 * MILLISECOND_NS, SECOND_NS);
+    scheduler.repeatWhile(
+        this::isActive,
+        () -> random.nextLong(2 * meanIntervalNs),
+        new GatewayFaults(cluster, faults)::injectRandomFault);
+    scheduler.repeatWhile(
+        this::isActive,
+        () -> random.nextLong(400 * MILLISECOND_NS),
+        workload::sendRevocableRequest);
   }
 
   private void addStandingFaults(long durationNs) {

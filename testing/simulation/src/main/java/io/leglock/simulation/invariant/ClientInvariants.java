@@ -2,19 +2,30 @@ package io.leglock.simulation.invariant;
 
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
+import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.Submit;
+import io.leglock.simulation.runtime.MessageObserver;
 import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.simulation.runtime.Violation.Invariant;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks each result that a client receives against all earlier ones. */
-public final class ClientInvariants {
+public final class ClientInvariants implements MessageObserver {
+  /** Covers the wake-up of the client's thread. */
+  private static final long DEADLINE_TOLERANCE_NS = Scheduler.MILLISECOND_NS;
+
+  /** The clocks of two processes drift apart by at most 1 part in this many. */
+  private static final int DRIFT_DIVISOR = 1_000;
+
   private final History history;
   private final Scheduler scheduler;
+  private boolean checksStartDeadlines = true;
 
   public ClientInvariants(History history, Scheduler scheduler) {
     this.history = history;
@@ -22,8 +33,8 @@ public final class ClientInvariants {
   }
 
   /** Records a submission that starts now, and returns the check of its result. */
-  public Consumer<GroupResult> startSubmit(int client, Group submitted) {
-    GroupHistory group = history.addGroup(submitted);
+  public Consumer<GroupResult> startSubmit(int client, Group submitted, long startTimeoutNs) {
+    GroupHistory group = addSubmission(submitted, startTimeoutNs);
     if (!group.group.equals(submitted)) {
       return result ->
           history.checkGroup(
@@ -80,6 +91,45 @@ public final class ClientInvariants {
     };
   }
 
+  /** Like {@link #startSubmit}, after the revocation of the client's token has completed. */
+  public Consumer<GroupResult> startRevokedSubmit(Group submitted, long startTimeoutNs) {
+    // Since it counts as refused, the group must not begin unless another client submits it.
+    addSubmission(submitted, startTimeoutNs);
+    return startRevokedRead(submitted.id());
+  }
+
+  public Consumer<GroupResult> startRevokedRead(GroupId id) {
+    return result ->
+        history.checkGroup(
+            result.outcome() == null && result.status() != GroupStatus.PENDING,
+            Invariant.REVOCATION,
+            history.getGroup(id),
+            "a revoked token got " + result.status());
+  }
+
+  /** A clock that leaves its drift bound voids the conversion of deadlines. */
+  public void excuseStartDeadlines() {
+    checksStartDeadlines = false;
+  }
+
+  @Override
+  public void onSend(Address sender, Message body, long localNs) {}
+
+  /** No hop may give a submission more time than its caller did. */
+  @Override
+  public void onDelivery(Address origin, Address receiver, Message body, long localNs) {
+    if (checksStartDeadlines && body instanceof Submit submit) {
+      GroupHistory group = history.getGroup(submit.group().id());
+      long remainingNs = submit.startDeadlineNs() - localNs;
+      long allowedNs = Math.max(0, group.lastStartDeadlineNs - scheduler.getNowNs());
+      history.checkGroup(
+          remainingNs <= allowedNs + allowedNs / DRIFT_DIVISOR + DEADLINE_TOLERANCE_NS,
+          Invariant.START_DEADLINE,
+          group,
+          "a submission reached " + receiver + " with " + remainingNs + " ns left");
+    }
+  }
+
   /** Returns whether {@code result} is an outcome, or a drop that an operator asked for. */
   public boolean isOutcomeOrPermittedDrop(GroupResult result) {
     return result.outcome() != null
@@ -89,6 +139,13 @@ public final class ClientInvariants {
 
   public boolean hasBegun(GroupId id) {
     return history.getGroup(id).key != null;
+  }
+
+  private GroupHistory addSubmission(Group submitted, long startTimeoutNs) {
+    GroupHistory group = history.addGroup(submitted);
+    group.lastStartDeadlineNs =
+        Math.max(group.lastStartDeadlineNs, scheduler.getNowNs() + startTimeoutNs);
+    return group;
   }
 
   private void recordOutcome(int client, GroupHistory group, @Nullable Outcome outcome) {

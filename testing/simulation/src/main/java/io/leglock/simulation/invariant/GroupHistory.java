@@ -37,6 +37,7 @@ final class GroupHistory {
 
   long firstOutcomeReportNs = NEVER;
   long firstPendingReportNs = NEVER;
+  long lastStartDeadlineNs;
   int unrefusedSubmitCount;
   int originalResultCount;
   boolean isConfirmSent;

@@ -6,6 +6,7 @@ import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.actor.WireDelivery;
+import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.Message;
@@ -16,10 +17,12 @@ import io.leglock.protocol.message.session.SessionMessage;
 import io.leglock.simulation.runtime.NetworkFaults.Effect;
 import io.leglock.simulation.runtime.NetworkFaults.MessageFault;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -27,9 +30,10 @@ import java.util.function.LongConsumer;
 /**
  * Carries messages, through their wire encoding, between simulated processes.
  *
- * <p>Between nodes, a message can be duplicated and can outlive a restart of either end. A client's
- * messages belong to one connection, as with TCP: they are never duplicated, and no reply arrives
- * after the client has seen the connection close.
+ * <p>Between nodes, a message can be duplicated and can outlive a restart of either end. The
+ * messages of a client or a gateway belong to one connection, as with TCP: they are never
+ * duplicated, no reply arrives after the dialer has seen the connection close, and a restarted peer
+ * resets it.
  */
 public final class SimulatedNetwork {
   private record Connection(Address client, Address node) {}
@@ -43,6 +47,10 @@ public final class SimulatedNetwork {
   /** The address under which a node knows each open client connection. */
   private final Map<Connection, Address> openConnections = new LinkedHashMap<>();
 
+  /** The connections whose accepting process has stopped, which their dialers do not yet know. */
+  private final Set<Connection> brokenConnections = new HashSet<>();
+
+  private final Set<Address> gateways = new HashSet<>();
   private final Encoder wireBuffer = new Encoder();
   private final WireDelivery wireDelivery = new WireDelivery();
 
@@ -63,12 +71,38 @@ public final class SimulatedNetwork {
     processes.put(address, process);
   }
 
+  /** A gateway accepts clients at {@code address}, and dials the lanes as a client does. */
+  public void registerGateway(Address address, SimulatedProcess process) {
+    registerActor(address, process);
+    gateways.add(address);
+  }
+
   public SimulatedProcess getProcess(Address address) {
     return Objects.requireNonNull(processes.get(address), address::toString);
   }
 
   public Network createLink(Address sender) {
     return (receiver, message) -> routeMessage(sender, receiver, message);
+  }
+
+  /** Returns the link of a client or a gateway, which dials by endpoint. */
+  public Network createLink(Address sender, Function<Endpoint, Address> resolver) {
+    return new Network() {
+      @Override
+      public void send(Address receiver, Message message) {
+        routeMessage(sender, receiver, message);
+      }
+
+      @Override
+      public Address getAddress(Endpoint endpoint) {
+        return resolver.apply(endpoint);
+      }
+
+      @Override
+      public void closeConnection(Address peer) {
+        reportDisconnect(peer, sender);
+      }
+    };
   }
 
   /** Kills {@code process}. Its peers see their connections close only if {@code isHostUp}. */
@@ -78,7 +112,15 @@ public final class SimulatedNetwork {
     }
     context.trace().recordEvent((isHostUp ? "kill " : "power off ") + process);
     for (EventLoop loop : process.getLoops()) {
-      openConnections.keySet().removeIf(connection -> connection.node().equals(loop.address));
+      for (Connection connection : List.copyOf(openConnections.keySet())) {
+        if (connection.node().equals(loop.address)) {
+          openConnections.remove(connection);
+          brokenConnections.add(connection);
+        } else if (connection.client().equals(loop.address)) {
+          closeConnection(connection);
+        }
+      }
+      brokenConnections.removeIf(connection -> connection.client().equals(loop.address));
       if (isHostUp) {
         processes.keySet().forEach(peer -> reportDisconnect(loop.address, peer));
       }
@@ -89,7 +131,8 @@ public final class SimulatedNetwork {
   /** Tells {@code receiver} that its connection to {@code peer} closed, unless they are cut off. */
   public void reportDisconnect(Address peer, Address receiver) {
     boolean isOtherLane = peer.role() == receiver.role() && peer.lane() != receiver.lane();
-    if (!peer.equals(receiver) && !isOtherLane) {
+    boolean isUnknownPeer = gateways.contains(peer) && receiver.role() != Address.Role.CLIENT;
+    if (!peer.equals(receiver) && !isUnknownPeer && (!isOtherLane || gateways.contains(receiver))) {
       scheduleDelivery(
           peer,
           receiver,
@@ -107,6 +150,7 @@ public final class SimulatedNetwork {
   }
 
   private void closeConnection(Connection connection) {
+    brokenConnections.remove(connection);
     Address alias = openConnections.remove(connection);
     if (alias != null) {
       scheduleDelivery(
@@ -118,12 +162,24 @@ public final class SimulatedNetwork {
   }
 
   private void routeMessage(Address sender, Address receiver, Message message) {
-    if (sender.role() == Address.Role.CLIENT) {
-      Address alias =
-          openConnections.computeIfAbsent(new Connection(sender, receiver), this::createAlias);
+    if (isDialer(sender, receiver)) {
+      Connection connection = new Connection(sender, receiver);
+      if (brokenConnections.contains(connection)) {
+        if (getProcess(receiver).isHostUp()) {
+          reportDisconnect(receiver, sender);
+        }
+        return;
+      }
+      Address alias = openConnections.computeIfAbsent(connection, this::createAlias);
       List<EventLoop> loops = getProcess(receiver).getLoops();
       List<EventLoop> loopsAtSend = List.copyOf(loops);
-      sendMessage(sender, alias, receiver, message, () -> loops.equals(loopsAtSend));
+      sendMessage(
+          sender,
+          alias,
+          receiver,
+          message,
+          /* mayDuplicate= */ false,
+          () -> loops.equals(loopsAtSend));
     } else if (receiver.role() == Address.Role.CLIENT) {
       Connection connection = connectionsByIndex.get(receiver.index());
       sendMessage(
@@ -131,10 +187,16 @@ public final class SimulatedNetwork {
           sender,
           connection.client(),
           message,
+          /* mayDuplicate= */ true,
           () -> receiver.equals(openConnections.get(connection)));
     } else {
-      sendMessage(sender, sender, receiver, message, () -> true);
+      sendMessage(sender, sender, receiver, message, /* mayDuplicate= */ true, () -> true);
     }
+  }
+
+  private boolean isDialer(Address sender, Address receiver) {
+    return sender.role() == Address.Role.CLIENT
+        || (gateways.contains(sender) && receiver.role() != Address.Role.CLIENT);
   }
 
   private Address createAlias(Connection connection) {
@@ -147,6 +209,7 @@ public final class SimulatedNetwork {
       Address senderAlias,
       Address receiver,
       Message original,
+      boolean mayDuplicate,
       BooleanSupplier isConnected) {
     MessageType.encodeMessage(original, wireBuffer.clear());
     context.trace().recordMessage(sender, receiver, wireBuffer);
@@ -185,8 +248,7 @@ public final class SimulatedNetwork {
               }
             };
     MessageFault fault = faults.drawFault(source, target, body.getType());
-    if (fault == null
-        || (fault.effect() == Effect.DUPLICATION && sender.role() != Address.Role.CLIENT)) {
+    if (fault == null || (fault.effect() == Effect.DUPLICATION && mayDuplicate)) {
       scheduleDelivery(sender, receiver, 0, delivery);
     }
     if (fault != null && fault.effect() != Effect.LOSS) {

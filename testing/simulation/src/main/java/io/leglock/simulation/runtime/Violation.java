@@ -13,6 +13,8 @@ public final class Violation extends RuntimeException {
     SINGLE_LEADER,
     MONOTONIC_STATUS,
     REFUSAL,
+    START_DEADLINE,
+    REVOCATION,
     TERMINATION,
     RECOVERY,
     NO_MESSAGE_STORM,

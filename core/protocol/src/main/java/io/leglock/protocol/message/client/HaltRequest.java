@@ -27,7 +27,11 @@ public record HaltRequest(
     OFF_BY_ID,
     /** Lifts a halt from before {@code issuedNs}. */
     OFF_BY_TIME,
-    READ_HISTORY
+    READ_HISTORY;
+
+    public boolean isRead() {
+      return this == READ || this == READ_HISTORY;
+    }
   }
 
   public HaltRequest withAuthor(String newAuthor) {

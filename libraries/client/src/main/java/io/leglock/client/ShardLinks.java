@@ -1,0 +1,299 @@
+package io.leglock.client;
+
+import io.leglock.protocol.actor.Actor;
+import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.message.client.LeaderNotice;
+import io.leglock.protocol.message.client.Redirect;
+import io.leglock.protocol.message.client.Welcome;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes requests to shard leaders. It keeps a connection to every replica of the shards in use, so
+ * that a new leader can announce itself. Seeds are used only while there is no such connection.
+ */
+final class ShardLinks extends Links {
+  private static final long HELLO_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * In a larger cluster, a shard is connected at its first request. Each coordinator node embeds a
+   * gateway, so eager connections would grow with the square of the node count.
+   */
+  private static final int MAX_EAGER_SHARD_COUNT = 16;
+
+  private static final int INITIAL_SEED_COUNT = 5;
+
+  /** A seed that needs this many Hellos causes one more seed to be tried. */
+  private static final int HELLOS_BEFORE_NEXT_SEED = 3;
+
+  private static final int SEARCHED_NODES_PER_ROUND = 8;
+
+  private final List<ShardRoute> routes = new ArrayList<>();
+  private final BitSet connectedShards = new BitSet();
+  private final List<Address> untriedSeeds;
+  private final Random random;
+  private final Backoff backoff;
+  private int nextSearchedNode;
+  private long nextHelloNs;
+
+  ShardLinks(List<Address> seeds, String token, Network network, Random random) {
+    super(token, network);
+    this.backoff = new Backoff(2 * MIN_HELLO_GAP_NS, random);
+    this.random = random;
+    untriedSeeds = new ArrayList<>(seeds);
+    if (seeds.size() > INITIAL_SEED_COUNT) {
+      Collections.shuffle(untriedSeeds, random);
+    }
+    for (int count = 0; count < INITIAL_SEED_COUNT; count++) {
+      addNextSeed();
+    }
+  }
+
+  @Override
+  void applyTopology(Topology newTopology, long nowNs) {
+    topology = newTopology;
+    int shardCount = newTopology.shards().size();
+    for (int shard = 0; shard < shardCount; shard++) {
+      if (shard == routes.size()) {
+        routes.add(new ShardRoute());
+      }
+      List<NodeLink> replicas = new ArrayList<>();
+      for (int node : newTopology.shards().get(shard).nodes()) {
+        replicas.add(getReplicaLink(shard, node));
+      }
+      routes.get(shard).setReplicas(replicas);
+    }
+    links.values().forEach(link -> link.hostsReplica = false);
+    if (connectedShards.isEmpty() && shardCount > MAX_EAGER_SHARD_COUNT) {
+      connectedShards.set(random.nextInt(shardCount));
+    } else if (connectedShards.isEmpty()) {
+      connectedShards.set(0, shardCount);
+    }
+    connectedShards.stream().forEach(this::markReplicaLinks);
+  }
+
+  @Override
+  boolean isReady() {
+    for (NodeLink link : links.values()) {
+      if (link.isReady && link.hostsReplica) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  boolean hasLink(int shard) {
+    return routes.get(shard).selectLink(0) != null;
+  }
+
+  @Override
+  @Nullable NodeLink selectLink(Request request, long nowNs) {
+    if (topology == null) {
+      links.values().forEach(this::probeLink);
+      return null;
+    }
+    if (request.acceptsAnyShard) {
+      request.shard = selectNextShard(request.shard);
+    }
+    if (!connectedShards.get(request.shard)) {
+      connectedShards.set(request.shard);
+      markReplicaLinks(request.shard);
+    }
+    if (request.pinnedNode != ClientActor.ANY_NODE) {
+      NodeLink pinned = getReplicaLink(request.shard, request.pinnedNode);
+      if (!pinned.isReady) {
+        probeLink(pinned);
+      }
+      return pinned.isReady ? pinned : null;
+    }
+    ShardRoute route = routes.get(request.shard);
+    NodeLink link = route.selectLink(request.sequence + request.getAttemptCount());
+    if (link == null) {
+      route.getReplicas().forEach(this::probeLink);
+    }
+    return link;
+  }
+
+  @Override
+  boolean isUnreachable(Request request, long nowNs) {
+    if (request.shard == Request.NO_SHARD) {
+      return untriedSeeds.isEmpty() && links.values().stream().allMatch(seed -> seed.isDown(nowNs));
+    }
+    return request.pinnedNode == ClientActor.ANY_NODE
+        ? routes.get(request.shard).getReplicas().stream().allMatch(link -> link.isDown(nowNs))
+        : getReplicaLink(request.shard, request.pinnedNode).isDown(nowNs);
+  }
+
+  /** Counts the shards in use whose leader, or else every replica, has no ready link. */
+  int countUnreachableShards() {
+    return (int) connectedShards.stream().filter(shard -> routes.get(shard).isCutOff()).count();
+  }
+
+  @Override
+  LeaderState acceptRedirect(NodeLink sender, Request request, Redirect redirect, long nowNs) {
+    request.pinnedNode = ClientActor.ANY_NODE;
+    NodeLink leader =
+        redirect.leaderNode() < 0 ? null : getReplicaLink(request.shard, redirect.leaderNode());
+    if (leader != null && !leader.isReady) {
+      probeLink(leader);
+    }
+    ShardRoute route = routes.get(request.shard);
+    route.acceptRedirect(sender, leader);
+    if (route.hasReadyLeader()) {
+      return LeaderState.READY;
+    }
+    return leader == null || leader.isDown(nowNs) ? LeaderState.ABSENT : LeaderState.PENDING;
+  }
+
+  @Override
+  boolean acceptNotice(NodeLink sender, LeaderNotice notice) {
+    if (!sender.isReady) {
+      probeLink(sender);
+    }
+    return notice.shard() < routes.size()
+        && routes.get(notice.shard()).acceptNotice(sender, notice.term());
+  }
+
+  @Override
+  void suspectLink(NodeLink link, Request request) {
+    routes.get(request.shard).suspectLeader(link);
+    probeLink(link);
+  }
+
+  @Override
+  void probeLink(NodeLink link) {
+    link.isRequested = true;
+    if (!link.isReady || link.unansweredHelloCount == 0) {
+      scheduleHello(link, Math.min(link.nextHelloNs, link.lastHelloNs + MIN_HELLO_GAP_NS));
+    }
+  }
+
+  @Override
+  void onWelcome(NodeLink link, Welcome welcome, long nowNs) {
+    if (trySampleClock(link, welcome, nowNs)) {
+      scheduleHello(link, nowNs + (link.isReady ? backoff.addJitter(HELLO_INTERVAL_NS) : 0));
+    }
+  }
+
+  @Override
+  void onTokenRejected(NodeLink link, long nowNs) {
+    if (link.isReady) {
+      scheduleHello(link, nowNs);
+      resetLink(link, nowNs);
+    }
+  }
+
+  @Override
+  void onDisconnect(NodeLink link, long nowNs) {
+    link.hasFailedDial = !link.clock.hasSample();
+    if (link.isReady) {
+      scheduleHello(link, nowNs);
+    }
+    resetLink(link, nowNs);
+  }
+
+  @Override
+  long poll(long nowNs) {
+    if (nowNs >= nextHelloNs) {
+      nextHelloNs = Actor.NO_DEADLINE;
+      boolean needsSeeds = !isReady();
+      int silentSeedCount = 0;
+      boolean hasSilentReplica = false;
+      for (NodeLink link : links.values()) {
+        if (link.hostsReplica || link.isRequested || (link.isSeed && needsSeeds)) {
+          if (nowNs >= link.nextHelloNs) {
+            repeatHello(link, nowNs);
+            if (link.isSeed && link.unansweredHelloCount == HELLOS_BEFORE_NEXT_SEED) {
+              silentSeedCount++;
+            }
+            hasSilentReplica |= link.hostsReplica && isSilent(link);
+          }
+          nextHelloNs = Math.min(nextHelloNs, link.nextHelloNs);
+        }
+      }
+      for (int count = 0; count < silentSeedCount; count++) {
+        addNextSeed();
+      }
+      if (hasSilentReplica && topology != null) {
+        searchForLeaders(topology);
+      }
+    }
+    return nextHelloNs;
+  }
+
+  private static boolean isSilent(NodeLink link) {
+    return link.unansweredHelloCount >= HELLOS_BEFORE_NEXT_SEED;
+  }
+
+  /** Returns the first shard after {@code shard} that has a connection, or else the next one. */
+  private int selectNextShard(int shard) {
+    for (int offset = 1; offset <= routes.size(); offset++) {
+      int candidate = (shard + offset) % routes.size();
+      if (hasLink(candidate)) {
+        return candidate;
+      }
+    }
+    return (shard + 1) % routes.size();
+  }
+
+  /**
+   * A shard that moves to nodes which are down still has its former leader, which announces itself
+   * after a Hello.
+   */
+  private void searchForLeaders(Topology current) {
+    int nodeCount = current.coordinators().size();
+    for (int shard : connectedShards.stream().toArray()) {
+      if (routes.get(shard).getReplicas().stream().allMatch(ShardLinks::isSilent)) {
+        for (int count = 0; count < Math.min(nodeCount, SEARCHED_NODES_PER_ROUND); count++) {
+          NodeLink link = getReplicaLink(shard, (nextSearchedNode + count) % nodeCount);
+          if (!link.isReady && !link.hostsReplica) {
+            // Unlike probeLink, this keeps the backoff of a node that is down.
+            link.isRequested = true;
+            nextHelloNs = Math.min(nextHelloNs, link.nextHelloNs);
+          }
+        }
+      }
+    }
+    nextSearchedNode = (nextSearchedNode + SEARCHED_NODES_PER_ROUND) % nodeCount;
+  }
+
+  private void addNextSeed() {
+    if (!untriedSeeds.isEmpty()) {
+      getLink(untriedSeeds.remove(0)).isSeed = true;
+      nextHelloNs = 0;
+    }
+  }
+
+  private void markReplicaLinks(int shard) {
+    routes.get(shard).getReplicas().forEach(link -> link.hostsReplica = true);
+    nextHelloNs = 0;
+  }
+
+  private void repeatHello(NodeLink link, long nowNs) {
+    link.isReady &= link.unansweredHelloCount == 0;
+    sendHello(link, nowNs);
+    link.nextHelloNs =
+        nowNs
+            + (link.isReady
+                ? HELLO_TIMEOUT_NS + link.roundTripNs
+                : backoff.computeDelayNs(link.unansweredHelloCount));
+  }
+
+  private void scheduleHello(NodeLink link, long timeNs) {
+    link.nextHelloNs = timeNs;
+    nextHelloNs = Math.min(nextHelloNs, timeNs);
+  }
+
+  private NodeLink getReplicaLink(int shard, int node) {
+    return getLink(Objects.requireNonNull(topology).getReplicaAddress(shard, node));
+  }
+}

@@ -1,0 +1,231 @@
+package io.leglock.gateway.binary;
+
+import static io.leglock.gateway.binary.TierFixture.ABORT;
+import static io.leglock.gateway.binary.TierFixture.MILLISECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leglock.client.ClientActor;
+import io.leglock.client.GroupResult;
+import io.leglock.client.GroupStatus;
+import io.leglock.gateway.binary.TierFixture.Arrival;
+import io.leglock.gateway.binary.TierFixture.Client;
+import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Provenance;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.ForwardedRequest;
+import io.leglock.protocol.message.client.Redirect;
+import io.leglock.protocol.message.client.Rejection;
+import io.leglock.protocol.message.client.StatusQuery;
+import io.leglock.protocol.message.client.StatusReply;
+import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.SubmitReply;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rules that hold across both hops. */
+class ForwardingTest {
+  private static final Group GROUP = TierFixture.createGroup("A0001", "basket-1");
+
+  private final TierFixture fixture = new TierFixture(1, 2);
+  private final Client client = fixture.addConnectedClients(1).get(0);
+
+  @Test
+  void forwardsTheTokenNameTheCallIdAndTheStartDeadline() {
+    fixture.responder =
+        request ->
+            new SubmitReply(
+                request.requestId(),
+                ABORT.withProvenance(new Provenance(1, ((Submit) request).submitter())));
+    long deadlineNs = fixture.lane.getClockNs() + 1_000 * MILLISECOND_NS;
+    GroupResult result = submitAndWait(10);
+
+    assertThat(result.replayed()).isFalse();
+    assertThat(result.outcome().getSubmittedBy()).isEqualTo("desk");
+    assertThat(getSubmit(0).startDeadlineNs())
+        .isBetween(deadlineNs - 5 * MILLISECOND_NS, deadlineNs);
+  }
+
+  @Test
+  void passesOnARefusalWithItsLookup() {
+    fixture.responder = request -> new Rejection(request.requestId(), ErrorCode.HALTED, "on", true);
+    GroupResult result = submitAndWait(10);
+
+    assertThat(result.errorCode()).isEqualTo(ErrorCode.HALTED);
+    assertThat(result.lookedUp()).isTrue();
+  }
+
+  @Test
+  void rejectsAnotherAccountWithoutAskingALane() {
+    client.submitGroup(TierFixture.createGroup("A0002", "basket-1"));
+    client.readStatus(TierFixture.createGroup("A0002", "basket-1"), ClientActor.ANY_NODE);
+    fixture.advanceTime(10);
+
+    assertThat(client.results)
+        .extracting(GroupResult::detail)
+        .containsExactly(
+            "token \"desk\" does not cover account A0002",
+            "token \"desk\" does not cover account A0002");
+    assertThat(fixture.arrivals).isEmpty();
+  }
+
+  @Test
+  void forwardsAPinnedReadUnderTheTokensName() {
+    fixture.responder = request -> new StatusReply(request.requestId(), GROUP, ABORT);
+    client.readStatus(GROUP, 0);
+    fixture.advanceTime(10);
+
+    ForwardedRequest forwarded = (ForwardedRequest) fixture.arrivals.get(0).request();
+    assertThat(forwarded.tokenName()).isEqualTo("desk");
+    assertThat(((StatusQuery) forwarded.body()).node()).isZero();
+    assertThat(client.results).extracting(GroupResult::outcome).containsExactly(ABORT);
+  }
+
+  @Test
+  void refusesAtTheStartTimeoutWhileTheShardHasNoLeader() {
+    fixture.responder = request -> new Redirect(request.requestId(), 0, -1);
+    GroupResult result = submitAndWait(1_002);
+
+    assertThat(result.status()).isEqualTo(GroupStatus.REFUSED);
+    assertThat(result.errorCode()).isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(result.detail()).isEqualTo("the shard had no reachable leader before the timeout");
+  }
+
+  @Test
+  void aLostLinkToTheLeaderIsNeverARefusal() {
+    fixture.responder = request -> null;
+    client.submitGroup(GROUP);
+    fixture.advanceTime(10);
+    fixture.lane.setDown(true);
+    fixture.advanceTime(11_000);
+
+    assertThat(client.results).extracting(GroupResult::status).containsExactly(GroupStatus.UNKNOWN);
+  }
+
+  @Test
+  void aGatewaysCrashIsNeverARefusalAndTheRetryNeedsAnOutcome() {
+    fixture.responder = request -> null;
+    client.submitGroup(GROUP);
+    fixture.advanceTime(10);
+    client.getGateway().setDown(true);
+    fixture.responder =
+        request ->
+            ((Submit) request).needsOutcome()
+                ? new SubmitReply(request.requestId(), ABORT)
+                : new Rejection(request.requestId(), ErrorCode.OVERLOADED, "full", true);
+    fixture.advanceTime(3_000);
+
+    assertThat(client.results).extracting(GroupResult::outcome).containsExactly(ABORT);
+  }
+
+  @Test
+  void aClientsRetriesShareOneRequestWhichCanStillBeRefused() {
+    fixture.responder = request -> null;
+    client.submitGroup(GROUP);
+    fixture.advanceTime(900);
+    assertThat(fixture.arrivals).as("the gateway's attempt and its own retry").hasSize(2);
+
+    for (Arrival arrival : fixture.arrivals) {
+      fixture.answerArrival(
+          arrival, new Rejection(arrival.request().requestId(), ErrorCode.HALTED, "on", true));
+    }
+    fixture.advanceTime(10);
+    assertThat(client.results).extracting(GroupResult::errorCode).containsExactly(ErrorCode.HALTED);
+  }
+
+  @Test
+  void aKnownIdGetsItsOutcomeAlthoughTheLinkToItsLeaderIsSlow() {
+    submitAndWait(10);
+    fixture.lane.pauseFor(4_000);
+    fixture.gateways.forEach(gateway -> gateway.closeConnection(fixture.lane.address));
+    fixture.advanceTime(10);
+
+    assertThat(submitAndWait(4_500).outcome()).isEqualTo(ABORT);
+    Arrival resubmission = fixture.arrivals.get(1);
+    assertThat(getSubmit(1).startDeadlineNs()).isLessThan(resubmission.laneNs());
+  }
+
+  @Test
+  void aKnownIdGetsItsOutcomeAlthoughTheNextGatewayIsSlowToAccept() {
+    submitAndWait(10);
+    fixture.gateways.forEach(gateway -> gateway.pauseFor(3_000));
+    client.getGateway().setDown(true);
+    fixture.advanceTime(10);
+
+    assertThat(submitAndWait(3_500).outcome()).isEqualTo(ABORT);
+  }
+
+  @Test
+  void aSubmissionThatNoLeaderLooksUpEndsAsUnknown() {
+    fixture.responder = request -> new Redirect(request.requestId(), 0, 0);
+
+    assertThat(submitAndWait(11_100).status()).isEqualTo(GroupStatus.UNKNOWN);
+  }
+
+  @Test
+  void refusesAtTheStartTimeoutIfEveryGatewayIsDown() {
+    fixture.gateways.forEach(gateway -> gateway.setDown(true));
+    fixture.advanceTime(10);
+
+    assertThat(submitAndWait(1_001).isRefusedWithoutLookup()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withoutALeaseNothingStartsAndOnlyAnUnknownIdIsRefused(boolean isKnown) {
+    for (int index = 0; index < TierFixture.GATEWAY_COUNT; index++) {
+      fixture.getGateway(index).setPolicyExpiry(0);
+    }
+    fixture.advanceTime(5_000);
+    fixture.responder =
+        request ->
+            isKnown
+                ? new SubmitReply(request.requestId(), ABORT)
+                : new Rejection(request.requestId(), ErrorCode.START_TIMEOUT, "late", true);
+
+    assertThat(submitAndWait(11_100).errorCode())
+        .isEqualTo(isKnown ? ErrorCode.UNKNOWN : ErrorCode.NO_QUORUM);
+    for (Arrival arrival : fixture.arrivals) {
+      assertThat(((Submit) arrival.request()).needsOutcome()).isFalse();
+      assertThat(((Submit) arrival.request()).startDeadlineNs()).isLessThan(arrival.laneNs());
+    }
+  }
+
+  @Test
+  void aRevokedTokenStopsAtOnceAndSoDoTheRetriesOfItsRequests() {
+    fixture.responder = request -> new Redirect(request.requestId(), 0, -1);
+    client.submitGroup(GROUP);
+    fixture.advanceTime(10);
+    fixture.updateConfiguration(new AccessPolicy(Map.of(), List.of()), 1, 2);
+    fixture.advanceTime(1_000);
+    submitAndWait(1_000);
+
+    assertThat(fixture.arrivals).hasSize(1);
+    assertThat(client.results)
+        .extracting(GroupResult::errorCode)
+        .containsExactly(ErrorCode.UNKNOWN, ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void aRejectedServiceTokenIsNotReportedAsTheClients() {
+    fixture.responder =
+        request -> new Rejection(request.requestId(), ErrorCode.UNAUTHENTICATED, "unknown");
+
+    assertThat(submitAndWait(11_100).errorCode()).isIn(ErrorCode.NO_QUORUM, ErrorCode.UNKNOWN);
+  }
+
+  private GroupResult submitAndWait(long durationMs) {
+    int resultCount = client.results.size();
+    client.submitGroup(GROUP);
+    fixture.advanceTime(durationMs);
+    assertThat(client.results).hasSize(resultCount + 1);
+    return client.results.get(resultCount);
+  }
+
+  private Submit getSubmit(int index) {
+    return (Submit) fixture.arrivals.get(index).request();
+  }
+}
