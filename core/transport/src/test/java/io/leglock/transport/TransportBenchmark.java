@@ -10,6 +10,7 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.SessionMessageView;
 import java.lang.management.ManagementFactory;
 import java.net.NetworkInterface;
 import java.nio.file.Path;
@@ -67,7 +68,8 @@ final class TransportBenchmark {
     @Override
     public void onMessage(Address sender, Message message, long nowNs) {
       host.send(
-          sender, new Resolved(0, ((SessionMessage) message).body().sequence(), Verdict.COMMIT, 1));
+          sender,
+          new Resolved(0, SessionMessageView.of(message).body().sequence(), Verdict.COMMIT, 1));
     }
   }
 

@@ -1,9 +1,12 @@
 package io.leglock.participant;
 
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FillLayout;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.message.commit.ReserveView;
 import java.util.List;
 
 /**
@@ -21,6 +24,11 @@ public interface Liquidity {
   non-sealed interface Hold extends LockResult {
     /** Returns fills that cover each leg's whole quantity within its limit price. */
     List<Fill> fills();
+
+    /** Writes {@link #fills} with {@link FillLayout#writeFill}. An override can save objects. */
+    default void writeFills(Encoder out) {
+      FillLayout.writeFills(out, fills());
+    }
   }
 
   /** Nothing was locked. */
@@ -28,6 +36,14 @@ public interface Liquidity {
 
   /** Locks resting orders for every leg of {@code order}, or for none. */
   LockResult lock(VenueOrder order, long nowNs);
+
+  /**
+   * Does what {@link #lock} does, and is what the participant calls. An override can read the legs
+   * from {@code reserve} without creating objects, and must not retain it.
+   */
+  default LockResult lockInPlace(ReserveView reserve, long nowNs) {
+    return lock(reserve.getOrder(), nowNs);
+  }
 
   /** Recreates a lock from the ledger, before the books open. It cannot be refused. */
   Hold restore(VenueOrder order, List<Fill> fills, long nowNs);

@@ -4,6 +4,7 @@ import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.link.Outbox;
 import io.leglock.participant.link.PeerPacer;
 import io.leglock.participant.link.ShardLink;
+import io.leglock.participant.lock.BallotBudget;
 import io.leglock.participant.lock.Checkpoint;
 import io.leglock.participant.lock.ConfirmBatch;
 import io.leglock.participant.lock.Learner;
@@ -13,7 +14,6 @@ import io.leglock.participant.lock.LockTimers;
 import io.leglock.participant.lock.OpenLocks;
 import io.leglock.participant.lock.OverdueLockQueue;
 import io.leglock.participant.lock.RecentAborts;
-import io.leglock.participant.lock.RecoveryBudget;
 import io.leglock.participant.lock.ReplayScheduler;
 import io.leglock.participant.lock.Shard;
 import io.leglock.participant.lock.SyncDelaySampler;
@@ -33,14 +33,12 @@ import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.BallotReply;
-import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.IntentRequest;
 import io.leglock.protocol.message.commit.Prepare;
-import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Throttled;
@@ -53,6 +51,7 @@ import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.log.DurableLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -111,12 +110,12 @@ public final class Participant implements Actor {
     peerPacer = new PeerPacer(network, this::isPendingRequest, metrics);
     outbox = new Outbox(ledger, network, peerPacer, metrics);
     syncDelay = new SyncDelaySampler(ledger);
-    RecoveryBudget recoveryBudget = new RecoveryBudget(venue, peerPacer, syncDelay);
+    BallotBudget ballotBudget = new BallotBudget(venue, peerPacer, syncDelay);
     lockTable =
         new LockTable(
             liquidity,
             ledger,
-            recoveryBudget,
+            ballotBudget,
             new RecentAborts(venue),
             settings.maxOpenLocks(),
             metrics);
@@ -132,7 +131,7 @@ public final class Participant implements Actor {
             outbox,
             syncDelay,
             peerPacer,
-            recoveryBudget,
+            ballotBudget,
             witnessLink,
             random,
             metrics);
@@ -205,22 +204,24 @@ public final class Participant implements Actor {
     }
     Shard shard = shards.get(shardIndex);
     boolean isFromShard = sender.role() == Address.Role.COORDINATOR;
-    if (isFromShard && message instanceof Confirm confirm) {
-      confirms.addConfirm(shard, sender, confirm.sequence(), nowNs);
+    MessageType type = message.getType();
+    if (isFromShard && type == MessageType.CONFIRM) {
+      confirms.addConfirm(shard, sender, getSequence(message), nowNs);
       return;
     }
-    if (isFromShard && message.getType() == MessageType.RESERVE) {
+    if (isFromShard && type == MessageType.RESERVE) {
       ReserveView reserve = ReserveView.of(message);
       lastTtlMs = reserve.getTtlMs();
       long ageNs = backlog.measureAgeNs(reserve, shard.link.getTransitTimer(), nowNs);
-      reserves.onReserve(new PendingReserve(shard, sender, reserve, nowNs, ageNs), nowNs);
+      reserves.onReserve(
+          new PendingReserve(shard, sender, reserve, reserve.copyVenues(), nowNs, ageNs), nowNs);
       return;
     }
     confirms.answerConfirms(nowNs);
     GroupMessage reply =
         isFromShard
             ? handleShardMessage(shard, sender, message, nowNs)
-            : handleRecoveryMessage(shard, sender, message, nowNs);
+            : handleRecoveryMessage(shard, sender, message.toRecord(), nowNs);
     if (reply != null) {
       outbox.send(sender, reply);
     }
@@ -242,6 +243,7 @@ public final class Participant implements Actor {
           () -> Checkpoint.writeState(shards, ledger, /* includesVerdicts= */ true));
     }
     ledger.flush();
+    lockTable.publishMetrics();
     syncDelay.poll(nowNs);
     witnessLink.poll(nowNs);
     outbox.sendDurableMessages(nowNs);
@@ -251,8 +253,8 @@ public final class Participant implements Actor {
   /** Handles what only a shard may send, and returns the reply if there is one. */
   private @Nullable GroupMessage handleShardMessage(
       Shard shard, Address sender, Message message, long nowNs) {
-    if (message instanceof Release release) {
-      return learner.answerRelease(shard, release.sequence(), nowNs);
+    if (message.getType() == MessageType.RELEASE) {
+      return learner.answerRelease(shard, getSequence(message), nowNs);
     } else if (message instanceof Execution execution) {
       return learner.answerExecution(shard, execution, nowNs);
     } else if (message instanceof Logon logon) {
@@ -265,7 +267,7 @@ public final class Participant implements Actor {
       learner.onReplayPage(shard, sender, page, nowNs);
       return null;
     }
-    return handleRecoveryMessage(shard, sender, message, nowNs);
+    return handleRecoveryMessage(shard, sender, message.toRecord(), nowNs);
   }
 
   /** Handles what a shard or a peer may send, and returns the reply if there is one. */
@@ -281,7 +283,7 @@ public final class Participant implements Actor {
       return acceptor.answerIntentRequest(shard, sender, request);
     } else if (message instanceof IntentReport report) {
       witnessLink.onReport(shard, report, nowNs);
-    } else if (message.toRecord() instanceof Resolved resolved) {
+    } else if (message instanceof Resolved resolved) {
       learner.adoptVerdict(shard, resolved.sequence(), resolved.verdict(), nowNs);
     } else if (message instanceof Forgotten forgotten) {
       learner.onForgotten(shard, forgotten.sequence(), nowNs);
@@ -291,6 +293,10 @@ public final class Participant implements Actor {
           message instanceof Throttled ? "peer_throttled" : "venue_unexpected_message");
     }
     return null;
+  }
+
+  private static long getSequence(Message message) {
+    return Objects.requireNonNull(message.asGroupMessage()).sequence();
   }
 
   private boolean isPendingRequest(Message message) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leglock.participant.lock.ConfirmBatch;
+import io.leglock.participant.lock.OpenLocks;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.AbortCode;
@@ -15,6 +16,7 @@ import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Prepare;
+import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Resolved;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,21 @@ class VotingTest extends GroupScript {
     assertThat(venue.participant.isAccepting(0)).isFalse();
     assertThat(venue.requestVote(GROUP + 1, 0, 1)).isEqualTo(AbortCode.VENUE_REFUSED);
     assertThat(venue.deliver(LEADER, CONFIRM)).containsExactly(COMMITTED);
+  }
+
+  @Test
+  void keepsLocksThatShareARingSlotApart() {
+    long laterGroup = GROUP + OpenLocks.TOTAL_RING_SIZE;
+    venue.requestVote(GROUP, 0, 1);
+    venue.requestVote(laterGroup, 0, 1);
+    venue.deliver(LEADER, RELEASE);
+    venue.requestVote(laterGroup + OpenLocks.TOTAL_RING_SIZE, 0, 1);
+    venue.deliver(LEADER, new Confirm(0, laterGroup));
+    venue.deliver(LEADER, new Release(0, laterGroup + OpenLocks.TOTAL_RING_SIZE));
+
+    assertThat(venue.readEvents(GROUP)).containsExactly(RESERVED, RELEASED);
+    assertThat(venue.readEvents(laterGroup)).containsExactly(RESERVED, EXECUTED);
+    assertThat(venue.liquidity.heldCount).isZero();
   }
 
   @Test

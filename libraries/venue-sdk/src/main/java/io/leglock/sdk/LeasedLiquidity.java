@@ -5,6 +5,7 @@ import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.message.commit.ReserveView;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -15,9 +16,19 @@ import java.util.function.BooleanSupplier;
 record LeasedLiquidity(int venue, Liquidity books, BooleanSupplier hasLease) implements Liquidity {
   @Override
   public LockResult lock(VenueOrder order, long nowNs) {
+    return hasLease.getAsBoolean() ? books.lock(order, nowNs) : refuseOrder(order);
+  }
+
+  @Override
+  public LockResult lockInPlace(ReserveView reserve, long nowNs) {
     return hasLease.getAsBoolean()
-        ? books.lock(order, nowNs)
-        : new Refusal(new AbortReason(AbortCode.VENUE_REFUSED, order.legs().get(0).index(), venue));
+        ? books.lockInPlace(reserve, nowNs)
+        : refuseOrder(reserve.getOrder());
+  }
+
+  private Refusal refuseOrder(VenueOrder order) {
+    return new Refusal(
+        new AbortReason(AbortCode.VENUE_REFUSED, order.legs().get(0).index(), venue));
   }
 
   @Override

@@ -73,7 +73,7 @@ public final class SimulatedVenue implements Actor {
     engine =
         new VenueEngine(
             setup, Market::open, participantSettings, this::sendMessage, log, hostMicros);
-    injector = new LatencyInjector(setup, TICK_NS, network, engine, /* hasEngineThread= */ false);
+    injector = new LatencyInjector(setup, TICK_NS, network, engine);
   }
 
   @Override

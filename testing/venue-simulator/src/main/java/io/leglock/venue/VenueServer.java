@@ -31,8 +31,7 @@ public final class VenueServer {
     ActorHost host = target.socketHost();
     boolean isBusy = target.hasEngineThread();
     int tickNs = isBusy ? BUSY_TICK_NS : SimulatedVenue.TICK_NS;
-    LatencyInjector injector =
-        new LatencyInjector(target.setup(), tickNs, host, target.engine(), isBusy);
+    LatencyInjector injector = new LatencyInjector(target.setup(), tickNs, host, target.engine());
     if (!isBusy) {
       // The venue reads, syncs and writes once per tick, so that dozens can share a machine.
       host.setWaitStrategy(timeoutNs -> sleepUntilTick(timeoutNs, injector));

@@ -7,13 +7,16 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Inquiry;
@@ -26,6 +29,7 @@ import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.SessionMessageView;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Ballot;
 import io.leglock.storage.log.MemoryLog;
@@ -106,6 +110,18 @@ class SimulatedVenueTest {
     venue.getEngine().stepClock(50 * MS);
     runUntilSent(Inquiry.class);
     assertThat(nowNs - stepNs).isEqualTo(8 * MS);
+  }
+
+  @Test
+  void dropsAMalformedMessageWhenItIsDue() {
+    Encoder fields = new Encoder().write(new SessionMessage(1, 0, new Confirm(0, 127)));
+    fields.getBuffer()[SessionMessageView.BODY_OFFSET - 1] = Byte.MAX_VALUE;
+
+    venue.onMessage(
+        LEADER, new EncodedMessage().wrap(MessageType.SESSION_MESSAGE, 0, fields), nowNs);
+    reserveLots();
+
+    assertThat(metrics.getCounter("events", "event", "venue_malformed_message")).hasValue(1);
   }
 
   private void reserveLots() {

@@ -3,6 +3,7 @@ package io.leglock.protocol.message;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.commit.GroupKeyLayout;
+import io.leglock.protocol.message.session.SessionMessageView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,11 +45,14 @@ public final class EncodedMessage implements ShardMessage {
   }
 
   /**
-   * Returns the sequence number of a vote, an acknowledgement or a timing, where it follows the
-   * shard.
+   * Returns the sequence number of a message, or of the body of a SESSION_MESSAGE, that starts with
+   * a {@link GroupKeyLayout}. The result for another message is arbitrary.
    */
   public long readSequence() {
-    return GroupKeyLayout.getSequence(buffer, offset);
+    int keyOffset = type == MessageType.SESSION_MESSAGE ? SessionMessageView.BODY_OFFSET : 0;
+    return keyOffset + GroupKeyLayout.BYTES <= length
+        ? GroupKeyLayout.getSequence(buffer, offset + keyOffset)
+        : 0;
   }
 
   @Override

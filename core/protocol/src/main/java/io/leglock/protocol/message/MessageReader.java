@@ -3,11 +3,12 @@ package io.leglock.protocol.message;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.message.client.SubmitView;
+import io.leglock.protocol.message.commit.InstructionView;
 import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.commit.ResolvedView;
 import io.leglock.protocol.message.commit.VoteView;
 import io.leglock.protocol.message.replica.Relay;
-import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.SessionMessageView;
 
 /**
  * Decodes messages for one thread: those of the normal path into reused views, also as the body of
@@ -21,6 +22,8 @@ public final class MessageReader {
   private final ReserveView reserveView = new ReserveView();
   private final VoteView voteView = new VoteView();
   private final ResolvedView resolvedView = new ResolvedView();
+  private final InstructionView instructionView = new InstructionView();
+  private final SessionMessageView sessionView = new SessionMessageView();
   private final SubmitView submitView = new SubmitView();
 
   public MessageReader() {
@@ -57,7 +60,8 @@ public final class MessageReader {
       case VOTE -> hasViews ? voteView.wrap(in) : type.decodeRecord(in);
       case RESOLVED -> hasViews ? resolvedView.wrap(in) : type.decodeRecord(in);
       case SUBMIT -> hasViews ? submitView.wrap(in) : type.decodeRecord(in);
-      case SESSION_MESSAGE -> SessionMessage.decode(in, this);
+      case CONFIRM, RELEASE -> hasViews ? instructionView.wrap(type, in) : type.decodeRecord(in);
+      case SESSION_MESSAGE -> hasViews ? sessionView.wrap(in, this) : type.decodeRecord(in);
       case RELAY -> Relay.decode(in, this);
       default -> type.decodeRecord(in);
     };

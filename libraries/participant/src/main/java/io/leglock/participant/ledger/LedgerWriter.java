@@ -3,10 +3,13 @@ package io.leglock.participant.ledger;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.IdView;
+import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.storage.log.DurableLog;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -26,8 +29,8 @@ public final class LedgerWriter {
   private final DurableLog log;
   private final LongSupplier hostMicros;
   private final LongSupplier venueMicros;
+  private final IdView idView = new IdView();
   private final Encoder batch = new Encoder();
-  private final Encoder termsBuffer = new Encoder();
   private final Encodable batchRecord =
       out -> out.writeRaw(batch.getBuffer(), 0, batch.getLength());
   private DeltaCodec deltas = new DeltaCodec();
@@ -79,6 +82,17 @@ public final class LedgerWriter {
     LockTermsCodec.encode(terms, batch);
   }
 
+  /**
+   * Appends the terms of {@code reserve} with the {@code FillLayout}s in {@code fills}, and returns
+   * them as {@link #encodeTerms} would.
+   */
+  public byte[] appendReserve(EntryType type, ReserveView reserve, Encoder fills) {
+    appendKey(type, reserve.shard(), reserve.sequence());
+    int termsOffset = batch.getLength();
+    LockTermsCodec.encode(reserve, idView, fills, batch);
+    return Arrays.copyOfRange(batch.getBuffer(), termsOffset, batch.getLength());
+  }
+
   /** Appends terms that {@link #encodeTerms} returned. */
   public void appendEncodedTerms(EntryType type, int shard, long sequence, byte[] encodedTerms) {
     appendKey(type, shard, sequence);
@@ -86,8 +100,9 @@ public final class LedgerWriter {
   }
 
   public byte[] encodeTerms(LockTerms terms) {
-    LockTermsCodec.encode(terms, termsBuffer.clear());
-    return termsBuffer.toByteArray();
+    Encoder out = new Encoder();
+    LockTermsCodec.encode(terms, out);
+    return out.toByteArray();
   }
 
   public LockTerms decodeTerms(byte[] encodedTerms) {

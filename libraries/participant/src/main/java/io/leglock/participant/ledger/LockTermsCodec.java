@@ -3,12 +3,16 @@ package io.leglock.participant.ledger;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FillLayout;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.IdView;
 import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.LegLayout;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.message.commit.ReserveView;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,9 +31,30 @@ final class LockTermsCodec {
   /** Throws if a leg's fills exceed its limit price or do not add up to its quantity. */
   static void encode(LockTerms terms, Encoder out) {
     List<IndexedLeg> legs = terms.order().legs();
+    Encoder fills = new Encoder();
+    Encoder leg = new Encoder();
+    FillLayout.writeFills(fills, terms.fills());
     out.write(terms.order().id()).writeIntList(terms.venues()).writeInt(legs.size());
-    for (int index = 0; index < legs.size(); index++) {
-      encodeLeg(legs.get(index).index(), legs.get(index).leg(), terms.fills(), out);
+    for (IndexedLeg indexedLeg : legs) {
+      LegLayout.writeLeg(leg.clear(), indexedLeg.leg());
+      encodeLeg(indexedLeg.index(), leg.getBuffer(), 0, fills, out);
+    }
+  }
+
+  /** Writes the same bytes from {@code reserve} and the {@link FillLayout}s in {@code fills}. */
+  static void encode(ReserveView reserve, IdView id, Encoder fills, Encoder out) {
+    byte[] buffer = reserve.getBuffer();
+    id.wrapLayout(buffer, reserve.getIdOffset()).encode(out);
+    int venueCount = reserve.getVenueCount();
+    out.writeInt(venueCount);
+    for (int index = 0; index < venueCount; index++) {
+      out.writeInt(reserve.getVenue(index));
+    }
+    out.writeInt(reserve.getLegCount());
+    int position = 0;
+    for (int mask = reserve.getLegMask(); mask != 0; mask &= mask - 1) {
+      int legIndex = Integer.numberOfTrailingZeros(mask);
+      encodeLeg(legIndex, buffer, reserve.getLegOffset(position++), fills, out);
     }
   }
 
@@ -41,39 +66,48 @@ final class LockTermsCodec {
     return new LockTerms(new VenueOrder(id, legs), fills, venues);
   }
 
-  private static void encodeLeg(int legIndex, Leg leg, List<Fill> fills, Encoder out) {
+  private static void encodeLeg(
+      int legIndex, byte[] legs, int legOffset, Encoder fillBytes, Encoder out) {
+    byte[] fills = fillBytes.getBuffer();
     int fillCount = 0;
     long filledQuantity = 0;
-    for (int index = 0; index < fills.size(); index++) {
-      if (fills.get(index).legIndex() == legIndex) {
+    for (int offset = 0; offset < fillBytes.getLength(); offset += FillLayout.BYTES) {
+      if (FillLayout.getLegIndex(fills, offset) == legIndex) {
         fillCount++;
-        filledQuantity += fills.get(index).quantity();
+        filledQuantity += FillLayout.getQuantity(fills, offset);
       }
     }
-    if (!fills.isEmpty() && filledQuantity != leg.quantity()) {
+    long quantity = LegLayout.getQuantity(legs, legOffset);
+    if (fillBytes.getLength() > 0 && filledQuantity != quantity) {
       throw new IllegalStateException(
-          "fills " + fills + " do not add up to the quantity of " + leg);
+          "fills of "
+              + filledQuantity
+              + " lots do not add up to the quantity of "
+              + LegLayout.toLeg(legs, legOffset));
     }
 
-    out.writeInt((fillCount << FILL_COUNT_SHIFT) | (legIndex << 1) | leg.getSideBit());
-    out.writeInt(leg.getSymbolCode()).writeLong(leg.quantity()).writeLong(leg.limitTicks());
-    for (int index = 0; fillCount > 0; index++) {
-      Fill fill = fills.get(index);
-      if (fill.legIndex() == legIndex) {
-        out.writeLong(computeImprovementTicks(leg, fill));
+    long limitTicks = LegLayout.getLimitTicks(legs, legOffset);
+    int sign = getImprovementSign(LegLayout.getSide(legs, legOffset));
+    int sideBit = LegLayout.getSideBit(legs, legOffset);
+    out.writeInt((fillCount << FILL_COUNT_SHIFT) | (legIndex << 1) | sideBit);
+    out.writeInt(LegLayout.getSymbolCode(legs, legOffset))
+        .writeLong(quantity)
+        .writeLong(limitTicks);
+    for (int offset = 0; fillCount > 0; offset += FillLayout.BYTES) {
+      if (FillLayout.getLegIndex(fills, offset) == legIndex) {
+        long improvementTicks = (FillLayout.getPriceTicks(fills, offset) - limitTicks) * sign;
+        if (improvementTicks < 0) {
+          throw new IllegalStateException(
+              FillLayout.toFill(fills, offset)
+                  + " is outside the limit price of "
+                  + LegLayout.toLeg(legs, legOffset));
+        }
+        out.writeLong(improvementTicks);
         if (--fillCount > 0) {
-          out.writeLong(fill.quantity());
+          out.writeLong(FillLayout.getQuantity(fills, offset));
         }
       }
     }
-  }
-
-  private static long computeImprovementTicks(Leg leg, Fill fill) {
-    long ticks = (fill.priceTicks() - leg.limitTicks()) * getImprovementSign(leg.side());
-    if (ticks < 0) {
-      throw new IllegalStateException(fill + " is outside the limit price of " + leg);
-    }
-    return ticks;
   }
 
   private static IndexedLeg decodeLeg(Decoder in, int venue, List<Fill> fills) {

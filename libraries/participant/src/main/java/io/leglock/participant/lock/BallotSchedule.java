@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * <p>After contact returns, a retransmission follows within 400 ms (500 ms on a slow disk), and if
  * that finds a higher ballot, a new ballot within 800 ms more, or 1,400 ms if a peer session is
  * full or slow. These caps keep the lock final within 2 s. A ballot also waits for the backlog of a
- * peer, which {@link RecoveryBudget} bounds.
+ * peer, which {@link BallotBudget} bounds.
  */
 public final class BallotSchedule {
   /** How long the shard has to answer the inquiry. */

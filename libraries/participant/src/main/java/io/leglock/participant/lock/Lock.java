@@ -4,7 +4,6 @@ import io.leglock.participant.Liquidity;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.paxos.Acceptor;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ public final class Lock {
   public final Liquidity.Hold hold;
 
   /** The venues of the group, including this one. */
-  final List<Integer> venues;
+  final int[] venues;
 
   /** The end of the TTL. For a lock restored from the ledger, the start of this process. */
   final long expiryNs;
@@ -41,7 +40,7 @@ public final class Lock {
   /** Set by {@link WitnessLink}. It need not be durable, because a restart fences CONFIRM too. */
   boolean hasAbortIntent;
 
-  /** Whether {@link RecoveryBudget} counts this lock. */
+  /** Whether {@link BallotBudget} counts this lock. */
   boolean isBudgeted;
 
   /** Non-null while the lock is IN_DOUBT. */
@@ -51,10 +50,10 @@ public final class Lock {
       Shard shard,
       long sequence,
       byte[] encodedTerms,
-      List<Integer> venues,
+      int[] venues,
       Liquidity.Hold hold,
       long expiryNs) {
-    this.venues = List.copyOf(venues);
+    this.venues = venues;
     this.shard = shard;
     this.sequence = sequence;
     this.encodedTerms = encodedTerms;

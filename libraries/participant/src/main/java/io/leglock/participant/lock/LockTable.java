@@ -5,6 +5,7 @@ import io.leglock.participant.ledger.EntryType;
 import io.leglock.participant.ledger.LedgerWriter;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.participant.ledger.LockTerms;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.ReserveView;
@@ -26,24 +27,26 @@ public final class LockTable {
   /** A checkpoint has the terms of all open locks in one log record, of at most 128 MiB. */
   private static final long MAX_TERMS_BYTES = 96L << 20;
 
+  private final Encoder noFills = new Encoder();
   private final Liquidity liquidity;
   private final LedgerWriter ledger;
-  private final RecoveryBudget recoveryBudget;
+  private final BallotBudget ballotBudget;
   final RecentAborts recentAborts;
   private final Metrics metrics;
   private final LockMetrics lockMetrics;
   private final int maxOpenLocks;
   private int openLockCount;
   private long termsBytes;
+  private long unpublishedExecutionCount;
 
   public LockTable(
       Liquidity liquidity,
       LedgerWriter ledger,
-      RecoveryBudget recoveryBudget,
+      BallotBudget ballotBudget,
       RecentAborts recentAborts,
       int maxOpenLocks,
       Metrics metrics) {
-    this.recoveryBudget = recoveryBudget;
+    this.ballotBudget = ballotBudget;
     this.recentAborts = recentAborts;
     this.liquidity = liquidity;
     this.ledger = ledger;
@@ -59,25 +62,41 @@ public final class LockTable {
         && ledger.hasSpaceForNewLocks();
   }
 
+  /** Updates the metrics that change with every group, which is cheaper once for each batch. */
+  public void publishMetrics() {
+    lockMetrics.openLocks.lazySet(openLockCount);
+    lockMetrics.executedGroups.addAndGet(unpublishedExecutionCount);
+    unpublishedExecutionCount = 0;
+  }
+
   LockTerms decodeTerms(Lock lock) {
     return ledger.decodeTerms(lock.encodedTerms);
   }
 
-  public Lock addReservedLock(
-      Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs, long nowNs) {
-    Lock lock = registerLock(shard, sequence, terms, hold, expiryNs);
-    shard.openLocks.addReservedLock(lock);
-    recoveryBudget.addLock(lock.venues);
-    lock.isBudgeted = true;
+  /** {@code venues} are those of {@code reserve}, and {@code fills} those of {@code hold}. */
+  public void addReservedLock(
+      Shard shard,
+      ReserveView reserve,
+      int[] venues,
+      Liquidity.Hold hold,
+      Encoder fills,
+      long nowNs) {
     ledger.recordTime(nowNs);
-    ledger.appendEncodedTerms(EntryType.RESERVED, shard.index, sequence, lock.encodedTerms);
-    return lock;
+    byte[] terms = ledger.appendReserve(EntryType.RESERVED, reserve, fills);
+    long expiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(reserve.getTtlMs());
+    Lock lock = new Lock(shard, reserve.sequence(), terms, venues, hold, expiryNs);
+    registerLock(lock);
+    shard.openLocks.addReservedLock(lock);
+    ballotBudget.addLock(venues);
+    lock.isBudgeted = true;
   }
 
   /** Recreates a lock that the ledger already has. */
   public Lock restoreLock(Shard shard, long sequence, Checkpoint.OpenLock stored, long nowNs) {
     Liquidity.Hold hold = liquidity.restore(stored.terms.order(), stored.terms.fills(), nowNs);
-    Lock lock = registerLock(shard, sequence, stored.terms, hold, nowNs);
+    int[] venues = stored.terms.venues().stream().mapToInt(Integer::intValue).toArray();
+    Lock lock = new Lock(shard, sequence, ledger.encodeTerms(stored.terms), venues, hold, nowNs);
+    registerLock(lock);
     shard.openLocks.addRestoredLock(lock);
     lock.state = stored.state;
     lock.acceptor = stored.acceptor;
@@ -103,7 +122,7 @@ public final class LockTable {
     if (verdict == Verdict.COMMIT) {
       changeState(lock, LockEvent.EXECUTED, EntryType.EXECUTED, nowNs);
       liquidity.execute(lock.hold, nowNs);
-      lockMetrics.executedGroups.incrementAndGet();
+      unpublishedExecutionCount++;
       if (nowNs > lock.expiryNs) {
         lockMetrics.recordLateExecution(nowNs - lock.expiryNs);
       }
@@ -126,17 +145,16 @@ public final class LockTable {
 
   /** Records a no vote as ABORT, so that a repeated RESERVE cannot get a yes. */
   public void addRejection(Shard shard, ReserveView reserve, long nowNs) {
-    LockTerms terms = new LockTerms(reserve.getOrder(), List.of(), reserve.getVenues());
     ledger.recordTime(nowNs);
-    ledger.appendTerms(EntryType.REJECTED, shard.index, reserve.sequence(), terms);
+    ledger.appendReserve(EntryType.REJECTED, reserve, noFills);
     shard.finishedGroups.addVerdict(reserve.sequence(), Verdict.ABORT);
-    recentAborts.addAbort(shard.index, reserve.sequence(), terms.venues());
+    recentAborts.addAbort(shard.index, reserve.sequence(), reserve.copyVenues());
   }
 
   void addTombstone(Shard shard, long sequence) {
     ledger.appendKey(EntryType.TOMBSTONE, shard.index, sequence);
     shard.finishedGroups.addVerdict(sequence, Verdict.ABORT);
-    recentAborts.addAbort(shard.index, sequence, List.of());
+    recentAborts.addAbort(shard.index, sequence, new int[0]);
     metrics.countEvent("tombstone_written");
   }
 
@@ -197,21 +215,17 @@ public final class LockTable {
   private void unregisterLock(Lock lock) {
     lock.shard.openLocks.removeLock(lock);
     if (lock.isBudgeted) {
-      recoveryBudget.removeLock(lock.venues);
+      ballotBudget.removeLock(lock.venues);
     }
     termsBytes -= lock.encodedTerms.length;
-    lockMetrics.openLocks.lazySet(--openLockCount);
+    openLockCount--;
     lock.proposer = null;
   }
 
-  private Lock registerLock(
-      Shard shard, long sequence, LockTerms terms, Liquidity.Hold hold, long expiryNs) {
-    Lock lock =
-        new Lock(shard, sequence, ledger.encodeTerms(terms), terms.venues(), hold, expiryNs);
-    shard.nextLockSequence = Math.max(shard.nextLockSequence, sequence + 1);
+  private void registerLock(Lock lock) {
+    lock.shard.nextLockSequence = Math.max(lock.shard.nextLockSequence, lock.sequence + 1);
     termsBytes += lock.encodedTerms.length;
-    lockMetrics.openLocks.lazySet(++openLockCount);
-    return lock;
+    openLockCount++;
   }
 
   private void changeState(Lock lock, LockEvent state, EntryType entryType, long nowNs) {

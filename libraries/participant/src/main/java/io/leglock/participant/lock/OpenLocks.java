@@ -1,7 +1,6 @@
 package io.leglock.participant.lock;
 
 import io.leglock.protocol.actor.Actor;
-import io.leglock.protocol.table.RowRing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,15 +9,16 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One shard's open locks, by sequence number. A row holds only the key, so that recent groups share
- * cache lines. Wider rows were slower; see journal/venue-rows.md.
- */
+/** One shard's open locks, by sequence number. */
 public final class OpenLocks {
   /** Shared by all shards: one TTL of 50 ms at 300,000 groups per second. */
   public static final int TOTAL_RING_SIZE = 1 << 14;
 
-  private final RowRing<Lock> rows;
+  /** Indexed by the low bits of the sequence number, so recent groups share cache lines. */
+  private final @Nullable Lock[] ring;
+
+  /** The locks whose ring slot was occupied. */
+  private final Long2ObjectHashMap<Lock> overflowLocks = new Long2ObjectHashMap<>();
 
   /**
    * The sequence numbers whose TTL runs. A cluster has one TTL, so arrival order is expiry order.
@@ -30,30 +30,48 @@ public final class OpenLocks {
   private final Long2ObjectHashMap<Lock> expiredLocks = new Long2ObjectHashMap<>();
 
   public OpenLocks(int shardCount) {
-    rows =
-        new RowRing<>(
-            BitUtil.findNextPositivePowerOfTwo(TOTAL_RING_SIZE / shardCount), /* fieldBytes= */ 0);
+    ring = new Lock[BitUtil.findNextPositivePowerOfTwo(TOTAL_RING_SIZE / shardCount)];
   }
 
   public @Nullable Lock findLock(long sequence) {
-    int row = rows.findRow(sequence);
-    return row == RowRing.NO_ROW ? null : rows.getAttachment(row);
+    Lock lock = ring[getSlot(sequence)];
+    if (lock != null && lock.sequence == sequence) {
+      return lock;
+    }
+    return overflowLocks.isEmpty() ? null : overflowLocks.get(sequence);
   }
 
   /** Adds a lock that {@link #pollExpiredLock} returns at the end of its TTL. */
   void addReservedLock(Lock lock) {
-    rows.setAttachment(rows.addRow(lock.sequence), lock);
+    addLock(lock);
     ttlQueue.addLong(lock.sequence);
   }
 
   /** Adds a lock whose TTL does not run. */
   void addRestoredLock(Lock lock) {
-    rows.setAttachment(rows.addRow(lock.sequence), lock);
+    addLock(lock);
     expiredLocks.put(lock.sequence, lock);
   }
 
+  private void addLock(Lock lock) {
+    if (findLock(lock.sequence) != null) {
+      throw new IllegalStateException("sequence " + lock.sequence + " already has a lock");
+    }
+    if (ring[getSlot(lock.sequence)] == null) {
+      ring[getSlot(lock.sequence)] = lock;
+    } else {
+      overflowLocks.put(lock.sequence, lock);
+    }
+  }
+
+  private int getSlot(long sequence) {
+    return (int) sequence & (ring.length - 1);
+  }
+
   void removeLock(Lock lock) {
-    rows.removeRow(rows.findRow(lock.sequence));
+    if (overflowLocks.isEmpty() || overflowLocks.remove(lock.sequence) == null) {
+      ring[getSlot(lock.sequence)] = null;
+    }
     if (!expiredLocks.isEmpty()) {
       expiredLocks.remove(lock.sequence);
     }

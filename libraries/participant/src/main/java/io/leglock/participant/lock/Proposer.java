@@ -12,6 +12,7 @@ import io.leglock.protocol.paxos.Ballot;
 import io.leglock.protocol.paxos.WheelQuorum;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,12 +58,12 @@ final class Proposer {
     this.lock = lock;
     this.inquiryTerm = lock.shard.link.getTerm();
     this.awaitingReplay = !lock.shard.replay.hasFirstPage();
-    this.venues = lock.venues;
+    this.venues = new IntArrayList(lock.venues, lock.venues.length, /* nullValue= */ -1);
     this.schedule =
         new BallotSchedule(
             venues.indexOf(context.venue()),
             context.syncDelay().getDelayNs(),
-            context.recoveryBudget().exceedsWindow(venues),
+            context.ballotBudget().exceedsWindow(lock.venues),
             context.random(),
             nowNs);
   }

@@ -1,7 +1,6 @@
 package io.leglock.participant.lock;
 
 import java.util.Arrays;
-import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * <p>No group begins with a peer that is down. So its last groups stay here for its whole outage.
  */
 public final class RecentAborts {
-  /** Above the locks that {@link RecoveryBudget} admits for a peer at five times the default. */
+  /** Above the locks that {@link BallotBudget} admits for a peer at five times the default. */
   private static final int CAPACITY_PER_PEER = 1 << 14;
 
   /** Stands for the venues of a group whose RESERVE never arrived. */
@@ -26,8 +25,8 @@ public final class RecentAborts {
   }
 
   /** {@code venues} is empty for a tombstone. */
-  void addAbort(int shard, long sequence, List<Integer> venues) {
-    for (int peer : venues.isEmpty() ? List.of(UNKNOWN_PEER) : venues) {
+  void addAbort(int shard, long sequence, int[] venues) {
+    for (int peer : venues.length == 0 ? new int[] {UNKNOWN_PEER} : venues) {
       if (peer != venue) {
         keysByPeer.computeIfAbsent(peer, unused -> new KeyRing()).addKey(shard, sequence);
       }

@@ -11,6 +11,7 @@ import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.IntentRequest;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Resolved;
+import io.leglock.protocol.message.commit.ResolvedView;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.paxos.Ballot;
@@ -110,6 +111,10 @@ public final class Shard {
   }
 
   public Resolved createResolved(long sequence, Verdict verdict) {
-    return new Resolved(index, sequence, verdict, link.getEpoch());
+    return setResolved(new ResolvedView(), sequence, verdict).toRecord();
+  }
+
+  ResolvedView setResolved(ResolvedView view, long sequence, Verdict verdict) {
+    return view.set(index, sequence, verdict, link.getEpoch());
   }
 }

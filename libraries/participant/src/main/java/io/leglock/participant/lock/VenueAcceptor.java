@@ -8,6 +8,7 @@ import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.IntentRequest;
 import io.leglock.protocol.message.commit.Prepare;
+import io.leglock.protocol.message.commit.ResolvedView;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * peers. A venue that has an outcome answers with that instead.
  */
 public final class VenueAcceptor {
+  private final ResolvedView acknowledgement = new ResolvedView();
   private final LockTable lockTable;
   private final WitnessLink witnessLink;
   private final Metrics metrics;
@@ -28,6 +30,7 @@ public final class VenueAcceptor {
     this.metrics = metrics;
   }
 
+  /** Returns an answer that is valid until the next call. */
   public GroupMessage answerConfirm(Shard shard, long sequence, long nowNs) {
     Lock lock = shard.openLocks.findLock(sequence);
     if (lock == null) {
@@ -43,7 +46,7 @@ public final class VenueAcceptor {
     }
     // The shard has accepted COMMIT, and with this venue it is a quorum.
     lockTable.finishLock(lock, Verdict.COMMIT, nowNs);
-    return shard.createResolved(sequence, Verdict.COMMIT);
+    return shard.setResolved(acknowledgement, sequence, Verdict.COMMIT);
   }
 
   public @Nullable GroupMessage answerPrepare(Shard shard, Address sender, Prepare prepare) {
@@ -64,7 +67,7 @@ public final class VenueAcceptor {
     long sequence = accept.sequence();
     Lock lock = shard.openLocks.findLock(sequence);
     if (lock != null
-        && lock.venues.size() == 2
+        && lock.venues.length == 2
         && accept.hasOwnerAccepted()
         && !lock.precedesRestart()
         && lock.acceptor.canAccept(accept.ballot())) {

@@ -17,7 +17,7 @@ public record VenueContext(
     Outbox outbox,
     SyncDelaySampler syncDelay,
     PeerPacer peerPacer,
-    RecoveryBudget recoveryBudget,
+    BallotBudget ballotBudget,
     WitnessLink witnessLink,
     Random random,
     Metrics metrics) {}

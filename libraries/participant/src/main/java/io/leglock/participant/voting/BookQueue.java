@@ -1,11 +1,9 @@
 package io.leglock.participant.voting;
 
-import io.leglock.protocol.group.IndexedLeg;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The RESERVEs that wait for one side of one symbol, and the order in which they get freed lots.
@@ -26,9 +24,10 @@ public final class BookQueue {
    * A waiting RESERVE.
    *
    * @param lots the total of its legs on this book
-   * @param lockedLeg the leg that found its lots locked, or null if no lock was tried yet
+   * @param lockedPosition the position in the RESERVE of the leg that found its lots locked, or -1
+   *     if no lock was tried yet
    */
-  record Entry(PendingReserve pending, long lots, @Nullable IndexedLeg lockedLeg) {}
+  record Entry(PendingReserve pending, long lots, int lockedPosition) {}
 
   private static final Comparator<Entry> BY_ARRIVAL =
       Comparator.comparingLong(entry -> entry.pending().arrivalNs());

@@ -8,10 +8,12 @@ import java.util.concurrent.TimeUnit;
 /**
  * A RESERVE with no answer yet. It is not in the ledger: a crash loses it as the network could.
  *
+ * @param venues those of {@code reserve}, in the form that its lock keeps
  * @param ageNs a lower bound on the time from its sending to {@code arrivalNs}
  */
+@SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
 public record PendingReserve(
-    Shard shard, Address sender, ReserveView reserve, long arrivalNs, long ageNs) {
+    Shard shard, Address sender, ReserveView reserve, int[] venues, long arrivalNs, long ageNs) {
   /** The part of the TTL that a wait leaves for the round trip of the RESERVE and its vote. */
   private static final int ROUND_TRIP_PERCENT = 40;
 
@@ -20,7 +22,7 @@ public record PendingReserve(
 
   /** Returns a copy that stays valid after the delivery of {@code reserve} has ended. */
   PendingReserve copyForWait() {
-    return new PendingReserve(shard, sender, reserve.toOwningView(), arrivalNs, ageNs);
+    return new PendingReserve(shard, sender, reserve.toOwningView(), venues, arrivalNs, ageNs);
   }
 
   long getWaitDeadlineNs() {

@@ -5,15 +5,14 @@ import io.leglock.participant.link.Outbox;
 import io.leglock.participant.lock.VenueContext;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.group.AbortCode;
-import io.leglock.protocol.group.IndexedLeg;
+import io.leglock.protocol.group.LegLayout;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.ReserveView;
-import io.leglock.protocol.message.commit.Vote;
+import io.leglock.protocol.message.commit.VoteView;
 import java.util.ArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a RESERVE wait briefly for liquidity that other groups hold, in the {@link BookQueue} of the
@@ -26,6 +25,7 @@ public final class ReserveQueue {
   /** Bounds the work of one retry pass. A RESERVE that finds the queue full does not wait. */
   public static final int CAPACITY = 1_024;
 
+  private static final int NO_POSITION = -1;
   private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** Holds only the books with a recent wait. */
@@ -53,7 +53,7 @@ public final class ReserveQueue {
     if (waitingCount >= CAPACITY || isWaitOver(pending)) {
       voteWithoutWait(pending, nowNs);
     } else if ((waitingCount > 0 && tryWaitBehindOthers(pending, nowNs))
-        || waitOrVote(pending, /* lockedLeg= */ null, nowNs)) {
+        || waitOrVote(pending, NO_POSITION, nowNs)) {
       waitCounter.incrementAndGet();
     }
   }
@@ -94,8 +94,8 @@ public final class ReserveQueue {
         continue;
       }
       if (!isLastTry) {
-        waitOrVote(entry.pending(), entry.lockedLeg(), nowNs);
-      } else if (voteWithoutWait(entry.pending(), nowNs).refusal() != null) {
+        waitOrVote(entry.pending(), entry.lockedPosition(), nowNs);
+      } else if (!voteWithoutWait(entry.pending(), nowNs).isYes()) {
         queue.recordTimeout(entry, nowNs);
       }
     }
@@ -114,10 +114,12 @@ public final class ReserveQueue {
   }
 
   private boolean tryWaitBehindOthers(PendingReserve pending, long nowNs) {
-    for (IndexedLeg leg : pending.reserve().getOrder().legs()) {
-      BookQueue queue = queuesByBook.get(toBookKey(leg));
+    ReserveView reserve = pending.reserve();
+    for (int position = 0; position < reserve.getLegCount(); position++) {
+      int bookKey = getBookKey(reserve, position);
+      BookQueue queue = queuesByBook.get(bookKey);
       if (queue != null && queue.blocksNewOrders(nowNs)) {
-        startWait(pending, toBookKey(leg), /* lockedLeg= */ null, nowNs);
+        startWait(pending, bookKey, NO_POSITION, nowNs);
         return true;
       }
     }
@@ -127,17 +129,18 @@ public final class ReserveQueue {
   /**
    * Tries to lock, and returns whether {@code pending} waits instead of getting its vote.
    *
-   * <p>Once the lots that {@code lockedLeg} awaits have traded, the book lacks them until makers
-   * replace them. Any other leg that lacks lots may never fill, so it must not block its book.
+   * <p>Once the lots that the leg at {@code lockedPosition} awaits have traded, the book lacks them
+   * until makers replace them. Any other leg that lacks lots may never fill, so it must not block
+   * its book.
    */
-  private boolean waitOrVote(PendingReserve pending, @Nullable IndexedLeg lockedLeg, long nowNs) {
-    Liquidity.LockResult result = liquidity.lock(pending.reserve().getOrder(), nowNs);
+  private boolean waitOrVote(PendingReserve pending, int lockedPosition, long nowNs) {
+    Liquidity.LockResult result = liquidity.lockInPlace(pending.reserve(), nowNs);
     if (result instanceof Liquidity.Refusal refusal) {
       AbortCode code = refusal.reason().code();
-      IndexedLeg leg = findLeg(pending.reserve(), refusal.reason().legIndex());
+      int position = findPosition(pending.reserve(), refusal.reason().legIndex());
       if (code == AbortCode.LIQUIDITY_LOCKED
-          || (code == AbortCode.NO_LIQUIDITY && leg.equals(lockedLeg))) {
-        startWait(pending, toBookKey(leg), leg, nowNs);
+          || (code == AbortCode.NO_LIQUIDITY && position == lockedPosition)) {
+        startWait(pending, getBookKey(pending.reserve(), position), position, nowNs);
         return true;
       }
     }
@@ -145,39 +148,44 @@ public final class ReserveQueue {
     return false;
   }
 
-  private Vote voteWithoutWait(PendingReserve pending, long nowNs) {
-    return sendVote(pending, liquidity.lock(pending.reserve().getOrder(), nowNs), nowNs);
+  private VoteView voteWithoutWait(PendingReserve pending, long nowNs) {
+    return sendVote(pending, liquidity.lockInPlace(pending.reserve(), nowNs), nowNs);
   }
 
-  private Vote sendVote(PendingReserve pending, Liquidity.LockResult result, long nowNs) {
-    Vote vote = voter.castFirstVote(pending.shard(), pending.reserve(), result, nowNs);
+  private VoteView sendVote(PendingReserve pending, Liquidity.LockResult result, long nowNs) {
+    VoteView vote = voter.castFirstVote(pending, result, nowNs);
     outbox.send(pending.sender(), vote);
     return vote;
   }
 
-  private void startWait(
-      PendingReserve pending, int bookKey, @Nullable IndexedLeg lockedLeg, long nowNs) {
+  private void startWait(PendingReserve pending, int bookKey, int lockedPosition, long nowNs) {
+    ReserveView reserve = pending.reserve();
     long lots = 0;
-    for (IndexedLeg leg : pending.reserve().getOrder().legs()) {
-      lots += toBookKey(leg) == bookKey ? leg.leg().quantity() : 0;
+    for (int position = 0; position < reserve.getLegCount(); position++) {
+      if (getBookKey(reserve, position) == bookKey) {
+        lots += LegLayout.getQuantity(reserve.getBuffer(), reserve.getLegOffset(position));
+      }
     }
     waitingCount++;
     queuesByBook
         .computeIfAbsent(bookKey, unused -> new BookQueue())
-        .addEntry(new BookQueue.Entry(pending.copyForWait(), lots, lockedLeg), nowNs);
+        .addEntry(new BookQueue.Entry(pending.copyForWait(), lots, lockedPosition), nowNs);
   }
 
-  /** Returns the leg with {@code legIndex}, or the first leg if the books named none. */
-  private static IndexedLeg findLeg(ReserveView reserve, int legIndex) {
-    for (IndexedLeg leg : reserve.getOrder().legs()) {
-      if (leg.index() == legIndex) {
-        return leg;
+  /** Returns the position of the leg with {@code legIndex}, or 0 if the books named none. */
+  private static int findPosition(ReserveView reserve, int legIndex) {
+    for (int position = 0; position < reserve.getLegCount(); position++) {
+      if (reserve.getLegIndex(position) == legIndex) {
+        return position;
       }
     }
-    return reserve.getOrder().legs().get(0);
+    return 0;
   }
 
-  private static int toBookKey(IndexedLeg leg) {
-    return Liquidity.toSideIndex(leg.leg().symbol(), leg.leg().side());
+  private static int getBookKey(ReserveView reserve, int position) {
+    int offset = reserve.getLegOffset(position);
+    return Liquidity.toSideIndex(
+        LegLayout.getSymbol(reserve.getBuffer(), offset),
+        LegLayout.getSide(reserve.getBuffer(), offset));
   }
 }

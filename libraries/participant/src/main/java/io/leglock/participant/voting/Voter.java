@@ -1,21 +1,20 @@
 package io.leglock.participant.voting;
 
 import io.leglock.participant.Liquidity;
-import io.leglock.participant.ledger.LockTerms;
 import io.leglock.participant.lock.Lock;
 import io.leglock.participant.lock.LockTable;
 import io.leglock.participant.lock.Shard;
 import io.leglock.participant.lock.VenueContext;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
-import io.leglock.protocol.group.Fill;
+import io.leglock.protocol.group.FillLayout;
+import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.ReserveView;
-import io.leglock.protocol.message.commit.Vote;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
+import io.leglock.protocol.message.commit.VoteView;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +22,12 @@ import org.jspecify.annotations.Nullable;
  * Answers RESERVE. A RESERVE has no effect until its first vote, and {@link #findAnswer} checks the
  * group's state afresh before each try to lock. A RESERVE may therefore wait: a RELEASE or PREPARE
  * that arrives meanwhile leaves a tombstone, which refuses it.
+ *
+ * <p>A returned vote is valid until the next call.
  */
 public final class Voter {
+  private final VoteView vote = new VoteView();
+  private final Encoder fills = new Encoder();
   private final VenueContext context;
   private final InputBacklog backlog;
   private final AtomicLong lateReserves;
@@ -63,7 +66,8 @@ public final class Voter {
     Lock lock = shard.openLocks.findLock(sequence);
     if (lock != null) {
       repeatedReserves.incrementAndGet();
-      return createYesVote(lock, lock.hold.fills());
+      lock.hold.writeFills(fills.clear());
+      return createYesVote(reserve);
     }
     if (!context.lockTable().hasCapacity()) {
       // Nothing is recorded, which leaves the remaining disk space to the open locks.
@@ -71,7 +75,7 @@ public final class Voter {
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);
     }
     if (context.witnessLink().hasWitness()
-        && !context.recoveryBudget().admitLock(reserve.getVenues(), nowNs)) {
+        && !context.ballotBudget().admitLock(pending.venues(), nowNs)) {
       context.metrics().countEvent("reserve_over_recovery_budget");
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);
     }
@@ -83,37 +87,57 @@ public final class Voter {
   }
 
   /** Records the books' {@code result}. {@link #findAnswer} must just have returned null. */
-  Vote castFirstVote(Shard shard, ReserveView reserve, Liquidity.LockResult result, long nowNs) {
+  VoteView castFirstVote(PendingReserve pending, Liquidity.LockResult result, long nowNs) {
+    ReserveView reserve = pending.reserve();
     LockTable lockTable = context.lockTable();
     if (result instanceof Liquidity.Refusal refusal) {
-      lockTable.addRejection(shard, reserve, nowNs);
-      return new Vote(
-          shard.index, reserve.sequence(), refusal.reason(), List.of(), backlog.getDelayMs());
+      lockTable.addRejection(pending.shard(), reserve, nowNs);
+      return vote.set(reserve.shard(), reserve.sequence(), refusal.reason(), backlog.getDelayMs());
     }
     Liquidity.Hold hold = (Liquidity.Hold) result;
-    LockTerms terms = new LockTerms(reserve.getOrder(), hold.fills(), reserve.getVenues());
-    AbortReason fillError = terms.order().checkFills(terms.fills());
-    if (fillError != null) {
-      if (!terms.order().isFilledBy(terms.fills())) {
-        throw new IllegalStateException(
-            "the books' fills %.1000s do not cover %s within its limits"
-                .formatted(terms.fills(), terms.order()));
-      }
-      lockTable.releaseOversizedHold(hold, nowNs);
-      return castFirstVote(shard, reserve, new Liquidity.Refusal(fillError), nowNs);
+    hold.writeFills(fills.clear());
+    int invalidLegIndex = findInvalidLeg(reserve, Leg.MAX_FILL_COUNT);
+    if (invalidLegIndex != FillLayout.NO_LEG) {
+      return refuseInvalidHold(pending, hold, invalidLegIndex, nowNs);
     }
-    long expiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(reserve.getTtlMs());
-    Lock lock = lockTable.addReservedLock(shard, reserve.sequence(), terms, hold, expiryNs, nowNs);
-    return createYesVote(lock, terms.fills());
+    lockTable.addReservedLock(pending.shard(), reserve, pending.venues(), hold, fills, nowNs);
+    return createYesVote(reserve);
   }
 
-  private Vote createYesVote(Lock lock, List<Fill> fills) {
-    return new Vote(lock.shard.index, lock.sequence, null, fills, backlog.getDelayMs());
+  /** Votes no on a hold with too many fills, and throws on any other. */
+  private VoteView refuseInvalidHold(
+      PendingReserve pending, Liquidity.Hold hold, int legIndex, long nowNs) {
+    if (findInvalidLeg(pending.reserve(), Integer.MAX_VALUE) != FillLayout.NO_LEG) {
+      throw new IllegalStateException(
+          "the books' fills %.1000s do not cover %s within its limits"
+              .formatted(hold.fills(), pending.reserve().getOrder()));
+    }
+    context.lockTable().releaseOversizedHold(hold, nowNs);
+    AbortReason reason = new AbortReason(AbortCode.VENUE_REFUSED, legIndex, context.venue());
+    return castFirstVote(pending, new Liquidity.Refusal(reason), nowNs);
   }
 
-  private Vote createNoVote(ReserveView reserve, AbortCode code) {
-    AbortReason reason =
-        new AbortReason(code, reserve.getOrder().legs().get(0).index(), context.venue());
-    return new Vote(reserve.shard(), reserve.sequence(), reason, List.of(), backlog.getDelayMs());
+  private int findInvalidLeg(ReserveView reserve, int maxFillCount) {
+    int legMask = reserve.getLegMask();
+    return FillLayout.findInvalidLeg(
+        reserve.getBuffer(),
+        reserve.getLegsOffset(),
+        /* storedLegMask= */ legMask,
+        legMask,
+        fills.getBuffer(),
+        /* fillsOffset= */ 0,
+        fills.getLength() / FillLayout.BYTES,
+        maxFillCount);
+  }
+
+  /** Votes for the content of {@link #fills}. */
+  private VoteView createYesVote(ReserveView reserve) {
+    return vote.set(reserve.shard(), reserve.sequence(), /* refusal= */ null, backlog.getDelayMs())
+        .setFills(fills.getBuffer(), 0, fills.getLength() / FillLayout.BYTES);
+  }
+
+  private VoteView createNoVote(ReserveView reserve, AbortCode code) {
+    AbortReason reason = new AbortReason(code, reserve.getLegIndex(0), context.venue());
+    return vote.set(reserve.shard(), reserve.sequence(), reason, backlog.getDelayMs());
   }
 }

@@ -13,6 +13,7 @@ import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.SessionMessageView;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueConfig;
@@ -87,14 +88,15 @@ public final class SessionLayer {
   }
 
   public void onArrival(Address sender, Message message, long nowNs) {
+    if (message instanceof SessionMessageView || message instanceof SessionMessage) {
+      onSessionMessage(sender, SessionMessageView.of(message), nowNs);
+      return;
+    }
     ShardMessage shardMessage = message.asShardMessage();
-    int shard = shardMessage == null ? -1 : shardMessage.shard();
-    boolean knownShard = shard >= 0 && shard < termsByShard.length;
+    boolean knownShard = shardMessage != null && isKnownShard(shardMessage.shard());
     boolean fromShard = knownShard && sender.role() == Address.Role.COORDINATOR;
     boolean fromPeer = knownShard && sender.role() == Address.Role.VENUE;
-    if (fromShard && message instanceof SessionMessage sessionMessage) {
-      onSessionMessage(sender, shard, sessionMessage, nowNs);
-    } else if (fromShard && message instanceof Logon logon) {
+    if (fromShard && message instanceof Logon logon) {
       onLogon(sender, logon, nowNs);
     } else if ((fromShard && isStoredData(message))
         || (fromPeer && message instanceof Throttled)
@@ -123,7 +125,16 @@ public final class SessionLayer {
     return throttle.drainBacklogs(nowNs);
   }
 
-  private void onSessionMessage(Address sender, int shard, SessionMessage message, long nowNs) {
+  private boolean isKnownShard(int shard) {
+    return shard >= 0 && shard < termsByShard.length;
+  }
+
+  private void onSessionMessage(Address sender, SessionMessageView message, long nowNs) {
+    int shard = message.shard();
+    if (sender.role() != Address.Role.COORDINATOR || !isKnownShard(shard)) {
+      metrics.countEvent("venue_unexpected_message");
+      return;
+    }
     if (message.term() < termsByShard[shard]) {
       metrics.countEvent("session_stale_term");
       return;

@@ -9,20 +9,19 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.commit.Accept;
 import io.leglock.protocol.message.commit.BallotReply;
-import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.commit.Prepare;
-import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
-import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.SessionMessageView;
 import io.leglock.protocol.message.session.ShardProgress;
 import io.leglock.protocol.paxos.Ballot;
 import java.util.ArrayList;
@@ -67,7 +66,7 @@ final class WarmUpVenue implements Actor {
               WINDOW_LIMIT,
               0,
               ShardProgress.NONE));
-    } else if (message instanceof SessionMessage envelope) {
+    } else if (message instanceof SessionMessageView envelope) {
       GroupMessage reply = createReply(envelope.body());
       boolean isRelayed = reply instanceof Prepare;
       network.send(isRelayed ? replicas.get(random.nextInt(replicas.size())) : sender, reply);
@@ -85,13 +84,13 @@ final class WarmUpVenue implements Actor {
         default -> createYesVote(reserve);
       };
     }
-    if (request instanceof Confirm && draw == 0) {
+    if (request.getType() == MessageType.CONFIRM && draw == 0) {
       return new Prepare(shard, sequence, new Ballot(1, venue, 0));
     }
     if (request instanceof BallotReply && draw % 2 == 0) {
       return new Accept(shard, sequence, new Ballot(1, venue, 0), Verdict.COMMIT);
     }
-    boolean isAborted = request instanceof Release || request instanceof Forgotten;
+    boolean isAborted = request.getType() == MessageType.RELEASE || request instanceof Forgotten;
     return new Resolved(shard, sequence, isAborted ? Verdict.ABORT : Verdict.COMMIT, epoch);
   }
 

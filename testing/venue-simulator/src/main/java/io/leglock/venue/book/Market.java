@@ -5,6 +5,7 @@ import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.market.MarketTable;
+import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.runtime.config.VenueConfig;
 import io.leglock.sdk.Venue;
 import io.leglock.sdk.VenueSetup;
@@ -25,6 +26,7 @@ public final class Market implements Venue {
   private static final double MID_MOVES_PER_SYMBOL_SECOND = 1;
   private static final double MAX_MID_MOVES_PER_SECOND = 1_000;
 
+  private final BookOrder bookOrder = new BookOrder();
   private final OrderBooks books;
   private final NamedBooks namedBooks;
   private final SplittableRandom random;
@@ -95,12 +97,18 @@ public final class Market implements Venue {
   @Override
   public LockResult lock(VenueOrder order, long nowNs) {
     advanceTime(nowNs);
-    return NamedBooks.hasNamedLeg(order) ? namedBooks.lockOrder(order) : books.lockOrder(order);
+    return namedBooks.lockOrder(bookOrder.setLegs(order));
+  }
+
+  @Override
+  public LockResult lockInPlace(ReserveView reserve, long nowNs) {
+    advanceTime(nowNs);
+    return namedBooks.lockOrder(bookOrder.setLegs(reserve));
   }
 
   @Override
   public Hold restore(VenueOrder order, List<Fill> fills, long nowNs) {
-    return namedBooks.restoreHold(order, fills);
+    return namedBooks.restoreHold(bookOrder.setLegs(order), fills);
   }
 
   /** An instrument that the config no longer defines has no book to take the lots from. */

@@ -6,13 +6,12 @@ import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.IndexedLeg;
-import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.market.Instrument;
 import io.leglock.protocol.market.InstrumentField;
 import io.leglock.protocol.market.MarketTable;
+import io.leglock.venue.book.BookOrder.BookLeg;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +24,24 @@ import org.jspecify.annotations.Nullable;
  * instrument that cannot be negative at one tick or more.
  */
 final class NamedBooks {
-  /** The fills are fixed, so a later reference price does not move a lock. */
-  record ShiftedHold(Liquidity.Hold bookHold, List<Fill> fills) implements Liquidity.Hold {}
+  /** The fills are the ledger's, which the books' levels may not match. */
+  record RestoredHold(Liquidity.Hold bookHold, List<Fill> fills) implements Liquidity.Hold {}
+
+  /** How the prices of one instrument differ from those of its book. */
+  record PriceShift(long offsetTicks, long minPriceTicks) {
+    long toFillTicks(long bookTicks) {
+      return Math.max(minPriceTicks, bookTicks + offsetTicks);
+    }
+
+    /** Bids below the minimum price do not exist, and asks below it fill at that price. */
+    long toBookLimit(Side side, long limitTicks) {
+      if (limitTicks >= minPriceTicks) {
+        return limitTicks - offsetTicks;
+      }
+      // No book has an ask at 0.
+      return side == Side.BUY ? 0 : minPriceTicks - offsetTicks;
+    }
+  }
 
   /** The security types of futures and spreads, which can trade at zero or below. */
   private static final Set<String> SIGNED_TYPES = Set.of("FUT", "MLEG");
@@ -35,132 +50,96 @@ final class NamedBooks {
   private final int numberedCount;
   private MarketTable instruments = MarketTable.EMPTY;
 
+  /** For each entry of {@link #instruments}, computed on first use. */
+  private @Nullable PriceShift[] shiftsByEntry = new PriceShift[0];
+
   NamedBooks(OrderBooks books, int numberedCount) {
     this.books = books;
     this.numberedCount = numberedCount;
   }
 
-  static boolean hasNamedLeg(VenueOrder order) {
-    for (int index = 0; index < order.legs().size(); index++) {
-      if (Catalog.isNamed(order.legs().get(index).leg().symbol())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   static Liquidity.Hold toBookHold(Liquidity.Hold hold) {
-    return hold instanceof ShiftedHold shifted ? shifted.bookHold() : hold;
+    return hold instanceof RestoredHold restored ? restored.bookHold() : hold;
   }
 
   void setInstruments(MarketTable newInstruments) {
     instruments = newInstruments;
+    shiftsByEntry = new PriceShift[newInstruments.listEntries().size()];
   }
 
   int getBookCount() {
     return Math.max(1, numberedCount + instruments.listEntries().size());
   }
 
-  Liquidity.LockResult lockOrder(VenueOrder order) {
-    Leg[] legsByIndex = new Leg[Group.MAX_LEG_COUNT];
-    for (IndexedLeg indexed : order.legs()) {
-      if (Catalog.isNamed(indexed.leg().symbol()) && findInstrument(indexed.leg()) == null) {
-        return new Liquidity.Refusal(
-            new AbortReason(AbortCode.VENUE_REFUSED, indexed.index(), indexed.leg().venue()));
-      }
-      legsByIndex[indexed.index()] = indexed.leg();
-    }
-    Liquidity.LockResult result = books.lockOrder(toBookOrder(order));
-    return result instanceof Liquidity.Hold hold
-        ? new ShiftedHold(hold, shiftFills(hold.fills(), legsByIndex))
-        : result;
+  Liquidity.LockResult lockOrder(BookOrder order) {
+    BookLeg undefinedLeg = convertNamedLegs(order);
+    return undefinedLeg == null
+        ? books.lockOrder(order)
+        : new Liquidity.Refusal(
+            new AbortReason(AbortCode.VENUE_REFUSED, undefinedLeg.legIndex, undefinedLeg.venue));
   }
 
   /** The books put a price outside their levels on the nearest level. */
-  Liquidity.Hold restoreHold(VenueOrder order, List<Fill> fills) {
+  Liquidity.Hold restoreHold(BookOrder order, List<Fill> fills) {
+    convertNamedLegs(order);
     List<Fill> bookFills = new ArrayList<>(fills.size());
-    for (IndexedLeg indexed : order.legs()) {
-      for (Fill fill : fills) {
-        if (fill.legIndex() == indexed.index()) {
-          bookFills.add(
-              new Fill(
-                  fill.legIndex(),
-                  fill.quantity(),
-                  fill.priceTicks() - getOffsetTicks(indexed.leg())));
-        }
-      }
+    for (Fill fill : fills) {
+      PriceShift shift = order.priceShifts == null ? null : order.priceShifts[fill.legIndex()];
+      long offsetTicks = shift == null ? 0 : shift.offsetTicks();
+      bookFills.add(new Fill(fill.legIndex(), fill.quantity(), fill.priceTicks() - offsetTicks));
     }
-    return new ShiftedHold(books.restoreHold(toBookOrder(order), bookFills), fills);
+    return new RestoredHold(books.restoreHold(order, bookFills), fills);
   }
 
   boolean hasBooks(VenueOrder order) {
     return order.legs().stream()
-        .map(IndexedLeg::leg)
-        .allMatch(leg -> leg.symbol() < numberedCount || findInstrument(leg) != null);
+        .map(indexed -> indexed.leg().symbol())
+        .allMatch(symbol -> symbol < numberedCount || findShift(symbol) != null);
   }
 
-  private VenueOrder toBookOrder(VenueOrder order) {
-    List<IndexedLeg> legs = new ArrayList<>(order.legs().size());
-    for (IndexedLeg indexed : order.legs()) {
-      Leg leg = indexed.leg();
-      int book =
-          Catalog.isNamed(leg.symbol())
-              ? leg.symbol() - Catalog.FIRST_NAMED_INDEX + numberedCount
-              : leg.symbol();
-      legs.add(
-          new IndexedLeg(
-              indexed.index(),
-              new Leg(leg.venue(), book, leg.side(), leg.quantity(), toBookLimit(leg))));
-    }
-    return new VenueOrder(order.id(), legs);
-  }
-
-  /** Bids below the minimum price do not exist, and asks below it fill at that price. */
-  private long toBookLimit(Leg leg) {
-    long minTicks = getMinPriceTicks(leg);
-    if (leg.limitTicks() >= minTicks) {
-      return leg.limitTicks() - getOffsetTicks(leg);
-    }
-    // No book has an ask at 0.
-    return leg.side() == Side.BUY ? 0 : minTicks - getOffsetTicks(leg);
-  }
-
-  private List<Fill> shiftFills(List<Fill> fills, Leg[] legsByIndex) {
-    List<Fill> shifted = new ArrayList<>(fills.size());
-    for (Fill fill : fills) {
-      Leg leg = legsByIndex[fill.legIndex()];
-      long priceTicks = Math.max(getMinPriceTicks(leg), fill.priceTicks() + getOffsetTicks(leg));
-      long lots = fill.quantity();
-      Fill previous = shifted.isEmpty() ? null : shifted.get(shifted.size() - 1);
-      if (previous != null
-          && previous.legIndex() == fill.legIndex()
-          && previous.priceTicks() == priceTicks) {
-        lots += shifted.remove(shifted.size() - 1).quantity();
+  /** Gives each named leg its book's symbol and limit. Returns the first with no definition. */
+  private @Nullable BookLeg convertNamedLegs(BookOrder order) {
+    BookLeg undefinedLeg = null;
+    for (int position = 0; position < order.getLegCount(); position++) {
+      BookLeg leg = order.getLeg(position);
+      if (!Catalog.isNamed(leg.symbol)) {
+        continue;
       }
-      shifted.add(new Fill(fill.legIndex(), lots, priceTicks));
+      PriceShift shift = findShift(leg.symbol);
+      leg.symbol += numberedCount - Catalog.FIRST_NAMED_INDEX;
+      if (shift != null) {
+        leg.limitTicks = shift.toBookLimit(leg.side, leg.limitTicks);
+        if (order.priceShifts == null) {
+          order.priceShifts = new PriceShift[Group.MAX_LEG_COUNT];
+        }
+        order.priceShifts[leg.legIndex] = shift;
+      } else if (undefinedLeg == null) {
+        undefinedLeg = leg;
+      }
     }
-    return shifted;
+    return undefinedLeg;
   }
 
-  private long getMinPriceTicks(Leg leg) {
-    Instrument instrument = findInstrument(leg);
-    if (instrument == null) {
-      return Long.MIN_VALUE;
+  private @Nullable PriceShift findShift(int symbol) {
+    int entry = symbol - Catalog.FIRST_NAMED_INDEX;
+    if (entry < 0 || entry >= shiftsByEntry.length) {
+      return null;
     }
+    if (shiftsByEntry[entry] == null) {
+      Instrument instrument = (Instrument) instruments.listEntries().get(entry);
+      shiftsByEntry[entry] =
+          new PriceShift(
+              instrument.referenceTicks() - BookSides.CENTER_TICKS, getMinPriceTicks(instrument));
+    }
+    return shiftsByEntry[entry];
+  }
+
+  private static long getMinPriceTicks(Instrument instrument) {
     Map<InstrumentField, String> attributes = instrument.contract().attributes();
     String type = attributes.get(InstrumentField.SECURITY_TYPE);
     boolean isOption = attributes.containsKey(InstrumentField.PUT_OR_CALL) || "OPT".equals(type);
     boolean isSigned =
         instrument.referenceTicks() <= 0 || (type != null && SIGNED_TYPES.contains(type));
     return isSigned && !isOption ? Long.MIN_VALUE : 1;
-  }
-
-  private long getOffsetTicks(Leg leg) {
-    Instrument instrument = findInstrument(leg);
-    return instrument == null ? 0 : instrument.referenceTicks() - BookSides.CENTER_TICKS;
-  }
-
-  private @Nullable Instrument findInstrument(Leg leg) {
-    return (Instrument) instruments.findEntry(leg.symbol() - Catalog.FIRST_NAMED_INDEX);
   }
 }

@@ -6,11 +6,8 @@ import io.leglock.participant.Liquidity;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Fill;
-import io.leglock.protocol.group.IndexedLeg;
-import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
-import io.leglock.protocol.group.VenueOrder;
-import java.util.ArrayList;
+import io.leglock.venue.book.BookOrder.BookLeg;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -18,40 +15,6 @@ import org.agrona.collections.LongArrayQueue;
 
 /** The books of one venue, each opened on first use. {@link Market} decides when events occur. */
 final class OrderBooks {
-  /** The resting quantity that one group has locked. */
-  private static final class BookHold implements Liquidity.Hold {
-    private final int[] sliceArray;
-    private boolean isClosed;
-
-    BookHold(Slices slices) {
-      this.sliceArray = slices.toArray();
-    }
-
-    @Override
-    public List<Fill> fills() {
-      Slices slices = new Slices(sliceArray);
-      List<Fill> fills = new ArrayList<>(slices.getCount());
-      long lots = 0;
-      for (int index = 0; index < slices.getCount(); index++) {
-        lots += slices.getLots(index);
-        if (slices.isFillEnd(index)) {
-          long priceTicks = BookSides.getPriceTicks(slices.getSide(index), slices.getLevel(index));
-          fills.add(new Fill(slices.getLegIndex(index), lots, priceTicks));
-          lots = 0;
-        }
-      }
-      return fills;
-    }
-
-    Slices takeSlices() {
-      if (isClosed) {
-        throw new IllegalStateException("the hold of " + fills() + " was already closed");
-      }
-      isClosed = true;
-      return new Slices(sliceArray);
-    }
-  }
-
   private final BookSides sides = new BookSides();
 
   /** The slices of the current operation. */
@@ -76,63 +39,66 @@ final class OrderBooks {
   }
 
   /** Locks the legs of {@code order} in their submitted order, or none of them. */
-  Liquidity.LockResult lockOrder(VenueOrder order) {
+  Liquidity.LockResult lockOrder(BookOrder order) {
     newSlices.clear();
     // A waiting order is retried often, so the usual shortage must be found before any locking.
-    List<IndexedLeg> legs = order.legs();
-    for (int index = 0; index < legs.size() && !repeatsSymbol(legs, index); index++) {
-      if (!hasFreeLots(legs.get(index).leg())) {
-        return refuseOrder(legs.get(index));
+    int checkedCount = 0;
+    for (;
+        checkedCount < order.getLegCount() && !repeatsSymbol(order, checkedCount);
+        checkedCount++) {
+      if (!hasFreeLots(order.getLeg(checkedCount))) {
+        return refuseOrder(order.getLeg(checkedCount));
       }
     }
     long totalLots = 0;
-    for (int index = 0; index < legs.size(); index++) {
-      IndexedLeg indexedLeg = legs.get(index);
-      Leg leg = indexedLeg.leg();
-      if (!hasFreeLots(leg)) {
-        return refuseOrder(indexedLeg);
+    for (int position = 0; position < order.getLegCount(); position++) {
+      BookLeg leg = order.getLeg(position);
+      if (position >= checkedCount && !hasFreeLots(leg)) {
+        return refuseOrder(leg);
       }
-      sides.lockBestLots(getSide(leg), leg.quantity(), indexedLeg.index(), newSlices);
-      totalLots += leg.quantity();
+      sides.lockBestLots(getSide(leg), leg.quantity, leg.legIndex, newSlices);
+      totalLots += leg.quantity;
     }
     lockedLots += totalLots;
-    return new BookHold(newSlices);
+    return new BookHold(newSlices, order);
   }
 
-  private static boolean repeatsSymbol(List<IndexedLeg> legs, int index) {
-    for (int earlier = 0; earlier < index; earlier++) {
-      if (legs.get(earlier).leg().symbol() == legs.get(index).leg().symbol()) {
+  private static boolean repeatsSymbol(BookOrder order, int position) {
+    for (int earlier = 0; earlier < position; earlier++) {
+      if (order.getLeg(earlier).symbol == order.getLeg(position).symbol) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean hasFreeLots(Leg leg) {
-    return sides.countFreeLots(getSide(leg), leg.limitTicks()) >= leg.quantity();
+  private boolean hasFreeLots(BookLeg leg) {
+    return sides.countFreeLots(getSide(leg), leg.limitTicks) >= leg.quantity;
   }
 
   /** Unlocks the earlier legs of the order that {@code shortLeg} belongs to. */
-  private Liquidity.Refusal refuseOrder(IndexedLeg shortLeg) {
-    Leg leg = shortLeg.leg();
-    AbortReason reason = new AbortReason(classifyShortage(leg), shortLeg.index(), leg.venue());
+  private Liquidity.Refusal refuseOrder(BookLeg shortLeg) {
+    AbortReason reason =
+        new AbortReason(classifyShortage(shortLeg), shortLeg.legIndex, shortLeg.venue);
     unlockSlices(newSlices);
     return new Liquidity.Refusal(reason);
   }
 
-  Liquidity.Hold restoreHold(VenueOrder order, List<Fill> fills) {
+  /** The prices of {@code fills} are those of the books. */
+  Liquidity.Hold restoreHold(BookOrder order, List<Fill> fills) {
     newSlices.clear();
-    for (IndexedLeg indexedLeg : order.legs()) {
-      int side = getSide(indexedLeg.leg());
+    for (int position = 0; position < order.getLegCount(); position++) {
+      BookLeg leg = order.getLeg(position);
+      int side = getSide(leg);
       for (Fill fill : fills) {
-        if (fill.legIndex() == indexedLeg.index()) {
+        if (fill.legIndex() == leg.legIndex) {
           int lots = Math.toIntExact(fill.quantity());
           sides.restoreLockedOrder(side, fill.priceTicks(), lots, fill.legIndex(), newSlices);
           lockedLots += lots;
         }
       }
     }
-    return new BookHold(newSlices);
+    return new BookHold(newSlices, order);
   }
 
   void executeHold(Liquidity.Hold hold, long nowNs) {
@@ -182,16 +148,16 @@ final class OrderBooks {
   }
 
   /** Lots that the group's earlier legs locked are its own demand, not another group's lock. */
-  private AbortCode classifyShortage(Leg leg) {
+  private AbortCode classifyShortage(BookLeg leg) {
     int side = getSide(leg);
-    int lastLevel = BookSides.findLastLevel(side, leg.limitTicks());
-    long lots = sides.countRestingLots(side, leg.limitTicks());
+    int lastLevel = BookSides.findLastLevel(side, leg.limitTicks);
+    long lots = sides.countRestingLots(side, leg.limitTicks);
     for (int index = 0; index < newSlices.getCount(); index++) {
       if (newSlices.getSide(index) == side && newSlices.getLevel(index) <= lastLevel) {
         lots -= newSlices.getLots(index);
       }
     }
-    return lots >= leg.quantity() ? AbortCode.LIQUIDITY_LOCKED : AbortCode.NO_LIQUIDITY;
+    return lots >= leg.quantity ? AbortCode.LIQUIDITY_LOCKED : AbortCode.NO_LIQUIDITY;
   }
 
   private long unlockSlices(Slices slices) {
@@ -216,8 +182,8 @@ final class OrderBooks {
     return totalLots;
   }
 
-  private int getSide(Leg leg) {
-    return getSide(leg.symbol(), leg.side());
+  private int getSide(BookLeg leg) {
+    return getSide(leg.symbol, leg.side);
   }
 
   private int getSide(int symbol, Side takerSide) {

@@ -3,6 +3,7 @@ package io.leglock.venue.link;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageBuffer;
 import io.leglock.protocol.metrics.Metrics;
@@ -86,13 +87,29 @@ final class DelayLine {
       MessageBuffer messages = bucket.messages();
       messageCount -= messages.getMessageCount();
       for (int index = 0; index < messages.getMessageCount(); index++) {
-        receiver.send(messages.getPeer(index), accessor.getMessage(messages, index));
+        deliverMessage(messages, index);
       }
       if (freeBuffers.size() < MAX_FREE_BUFFER_COUNT) {
         messages.clear();
         freeBuffers.push(messages);
       }
     }
+  }
+
+  private void deliverMessage(MessageBuffer messages, int index) {
+    Message message;
+    try {
+      message = accessor.getMessage(messages, index);
+    } catch (MalformedDataException e) {
+      // The connection checked only the header.
+      metrics.countEvent("venue_malformed_message");
+      return;
+    }
+    receiver.send(messages.getPeer(index), message);
+  }
+
+  boolean hasDelay() {
+    return schedule.hasDelay();
   }
 
   long getDeadlineNs() {

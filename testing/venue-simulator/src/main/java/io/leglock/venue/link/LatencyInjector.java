@@ -39,13 +39,8 @@ public final class LatencyInjector implements EngineDecorator {
   /** The mean time that the input now being read has waited for a sleeping host. */
   private long inputAgeNs;
 
-  /**
-   * Creates an injector that delivers messages and polls {@code engine} every {@code tickNs}.
-   *
-   * @param hasEngineThread whether {@code engine} is a proxy, which passes encoded messages on
-   */
-  public LatencyInjector(
-      VenueSetup setup, int tickNs, Network network, Actor engine, boolean hasEngineThread) {
+  /** Creates an injector that delivers messages and polls {@code engine} every {@code tickNs}. */
+  public LatencyInjector(VenueSetup setup, int tickNs, Network network, Actor engine) {
     VenueSettings.Latency latency = VenueSettings.fromConfig(setup.settings()).latency();
     Metrics metrics = setup.metrics();
     SplittableRandom seeds = new SplittableRandom(setup.random().nextLong());
@@ -67,7 +62,7 @@ public final class LatencyInjector implements EngineDecorator {
             ticks,
             seeds.split(),
             metrics,
-            hasEngineThread
+            engine.acceptsEncodedMessages()
                 ? MessageBuffer::getEncodedMessage
                 : (messages, index) -> messages.readMessage(index, reader),
             (sender, message) -> engine.onMessage(sender, message, deliveryNs));
@@ -85,6 +80,12 @@ public final class LatencyInjector implements EngineDecorator {
   /** Stamps the next batch of input with the middle of a sleep that ended at {@code nowNs}. */
   public void recordSleep(long nowNs) {
     inputAgeNs = Math.min(nowNs - lastReadNs, ticks.tickNs()) / 2;
+  }
+
+  /** A delayed message waits as bytes, so it is decoded once, when it is due. */
+  @Override
+  public boolean acceptsEncodedMessages() {
+    return inbound.hasDelay() || engine.acceptsEncodedMessages();
   }
 
   @Override

@@ -1,14 +1,16 @@
 package io.leglock.venue.link;
 
+import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.commit.GroupMessage;
-import io.leglock.protocol.message.session.SessionMessage;
+import io.leglock.protocol.message.session.SessionMessageView;
 import io.leglock.protocol.message.session.VenueTiming;
 import io.leglock.protocol.metrics.Stage;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the injected delay and the wait for the engine to the participant's {@link VenueTiming}. */
@@ -38,8 +40,8 @@ final class RoundTripTimer {
   private long nextFsyncNs;
 
   void onInbound(Message message, long arrivalNs, long delayNs) {
-    if (message instanceof SessionMessage envelope && Stage.isSampled(envelope.body().sequence())) {
-      GroupMessage request = envelope.body();
+    GroupMessage request = findSampledRequest(message);
+    if (request != null) {
       Key key =
           new Key(request.shard(), request.sequence(), request.getType() == MessageType.RESERVE);
       roundTrips
@@ -49,6 +51,21 @@ final class RoundTripTimer {
       if (roundTrips.size() > MAX_OPEN_ROUND_TRIPS) {
         roundTrips.remove(roundTrips.keySet().iterator().next());
       }
+    }
+  }
+
+  /** Decodes an encoded {@code message} only if it seems to be sampled. */
+  private static @Nullable GroupMessage findSampledRequest(Message message) {
+    if (message.getType() != MessageType.SESSION_MESSAGE
+        || (message instanceof EncodedMessage encoded
+            && !Stage.isSampled(encoded.readSequence()))) {
+      return null;
+    }
+    try {
+      GroupMessage request = SessionMessageView.of(message).body();
+      return Stage.isSampled(request.sequence()) ? request : null;
+    } catch (MalformedDataException e) {
+      return null; // The message is counted when it is due.
     }
   }
 
@@ -84,12 +101,11 @@ final class RoundTripTimer {
     if (type != MessageType.VOTE && type != MessageType.RESOLVED) {
       return null;
     }
-    GroupMessage answer = message.asGroupMessage();
-    if (answer != null) {
-      return createSampledKey(answer.shard(), answer.sequence(), type);
+    if (message instanceof EncodedMessage encoded) {
+      return createSampledKey(encoded.shard(), encoded.readSequence(), type);
     }
-    EncodedMessage encoded = (EncodedMessage) message;
-    return createSampledKey(encoded.shard(), encoded.readSequence(), type);
+    GroupMessage answer = Objects.requireNonNull(message.asGroupMessage());
+    return createSampledKey(answer.shard(), answer.sequence(), type);
   }
 
   private static @Nullable Key createSampledKey(int shard, long sequence, MessageType type) {

@@ -19,7 +19,10 @@ import io.leglock.protocol.market.Instrument;
 import io.leglock.protocol.market.InstrumentField;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.market.TradingStatus;
+import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.venue.settings.VenueSettings.Books;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -125,6 +128,40 @@ class MarketTest {
     assertThat(lockNamedLeg(restarted, side, 20, limitTicks, 0))
         .isNotEmpty()
         .isEqualTo(lockNamedLeg(original, side, 20, limitTicks, 0));
+  }
+
+  @Test
+  void locksInPlaceExactlyAsFromAnOrder() {
+    Market inPlace = createNamedMarket("CS", 3);
+    Market fromOrder = createNamedMarket("CS", 3);
+    SplittableRandom random = new SplittableRandom(1);
+    int holdCount = 0;
+    for (int step = 0; step < 500; step++) {
+      List<IndexedLeg> legs = new ArrayList<>();
+      for (int index = random.nextInt(4); index < 6; index += random.nextInt(1, 4)) {
+        Side side = List.of(Side.values()).get(random.nextInt(4));
+        long limitTicks = side == Side.BUY ? random.nextLong(6, 16) : random.nextLong(-2, 2);
+        legs.add(
+            new IndexedLeg(
+                index,
+                new Leg(0, Catalog.FIRST_NAMED_INDEX, side, random.nextLong(1, 8), limitTicks)));
+      }
+      VenueOrder order = new VenueOrder(new GroupId(0, "id"), legs);
+      ReserveView reserve = ReserveView.of(new Reserve(0, step, order, 50, 0, 49, List.of(0)));
+
+      Liquidity.LockResult expected = fromOrder.lock(order, step * MS);
+      Liquidity.LockResult actual = inPlace.lockInPlace(reserve, step * MS);
+
+      if (expected instanceof Liquidity.Hold hold) {
+        assertThat(((Liquidity.Hold) actual).fills()).isEqualTo(hold.fills());
+        fromOrder.execute(hold, step * MS);
+        inPlace.execute((Liquidity.Hold) actual, step * MS);
+        holdCount++;
+      } else {
+        assertThat(actual).isEqualTo(expected);
+      }
+    }
+    assertThat(holdCount).isBetween(50, 450);
   }
 
   private static Market createNamedMarket(String securityType, long referenceTicks) {

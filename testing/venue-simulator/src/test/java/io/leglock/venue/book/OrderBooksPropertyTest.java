@@ -77,7 +77,8 @@ class OrderBooksPropertyTest {
         legs.add(
             new IndexedLeg(index, new Leg(4, symbol, side, random.nextInt(1, 15), limitTicks)));
       }
-      Liquidity.LockResult result = books.lockOrder(new VenueOrder(new GroupId(0, "id"), legs));
+      Liquidity.LockResult result =
+          books.lockOrder(new BookOrder().setLegs(new VenueOrder(new GroupId(0, "id"), legs)));
       List<Lot> groupLots = new ArrayList<>();
       List<Fill> expectedFills = new ArrayList<>();
       for (IndexedLeg indexedLeg : legs) {

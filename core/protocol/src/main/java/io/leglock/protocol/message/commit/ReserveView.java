@@ -160,6 +160,20 @@ public final class ReserveView implements GroupMessage {
     return Integer.bitCount(getLegMask());
   }
 
+  /** Returns the index in its group of the leg at {@code position}, below {@link #getLegCount}. */
+  public int getLegIndex(int position) {
+    int mask = getLegMask();
+    for (int skipped = 0; skipped < position; skipped++) {
+      mask &= mask - 1;
+    }
+    return Integer.numberOfTrailingZeros(mask);
+  }
+
+  /** Returns the offset of the {@link LegLayout} at {@code position}. */
+  public int getLegOffset(int position) {
+    return legsOffset + position * LegLayout.BYTES;
+  }
+
   public int getVenueCount() {
     return LittleEndian.getUnsignedShort(buffer, offset + VENUE_COUNT);
   }
@@ -169,21 +183,25 @@ public final class ReserveView implements GroupMessage {
     return LittleEndian.getUnsignedShort(buffer, venuesOffset + index * Short.BYTES);
   }
 
+  public int[] copyVenues() {
+    int[] venues = new int[getVenueCount()];
+    for (int index = 0; index < venues.length; index++) {
+      venues[index] = getVenue(index);
+    }
+    return venues;
+  }
+
   public List<Integer> getVenues() {
-    Integer[] venues = new Integer[getVenueCount()];
-    Arrays.setAll(venues, this::getVenue);
-    return List.of(venues);
+    return Arrays.stream(copyVenues()).boxed().toList();
   }
 
   /** Returns an immutable order, which may outlive this view. */
   public VenueOrder getOrder() {
     if (order == null) {
       List<IndexedLeg> legs = new ArrayList<>(getLegCount());
-      for (int mask = getLegMask(); mask != 0; mask &= mask - 1) {
+      for (int position = 0; position < getLegCount(); position++) {
         legs.add(
-            new IndexedLeg(
-                Integer.numberOfTrailingZeros(mask),
-                LegLayout.toLeg(buffer, legsOffset + legs.size() * LegLayout.BYTES)));
+            new IndexedLeg(getLegIndex(position), LegLayout.toLeg(buffer, getLegOffset(position))));
       }
       order = new VenueOrder(IdLayout.toId(buffer, getIdOffset()), legs);
     }

@@ -30,11 +30,6 @@ public record SessionMessage(int term, int session, GroupMessage body) implement
   }
 
   public static SessionMessage decode(Decoder in) {
-    return decode(in, MessageReader.RECORDS);
-  }
-
-  public static SessionMessage decode(Decoder in, MessageReader reader) {
-    SessionMessageView view = new SessionMessageView().wrap(in, reader);
-    return new SessionMessage(view.term(), view.session(), view.body());
+    return new SessionMessageView().wrap(in, MessageReader.RECORDS).toRecord();
   }
 }

@@ -3,6 +3,7 @@ package io.leglock.protocol.message.session;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.LittleEndian;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageReader;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
@@ -18,11 +19,23 @@ import io.leglock.protocol.message.commit.GroupMessage;
  * </pre>
  */
 public final class SessionMessageView implements ShardMessage {
+  /** The offset of the body's fields, after its type code of one byte. */
+  public static final int BODY_OFFSET = 2 * Integer.BYTES + 1;
+
   private static final GroupMessage NO_BODY = new Confirm(0, 0);
 
   private int term;
   private int session;
   private GroupMessage body = NO_BODY;
+
+  /** Returns {@code message}, whose type is SESSION_MESSAGE, as a view. */
+  public static SessionMessageView of(Message message) {
+    if (message instanceof SessionMessageView view) {
+      return view;
+    }
+    SessionMessage envelope = (SessionMessage) message.toRecord();
+    return new SessionMessageView().set(envelope.term(), envelope.session(), envelope.body());
+  }
 
   public SessionMessageView set(int term, int session, GroupMessage body) {
     this.term = term;

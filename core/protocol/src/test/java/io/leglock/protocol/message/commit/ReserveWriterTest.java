@@ -57,7 +57,7 @@ class ReserveWriterTest {
   private Group createGroup() {
     List<Leg> legs = new ArrayList<>();
     for (int count = random.nextInt(2, Group.MAX_LEG_COUNT + 1); count > 0; count--) {
-      Side side = Side.values()[random.nextInt(Side.values().length)];
+      Side side = List.of(Side.values()).get(random.nextInt(Side.values().length));
       legs.add(
           new Leg(
               random.nextInt(4),

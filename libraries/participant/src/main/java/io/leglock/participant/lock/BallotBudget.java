@@ -3,15 +3,14 @@ package io.leglock.participant.lock;
 import io.leglock.participant.link.PeerPacer;
 import io.leglock.participant.link.PeerSession;
 import io.leglock.protocol.paxos.Witnesses;
-import java.util.List;
-import org.agrona.collections.Int2IntCounterMap;
+import java.util.Arrays;
 
 /**
  * Admits no more locks than this venue and its peers can end within 2 s with every coordinator
  * down. It counts, for each peer, the messages that the open locks would need in one direction of
  * that session. A restored lock does not count, because it runs no ballot without its shard.
  */
-public final class RecoveryBudget {
+public final class BallotBudget {
   /** PREPARE and ACCEPT. An intent counts the same, since the witness's own share the session. */
   private static final int MESSAGES_WITH_ONE_PEER = 2;
 
@@ -24,27 +23,27 @@ public final class RecoveryBudget {
   /** Five messages, each of which can be slower than half of the measured round trip. */
   private static final int ROUND_TRIPS_PER_BALLOT = 4;
 
-  private final Int2IntCounterMap messageCountByPeer = new Int2IntCounterMap(0);
   private final int venue;
-  private final List<Integer> witnessAsPeers;
+  private final int[] witnessAsPeers;
   private final PeerPacer peerPacer;
   private final SyncDelaySampler syncDelay;
+  private int[] messageCountByPeer = new int[0];
 
-  public RecoveryBudget(int venue, PeerPacer peerPacer, SyncDelaySampler syncDelay) {
+  public BallotBudget(int venue, PeerPacer peerPacer, SyncDelaySampler syncDelay) {
     this.venue = venue;
-    this.witnessAsPeers = List.of(Witnesses.findWitness(venue, Integer.MAX_VALUE));
+    this.witnessAsPeers = new int[] {Witnesses.findWitness(venue, Integer.MAX_VALUE)};
     this.peerPacer = peerPacer;
     this.syncDelay = syncDelay;
   }
 
   /** Returns whether one more lock of a group on {@code venues} fits each of its sessions. */
-  public boolean admitLock(List<Integer> venues, long nowNs) {
-    if (venues.size() == 1) {
+  public boolean admitLock(int[] venues, long nowNs) {
+    if (venues.length == 1) {
       // A witness holds no lock, so it does not refuse one by its own limit as a peer does.
-      peerPacer.getSession(witnessAsPeers.get(0)).refreshLimit(nowNs);
+      peerPacer.getSession(witnessAsPeers[0]).refreshLimit(nowNs);
     }
     for (int peer : listPeers(venues)) {
-      long openCount = messageCountByPeer.get(peer);
+      long openCount = getOpenCount(peer);
       if (peer != venue && openCount > 0) {
         PeerSession session = peerPacer.getSession(peer);
         long messageCount = openCount + getMessageCount(venues);
@@ -60,25 +59,34 @@ public final class RecoveryBudget {
   }
 
   /** Returns whether the open locks need more than one window of a session to {@code venues}. */
-  boolean exceedsWindow(List<Integer> venues) {
-    return venues.stream()
-        .filter(peer -> peer != venue)
-        .anyMatch(
-            peer -> messageCountByPeer.get(peer) > peerPacer.getSession(peer).getMinWindowLimit());
+  boolean exceedsWindow(int[] venues) {
+    for (int peer : venues) {
+      if (peer != venue && getOpenCount(peer) > peerPacer.getSession(peer).getMinWindowLimit()) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  void addLock(List<Integer> venues) {
+  void addLock(int[] venues) {
     addMessages(venues, getMessageCount(venues));
   }
 
-  void removeLock(List<Integer> venues) {
+  void removeLock(int[] venues) {
     addMessages(venues, -getMessageCount(venues));
   }
 
-  private void addMessages(List<Integer> venues, int messageCount) {
+  private void addMessages(int[] venues, int messageCount) {
     for (int peer : listPeers(venues)) {
-      messageCountByPeer.addAndGet(peer, messageCount);
+      if (peer >= messageCountByPeer.length) {
+        messageCountByPeer = Arrays.copyOf(messageCountByPeer, peer + 1);
+      }
+      messageCountByPeer[peer] += messageCount;
     }
+  }
+
+  private int getOpenCount(int peer) {
+    return peer < messageCountByPeer.length ? messageCountByPeer[peer] : 0;
   }
 
   /** The last window must leave time for a whole ballot, and room for retransmissions. */
@@ -93,11 +101,11 @@ public final class RecoveryBudget {
   }
 
   /** The result may include this venue. */
-  private List<Integer> listPeers(List<Integer> venues) {
-    return venues.size() == 1 ? witnessAsPeers : venues;
+  private int[] listPeers(int[] venues) {
+    return venues.length == 1 ? witnessAsPeers : venues;
   }
 
-  private static int getMessageCount(List<Integer> venues) {
-    return venues.size() <= 2 ? MESSAGES_WITH_ONE_PEER : MESSAGES_WITH_SEVERAL_PEERS;
+  private static int getMessageCount(int[] venues) {
+    return venues.length <= 2 ? MESSAGES_WITH_ONE_PEER : MESSAGES_WITH_SEVERAL_PEERS;
   }
 }
