@@ -303,7 +303,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
     }
     execute(
         () -> {
-          router.startRound();
+          router.stopPacing();
           flushOutput();
           actor.detachDelegate();
         });

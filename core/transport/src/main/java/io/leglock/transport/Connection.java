@@ -21,6 +21,7 @@ final class Connection extends ByteToMessageDecoder {
   final Channel channel;
   final Address peerAddress;
   final int version;
+  final WritePacer pacer = new WritePacer();
 
   private final Router router;
   private final boolean isDialed;
@@ -130,6 +131,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void writeMessages(FrameWriter output) {
+    pacer.prepareWrite(output, ActorHost.getNowNs());
     router.metrics.recordWrite(output.getByteCount());
     activity.onMessagesSent();
     channel.writeAndFlush(output.drainFrames(channel.alloc()), channel.voidPromise());
@@ -249,6 +251,8 @@ final class Connection extends ByteToMessageDecoder {
         router.deliverMessages(peerAddress, version, payload);
       }
       case HEARTBEAT -> {}
+      case PING -> pacer.onPing(payload, ActorHost.getNowNs());
+      case PONG -> pacer.onPong(payload, ActorHost.getNowNs());
       case ERROR -> {
         ErrorFrame error = ErrorFrame.decode(payload);
         router.onPeerError(this, error);

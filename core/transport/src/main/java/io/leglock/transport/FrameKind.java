@@ -11,7 +11,11 @@ enum FrameKind {
   /** Shows a peer that its frames arrive, when there is no message to send back. */
   HEARTBEAT,
   /** Says why the sender is closing the connection. */
-  ERROR;
+  ERROR,
+  /** Carries the sender's clock. */
+  PING,
+  /** Returns the time of the last PING, plus how long its receiver has held it. */
+  PONG;
 
   private static final FrameKind[] VALUES = values();
 

@@ -36,8 +36,7 @@ final class FrameWriter {
       return;
     }
     FrameWriter writer = new FrameWriter();
-    writer.startFrame(kind);
-    writer.payloads.write(body);
+    writer.appendFrame(kind).write(body);
     channel.writeAndFlush(writer.drainFrames(channel.alloc()), channel.voidPromise());
   }
 
@@ -46,6 +45,13 @@ final class FrameWriter {
       startFrame(FrameKind.MESSAGES);
     }
     MessageFraming.writeMessage(message, payloads);
+  }
+
+  /** Starts a frame of another kind than MESSAGES, and returns the encoder of its body. */
+  Encoder appendFrame(FrameKind kind) {
+    startFrame(kind);
+    nextFrameOffset = 0;
+    return payloads;
   }
 
   int getByteCount() {

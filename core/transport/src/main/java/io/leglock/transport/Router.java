@@ -39,14 +39,6 @@ final class Router {
   /** About the cost of a handshake in a process that has just started. */
   private static final long PACED_DIAL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /**
-   * Small writes leave in rounds, and each delays the next round by this much. An idle host never
-   * waits, and a busy one has a bounded packet rate: see journal/packet-rate.md.
-   */
-  private static final long ROUND_NS_PER_WRITE = TimeUnit.MILLISECONDS.toNanos(1);
-
-  private static final long MAX_ROUND_NS = TimeUnit.MICROSECONDS.toNanos(3_500);
-
   /** About one TLS record. */
   private static final int FULL_WRITE_BYTES = 16_000;
 
@@ -73,9 +65,9 @@ final class Router {
   private final ArrayDeque<Peer> peersWithOutput = new ArrayDeque<>();
 
   private long nextTickNs;
-  private long nextRoundNs;
   private long nextPacedDialNs;
   private int lastClientIndex;
+  private boolean isClosing;
   private List<Peer> standbyPeers = List.of();
   private int nextStandbyIndex;
 
@@ -137,22 +129,18 @@ final class Router {
     if (venueDispatcher != null) {
       venueDispatcher.poll(nowNs);
     }
-    boolean isRoundDue = nowNs >= nextRoundNs;
     long deadlineNs = Actor.NO_DEADLINE;
     int dialBudget = MAX_DIALS_PER_FLUSH;
     for (int count = peersWithOutput.size(); count > 0 && actor.isRunning(); count--) {
       Peer peer = peersWithOutput.remove();
       Connection connection = peer.getActiveConnection();
       if (connection != null && peer.output.getByteCount() > 0) {
-        if (!awaitsRound(peer)) {
-          connection.writeMessages(peer.output);
-        } else if (isRoundDue) {
-          nextRoundNs =
-              Math.min(Math.max(nextRoundNs, nowNs) + ROUND_NS_PER_WRITE, nowNs + MAX_ROUND_NS);
+        long dueNs = isPaced(peer) && !isClosing ? connection.pacer.getNextWriteNs() : 0;
+        if (nowNs >= dueNs) {
           connection.writeMessages(peer.output);
         } else {
           peersWithOutput.add(peer);
-          deadlineNs = Math.min(deadlineNs, nextRoundNs);
+          deadlineNs = Math.min(deadlineNs, dueNs);
         }
       } else if (peer.needsDial() && nowNs >= getNextDialNs(peer) && dialBudget > 0) {
         dialBudget--;
@@ -185,8 +173,8 @@ final class Router {
   }
 
   /** Makes the next flush write all output. */
-  void startRound() {
-    nextRoundNs = 0;
+  void stopPacing() {
+    isClosing = true;
   }
 
   void setStandbyPeers(List<Address> addresses) {
@@ -378,7 +366,7 @@ final class Router {
   }
 
   /** Replication batches by itself, and a full write gains nothing from waiting. */
-  private boolean awaitsRound(Peer peer) {
+  private boolean isPaced(Peer peer) {
     return peer.output.getByteCount() < FULL_WRITE_BYTES
         && (self.role() != Role.COORDINATOR || peer.address.role() != Role.COORDINATOR);
   }
