@@ -5,6 +5,7 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
+import io.leglock.protocol.message.client.FeedMark;
 import io.leglock.protocol.message.client.LeaderNotice;
 import java.util.EnumSet;
 import java.util.Set;
@@ -38,7 +39,9 @@ final class LinkPolicy {
       case VENUE -> VENUE_MESSAGE_TYPES.contains(message.getType());
       case COORDINATOR ->
           receiver == Role.CLIENT
-              ? message instanceof ClientReply || message instanceof LeaderNotice
+              ? message instanceof ClientReply
+                  || message instanceof LeaderNotice
+                  || message instanceof FeedMark
               : message.asShardMessage() != null;
     };
   }

@@ -13,6 +13,7 @@ import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
+import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.Rejection;
@@ -26,6 +27,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +125,14 @@ public final class ClientActor implements Actor {
     ClusterRequest request = ClusterRequest.forTradeDates(shard, change, nowNs + resultTimeoutNs);
     startIfWithinLimit(request, nowNs);
     return request.reply.thenApply(reply -> ((TradeDateReply) reply).statuses());
+  }
+
+  /** Sends a query of one shard's feed. {@code queryFactory} receives each attempt's request ID. */
+  public CompletableFuture<ClientReply> sendFeedQuery(
+      int shard, LongFunction<ClientRequest> queryFactory, long nowNs) {
+    ClusterRequest request = new PageRequest(shard, queryFactory, nowNs + resultTimeoutNs);
+    startIfWithinLimit(request, nowNs);
+    return request.reply;
   }
 
   /** Returns whether the client has the topology and an authenticated connection. */

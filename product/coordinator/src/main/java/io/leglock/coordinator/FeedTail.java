@@ -125,7 +125,7 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
       return;
     }
     durablePosition = syncingPosition;
-    if (source != null && lane.getNowNs() < markExpiryNs && SENDS_MARKS) {
+    if (source != null && lane.getNowNs() < markExpiryNs) {
       FeedMark mark = new FeedMark(shard, sourceId, durablePosition);
       for (int index = 0; index < replies.getMessageCount(); index++) {
         if (markedPeers.add(replies.getPeer(index))) {
@@ -135,8 +135,6 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
       markedPeers.clear();
     }
   }
-
-  private static final boolean SENDS_MARKS = false;
 
   /** Answers the polls that are due, and returns the deadline. */
   long poll(@Nullable ShardLeader leader) {

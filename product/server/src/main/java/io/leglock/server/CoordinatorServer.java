@@ -7,6 +7,7 @@ import io.leglock.coordinator.ShardSettings;
 import io.leglock.coordinator.leader.LeaderMetrics;
 import io.leglock.gateway.binary.BinaryGateway;
 import io.leglock.gateway.http.HttpGateway;
+import io.leglock.gateway.stream.FeedHub;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardStatus;
@@ -60,6 +61,7 @@ final class CoordinatorServer implements Server {
 
   private final List<ServerContext.HostedActor<CoordinatorLane>> lanes = new ArrayList<>();
 
+  private final FeedHub feedHub;
   private final BinaryGateway gateway;
   private volatile boolean stopping;
 
@@ -77,7 +79,8 @@ final class CoordinatorServer implements Server {
         IntStream.range(0, config.laneCount())
             .mapToObj(lane -> context.createHost(Address.ofCoordinator(node, lane)))
             .toList();
-    gateway = GatewayServer.startBinary(context, MAX_GATEWAY_THREAD_COUNT);
+    feedHub = GatewayServer.createFeedHub(context);
+    gateway = GatewayServer.startBinary(context, feedHub, MAX_GATEWAY_THREAD_COUNT);
     hosts.forEach(host -> host.setClientHosts(gateway.listHosts()));
     context.addResource(new VenueSockets(hosts, context.listStandbyVenues())).start();
     for (int lane = 0; lane < config.laneCount(); lane++) {
@@ -126,13 +129,15 @@ final class CoordinatorServer implements Server {
                 server.node, context.openLog("config-log", configHost), server::listShardStatuses);
     LeglockClient client = context.connectClient();
     if (context.self.fixPort() != 0) {
-      GatewayServer.startFix(context, context.self.fixPort(), server::mayHaveOutcome);
+      GatewayServer.startFix(
+          context, context.self.fixPort(), server.feedHub, server::mayHaveOutcome);
     }
     context.addResource(
         HttpGateway.startCoordinator(
             context.createHttpSettings(context.self.httpPort()),
             context.registerServer(server, configRoutes),
             client,
+            server.feedHub,
             server::mayHaveOutcome,
             server::listShardStatuses));
 

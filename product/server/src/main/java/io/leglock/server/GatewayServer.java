@@ -5,6 +5,8 @@ import io.leglock.gateway.binary.BinaryGateway;
 import io.leglock.gateway.fix.FixGateway;
 import io.leglock.gateway.fix.FixSettings;
 import io.leglock.gateway.http.HttpGateway;
+import io.leglock.gateway.stream.BinaryFeedService;
+import io.leglock.gateway.stream.FeedHub;
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.Server;
@@ -45,6 +47,7 @@ public final class GatewayServer implements Server {
   private final ServerContext context;
   private final ActorHost configHost;
   private final NodeInfo nodeInfo;
+  private final FeedHub feedHub;
 
   /** Null beside a node, which has the only binary port of its name. */
   private final @Nullable BinaryGateway binaryGateway;
@@ -60,7 +63,9 @@ public final class GatewayServer implements Server {
             .withTls(context.directory.findClientTls(config));
     configHost =
         context.addResource(new ActorHost(settings, new Metrics(), ServerRunner::haltProcess));
-    binaryGateway = context.self.isGateway() ? startBinary(context, MAX_THREAD_COUNT) : null;
+    feedHub = createFeedHub(context);
+    binaryGateway =
+        context.self.isGateway() ? startBinary(context, feedHub, MAX_THREAD_COUNT) : null;
     nodeInfo = context.registerServer(this, Map.of());
     context
         .createConfigService(configHost, configHost)
@@ -154,8 +159,15 @@ public final class GatewayServer implements Server {
     }
   }
 
+  /** The hub has its own client, so that no submission delays a stream. */
+  static FeedHub createFeedHub(ServerContext context) {
+    ClusterConfig config = context.configStore.getConfig();
+    return FeedHub.createForHeap(
+        config.clusterId(), config.shards().size(), context.connectClient()::sendFeedQuery);
+  }
+
   /** Starts one thread for each two cores. */
-  static BinaryGateway startBinary(ServerContext context, int maxThreadCount) {
+  static BinaryGateway startBinary(ServerContext context, FeedHub feedHub, int maxThreadCount) {
     int threadCount =
         Math.min(maxThreadCount, (Runtime.getRuntime().availableProcessors() + 1) / 2);
     BinaryGateway gateway =
@@ -165,6 +177,7 @@ public final class GatewayServer implements Server {
             context.configStore.getConfig().toTopology(),
             context.configStore.getPolicy(),
             context.metrics);
+    gateway.addService(host -> new BinaryFeedService(feedHub, host, host::wakeUp));
     for (int index = 0; index < threadCount; index++) {
       context.monitor.watchThread("binary gateway " + index, gateway.listHosts().get(index));
     }
@@ -174,19 +187,20 @@ public final class GatewayServer implements Server {
   /** Opens the HTTP port last, since {@code cluster up} waits for it. */
   private void openTextPorts(int httpPort, int fixPort) throws IOException {
     if (fixPort != 0) {
-      startFix(context, fixPort, LocalOutcomes.NONE);
+      startFix(context, fixPort, feedHub, LocalOutcomes.NONE);
     }
     if (httpPort != 0) {
       HttpSettings settings = context.createHttpSettings(httpPort);
       context.addResource(
           HttpGateway.startCoordinator(
-              settings, nodeInfo, context.connectClient(), LocalOutcomes.NONE, List::of));
+              settings, nodeInfo, context.connectClient(), feedHub, LocalOutcomes.NONE, List::of));
       LOG.info("the HTTP gateway listens on {}", settings.listen());
     }
   }
 
   /** The gateway has its own client, so that FIX and HTTP share no in-flight limit. */
-  static void startFix(ServerContext context, int port, LocalOutcomes localOutcomes)
+  static void startFix(
+      ServerContext context, int port, FeedHub feedHub, LocalOutcomes localOutcomes)
       throws IOException {
     FixSettings settings =
         new FixSettings(
@@ -196,7 +210,7 @@ public final class GatewayServer implements Server {
             localOutcomes,
             FixSettings.DEFAULT_MAX_LIST_AGE);
     context
-        .addResource(new FixGateway(settings, context.connectClient(), context.metrics))
+        .addResource(new FixGateway(settings, context.connectClient(), feedHub, context.metrics))
         .registerThreads(context.monitor::watchThread);
     LOG.info("the FIX gateway listens on {}", settings.listen());
   }

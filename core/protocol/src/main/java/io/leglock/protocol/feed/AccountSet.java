@@ -90,9 +90,10 @@ public final class AccountSet implements Encodable {
     return listRanges().stream().mapToLong(range -> range.last() + 1L - range.first()).sum();
   }
 
-  public IntStream streamAccounts() {
+  public int[] listAccounts() {
     return listRanges().stream()
-        .flatMapToInt(range -> IntStream.rangeClosed(range.first(), range.last()));
+        .flatMapToInt(range -> IntStream.rangeClosed(range.first(), range.last()))
+        .toArray();
   }
 
   public List<AccountRange> listRanges() {

@@ -2,6 +2,7 @@ package io.leglock.runtime.http;
 
 import io.leglock.protocol.access.AccessPolicy;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -108,6 +109,13 @@ final class Exchange {
 
   boolean isHandlerRunning() {
     return response != null && !response.isDone();
+  }
+
+  /** Returns null unless the response is ready and is a stream. */
+  @Nullable ResponseStream startStream(SocketChannel channel) {
+    return response == null || !response.isDone() || headOnly
+        ? null
+        : response.join().startStream(channel);
   }
 
   @Nullable FullHttpResponse findResponse() {

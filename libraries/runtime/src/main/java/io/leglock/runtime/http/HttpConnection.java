@@ -49,6 +49,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The last unanswered request that later submissions must wait for. */
   private @Nullable Exchange lastBarrier;
 
+  /** The response that takes the rest of the connection. */
+  private @Nullable ResponseStream stream;
+
   private long exchangeBytes;
   private boolean discardingInput;
   private boolean inputEnded;
@@ -127,6 +130,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     scheduleWrite();
+    if (stream != null) {
+      stream.onWritabilityChange();
+    }
   }
 
   @Override
@@ -173,6 +179,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
     startHandler(exchange);
+    stream = exchange.startStream(channel);
+    if (stream != null) {
+      discardingInput = true;
+      partialExchange = null;
+      exchanges.clear();
+      exchangeBytes = 0;
+      return false;
+    }
     FullHttpResponse response = exchange.findResponse();
     if (response == null) {
       return false;
@@ -206,6 +220,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     long previousUnsentBytes = lastUnsentBytes;
     lastUnsentBytes = flushOutput();
     if (lastUnsentBytes < previousUnsentBytes
+        || (stream != null && !stream.isEnded() && lastUnsentBytes == 0)
         || (!exchanges.isEmpty() && exchanges.element().isHandlerRunning())) {
       lastProgressNs = System.nanoTime();
     } else if (System.nanoTime() - lastProgressNs > idleTimeoutNs) {

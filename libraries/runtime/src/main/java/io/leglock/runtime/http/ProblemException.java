@@ -78,25 +78,27 @@ public final class ProblemException extends RuntimeException {
   }
 
   public ApiResponse toResponse(Map<CharSequence, String> headers) {
-    HttpResponseStatus httpStatus = HttpResponseStatus.valueOf(status);
-    byte[] body =
-        ApiResponse.encodeJson(
-            out -> {
-              out.writeStartObject();
-              out.writeStringField("type", "about:blank");
-              out.writeStringField("title", httpStatus.reasonPhrase());
-              out.writeNumberField("status", status);
-              out.writeStringField("code", code);
-              out.writeStringField("detail", getMessage());
-              if (lookedUp != null) {
-                out.writeBooleanField("lookedUp", lookedUp);
-              }
-              if (isRetryable()) {
-                out.writeNumberField("retryAfterMs", RETRY_AFTER_MS);
-              }
-              out.writeEndObject();
-            });
-    return new ApiResponse(httpStatus, "application/problem+json", body, headers);
+    return new ApiResponse(
+        HttpResponseStatus.valueOf(status), "application/problem+json", encodeBody(), headers);
+  }
+
+  public byte[] encodeBody() {
+    return ApiResponse.encodeJson(
+        out -> {
+          out.writeStartObject();
+          out.writeStringField("type", "about:blank");
+          out.writeStringField("title", HttpResponseStatus.valueOf(status).reasonPhrase());
+          out.writeNumberField("status", status);
+          out.writeStringField("code", code);
+          out.writeStringField("detail", getMessage());
+          if (lookedUp != null) {
+            out.writeBooleanField("lookedUp", lookedUp);
+          }
+          if (isRetryable()) {
+            out.writeNumberField("retryAfterMs", RETRY_AFTER_MS);
+          }
+          out.writeEndObject();
+        });
   }
 
   private static @Nullable String abbreviateDetail(@Nullable String detail) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,15 +20,13 @@ import picocli.CommandLine.Option;
 /** Prints the outcome feed. */
 @Command(name = "feed", description = "Prints the outcomes of the token's accounts as JSON Lines.")
 public final class FeedCommand implements Callable<Integer> {
-  private static final int POLL_INTERVAL_MS = 100;
-
   @Mixin private ClientOptions options = new ClientOptions();
   @Mixin private TradeDateOption tradeDate = new TradeDateOption();
 
   @Option(
       names = "--cursor-file",
       paramLabel = "FILE",
-      description = "Resumes from this file if it exists, and updates it after each page.")
+      description = "Resumes from this file if it exists, and updates it after each batch.")
   private @Nullable Path cursorFile;
 
   @Option(names = "--follow", description = "Keeps waiting for new outcomes.")
@@ -46,29 +45,39 @@ public final class FeedCommand implements Callable<Integer> {
             ? LeglockClient.FIRST_CURSOR
             : Files.readString(cursorFile).strip();
     Instant sinceTime = since == null ? null : FieldChecks.parseTime("--since", since);
+    LocalDate date = tradeDate.parseDate();
     try (LeglockClient client = options.connectClient()) {
       FileOutputStream stdout = new FileOutputStream(FileDescriptor.out);
       FeedOutput output = new FeedOutput(stdout, Path.of("/dev/stdout"));
       ResultPrinter printer = new ResultPrinter(client, stdout);
-      while (true) {
-        FeedBatch batch =
-            ClientOptions.awaitReply(client.readFeed(cursor, sinceTime, tradeDate.parseDate()));
-        for (FinalGroup entry : batch.groups()) {
-          printer.printGroup(entry.group(), entry.outcome());
-        }
-        // The cursor is saved after the output, so an interruption repeats a page but loses none.
-        printer.flushOutput();
-        if (cursorFile != null && !batch.cursor().equals(cursor)) {
-          output.saveCursor(cursorFile, batch.cursor());
-        }
-        cursor = batch.cursor();
-        if (batch.atEnd()) {
-          if (!follow) {
-            return 0;
+      if (follow) {
+        try (FeedFollower follower = new FeedFollower(client, cursor, sinceTime, date)) {
+          while (true) {
+            cursor = printBatch(follower.takeBatch(), cursor, printer, output);
           }
-          Thread.sleep(POLL_INTERVAL_MS);
         }
       }
+      FeedBatch batch;
+      do {
+        batch = ClientOptions.awaitReply(client.readFeed(cursor, sinceTime, date));
+        cursor = printBatch(batch, cursor, printer, output);
+      } while (!batch.atEnd());
+      return 0;
     }
+  }
+
+  /** Returns the cursor of {@code batch}. */
+  private String printBatch(
+      FeedBatch batch, String savedCursor, ResultPrinter printer, FeedOutput output)
+      throws IOException {
+    for (FinalGroup entry : batch.groups()) {
+      printer.printGroup(entry.group(), entry.outcome());
+    }
+    // The cursor is saved after the output, so an interruption repeats a batch but loses none.
+    printer.flushOutput();
+    if (cursorFile != null && !batch.cursor().equals(savedCursor)) {
+      output.saveCursor(cursorFile, batch.cursor());
+    }
+    return batch.cursor();
   }
 }

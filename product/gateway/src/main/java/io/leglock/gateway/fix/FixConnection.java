@@ -6,6 +6,7 @@ import io.leglock.transport.ClientQuotas;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -149,7 +150,11 @@ final class FixConnection extends SimpleChannelInboundHandler<String> {
     channel.close();
   }
 
-  private void scheduleBacklog() {
+  EventLoop getEventLoop() {
+    return channel.eventLoop();
+  }
+
+  void scheduleBacklog() {
     if (!isBacklogScheduled) {
       isBacklogScheduled = true;
       Runnable step =

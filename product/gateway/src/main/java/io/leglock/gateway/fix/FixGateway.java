@@ -1,6 +1,7 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.client.LeglockClient;
+import io.leglock.gateway.stream.FeedHub;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.tcp.TcpServer;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -22,9 +23,9 @@ public final class FixGateway implements AutoCloseable {
   private final TcpServer server;
 
   /** Starts listening. The token of {@code client} must cover all accounts. */
-  public FixGateway(FixSettings settings, LeglockClient client, Metrics metrics) {
+  public FixGateway(FixSettings settings, LeglockClient client, FeedHub feedHub, Metrics metrics) {
     FixEngines.getDictionary(); // Otherwise the first logon would wait for it.
-    SessionRegistry sessions = new SessionRegistry(settings, client, metrics);
+    SessionRegistry sessions = new SessionRegistry(settings, client, feedHub, metrics);
 
     server = new TcpServer("fix", TcpServer.TRADING_EVENT_LOOP_COUNT);
     server.bindPort(

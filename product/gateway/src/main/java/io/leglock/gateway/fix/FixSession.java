@@ -110,6 +110,9 @@ final class FixSession extends ApplicationAdapter {
   }
 
   synchronized void detachConnection() throws IOException {
+    if (dropCopy != null) {
+      dropCopy.closeStream();
+    }
     engine.disconnect("the connection closed", false);
     output.setConnection(null);
     connection = null;
@@ -159,10 +162,11 @@ final class FixSession extends ApplicationAdapter {
       return true;
     }
     DropCopy source = dropCopy;
-    if (source == null || !engine.isLoggedOn()) {
+    FixConnection current = connection;
+    if (source == null || current == null || !engine.isLoggedOn()) {
       return false;
     }
-    sendReplies(source.pollReports(store.getNextSenderMsgSeqNum()), sessionRoute);
+    sendReplies(source.pollReports(store.getNextSenderMsgSeqNum(), current), sessionRoute);
     return source.hasWork();
   }
 
@@ -190,6 +194,9 @@ final class FixSession extends ApplicationAdapter {
       orderTags = new OrderTags(message);
       FixFields body = new FixFields(message);
       if (dropCopy != null || DropCopy.isRequestedBy(message)) {
+        if (dropCopy != null) {
+          dropCopy.closeStream();
+        }
         if (dropCopy == null || body.hasFlag(ResetSeqNumFlag.FIELD)) {
           dropCopy = createDropCopy.get();
         }

@@ -1,7 +1,8 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.client.LeglockClient;
-import io.leglock.gateway.http.FeedReadQueue;
+import io.leglock.gateway.stream.EventLoopFeeds;
+import io.leglock.gateway.stream.FeedHub;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
@@ -26,7 +27,7 @@ final class SessionRegistry {
   private static final int MAX_SESSIONS_PER_TOKEN = 16;
 
   private final Map<String, TokenSessions> sessionsByTokenHash = new HashMap<>();
-  private final FeedReadQueue feedReads = FeedReadQueue.createForHeap();
+  private final EventLoopFeeds feeds;
   private final FixSettings settings;
   private final LeglockClient client;
   private final Metrics metrics;
@@ -36,7 +37,8 @@ final class SessionRegistry {
   private record TokenSessions(
       Grant grant, ListService lists, Map<SessionKey, FixSession> byCompId) {}
 
-  SessionRegistry(FixSettings settings, LeglockClient client, Metrics metrics) {
+  SessionRegistry(FixSettings settings, LeglockClient client, FeedHub feedHub, Metrics metrics) {
+    feeds = new EventLoopFeeds(feedHub, settings.accessPolicy());
     this.settings = settings;
     this.client = client;
     this.metrics = metrics;
@@ -76,7 +78,7 @@ final class SessionRegistry {
             compId,
             () -> isGrantCurrent(tokenHash, owner.grant()),
             owner.lists(),
-            () -> new DropCopy(client, feedReads, owner.grant(), settings.accessPolicy()),
+            () -> new DropCopy(feeds, owner.grant(), settings.accessPolicy()),
             metrics);
     owner.byCompId().put(key, session);
     return session;

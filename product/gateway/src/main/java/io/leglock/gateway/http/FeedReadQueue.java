@@ -8,13 +8,12 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the feed reads of all tokens together, because each holds megabytes of heap. The others
  * wait in arrival order, and the quotas of their tokens bound their number. It is thread-safe.
  */
-public final class FeedReadQueue {
+final class FeedReadQueue {
   private static final long HEAP_BYTES_PER_READ = 256 << 20;
   private static final int MIN_ACTIVE_COUNT = 2;
   private static final int MAX_ACTIVE_COUNT = 16;
@@ -22,26 +21,20 @@ public final class FeedReadQueue {
   private final Queue<CompletableFuture<Boolean>> waitingReads = new ArrayDeque<>();
   private final Duration waitTimeout;
   private int permitCount;
-  private volatile boolean hasLastReadFailed;
 
-  public FeedReadQueue(int maxActiveCount, Duration waitTimeout) {
+  FeedReadQueue(int maxActiveCount, Duration waitTimeout) {
     permitCount = maxActiveCount;
     this.waitTimeout = waitTimeout;
   }
 
-  public static FeedReadQueue createForHeap() {
+  static FeedReadQueue createForHeap() {
     long count = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_READ;
     return new FeedReadQueue(
         (int) Math.max(MIN_ACTIVE_COUNT, Math.min(MAX_ACTIVE_COUNT, count)),
         Duration.ofSeconds(10));
   }
 
-  /** Returns whether {@code failure} says only that reads which succeed were ahead in the queue. */
-  public boolean isCausedByLoad(@Nullable Throwable failure) {
-    return failure instanceof ProblemException && !hasLastReadFailed;
-  }
-
-  public <T> CompletableFuture<T> runRead(Supplier<CompletableFuture<T>> read) {
+  <T> CompletableFuture<T> runRead(Supplier<CompletableFuture<T>> read) {
     return acquirePermit()
         .thenCompose(
             hasPermit -> {
@@ -55,11 +48,7 @@ public final class FeedReadQueue {
               // An asynchronous start keeps a series of failed reads from growing the stack.
               return CompletableFuture.completedFuture(read)
                   .thenComposeAsync(Supplier::get)
-                  .whenComplete(
-                      (result, failure) -> {
-                        hasLastReadFailed = failure != null;
-                        releasePermit();
-                      });
+                  .whenComplete((result, failure) -> releasePermit());
             })
         .copy(); // Cancelling the original would skip its action, and lose the permit.
   }

@@ -2,6 +2,7 @@ package io.leglock.gateway.http;
 
 import io.leglock.client.LeglockClient;
 import io.leglock.gateway.LocalOutcomes;
+import io.leglock.gateway.stream.FeedHub;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.runtime.http.ApiResponse;
 import io.leglock.runtime.http.HttpServer;
@@ -38,6 +39,7 @@ public final class HttpGateway {
       HttpSettings settings,
       NodeInfo node,
       LeglockClient client,
+      FeedHub feedHub,
       LocalOutcomes localOutcomes,
       Supplier<List<ShardStatus>> shardStatuses) {
     HttpServer server = new HttpServer(TcpServer.TRADING_EVENT_LOOP_COUNT);
@@ -46,6 +48,7 @@ public final class HttpGateway {
         new ArrayList<>(
             new TradingRoutes(client, node.accessPolicy(), localOutcomes, workers, node.metrics())
                 .listRoutes());
+    routes.addAll(new FeedRoutes(feedHub, node.accessPolicy(), workers).listRoutes());
     routes.addAll(
         new MonitoringRoutes(node, shardStatuses, workers)
             .listNodeRoutes(Route.Access.ADMIN_WITHOUT_LEASE));

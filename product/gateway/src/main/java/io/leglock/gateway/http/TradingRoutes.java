@@ -2,7 +2,6 @@ package io.leglock.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.leglock.client.ClientSettings;
-import io.leglock.client.FeedBatch;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
 import io.leglock.client.HaltList;
@@ -14,7 +13,6 @@ import io.leglock.gateway.json.GroupJson;
 import io.leglock.gateway.json.GroupRequest;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
-import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
@@ -24,7 +22,6 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltChange;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.protocol.validation.FieldChecks;
 import io.leglock.runtime.http.ApiRequest;
 import io.leglock.runtime.http.ApiResponse;
 import io.leglock.runtime.http.ProblemException;
@@ -42,20 +39,17 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Submission, status, the outcome feed and the kill switch. The client's own token covers every
- * account, so each handler checks the caller's grant.
+ * Submission, status and the kill switch. The client's own token covers every account, so each
+ * handler checks the caller's grant.
  */
 final class TradingRoutes {
   private static final String GROUPS_PATH = "/v1/groups";
   private static final String KILL_SWITCH_PATH = "/v1/kill-switch";
 
   private final TokenQuota groupQuota = new TokenQuota("group requests", 8_192);
-  private final TokenQuota feedQuota = new TokenQuota("feed reads", 8);
-  private final FeedReadQueue feedReads = FeedReadQueue.createForHeap();
   private final LeglockClient client;
   private final PolicySource policy;
   private final LeaseWaiter leaseWaiter;
@@ -88,7 +82,6 @@ final class TradingRoutes {
             this::submitGroup),
         new Route(HttpMethod.GET, GROUPS_PATH + "/{id}", Access.TOKEN, this::readStatusByPath),
         new Route(HttpMethod.GET, GROUPS_PATH, Access.TOKEN, this::readStatusByQuery),
-        new Route(HttpMethod.GET, "/v1/outcomes", Access.TOKEN, this::readFeed),
         new Route(HttpMethod.GET, KILL_SWITCH_PATH, Access.ADMIN, this::listHalts),
         new Route(
             HttpMethod.GET, KILL_SWITCH_PATH + "/history", Access.ADMIN, this::listHaltChanges),
@@ -153,7 +146,7 @@ final class TradingRoutes {
     }
     Group group = submission.group();
     markets.validateGroup(group);
-    authorizeAccount(request.grant, group.id().account());
+    authorizeAccount(policy, request.grant, group.id().account());
     return submission;
   }
 
@@ -166,7 +159,7 @@ final class TradingRoutes {
     if (grant == null) {
       throw new ProblemException(ErrorCode.UNAUTHENTICATED, "the bearer token is unknown");
     }
-    authorizeAccount(grant, group.id().account());
+    authorizeAccount(policy, grant, group.id().account());
     return groupQuota.runRequest(
         grant,
         () -> client.trySubmitBefore(grant.name(), group, startDeadlineNs),
@@ -191,37 +184,13 @@ final class TradingRoutes {
 
   private CompletableFuture<ApiResponse> readStatus(ApiRequest request, String idText) {
     GroupId id =
-        new GroupId(parseAccount(request.grant, request.requireParameter("account")), idText)
+        new GroupId(
+                parseAccount(policy, request.grant, request.requireParameter("account")), idText)
             .withTradeDate(parseOptionalTradeDate(request));
     policy.getMarkets().getCatalog().validateId(id);
     return groupQuota
         .runRequest(request.grant, () -> client.getStatus(id))
         .thenApply(this::toResponse);
-  }
-
-  private CompletableFuture<ApiResponse> readFeed(ApiRequest request) {
-    request.validateParameters("account", "cursor", "since", "tradeDate");
-    int selectedAccount = parseOptionalAccount(request);
-    IntPredicate isVisible =
-        selectedAccount == LeglockClient.ALL_ACCOUNTS
-            ? request.grant::allowsAccount
-            : account -> account == selectedAccount;
-    String cursor = request.findParameter("cursor").orElse(LeglockClient.FIRST_CURSOR);
-    Instant since =
-        request
-            .findParameter("since")
-            .map(text -> FieldChecks.parseTime("since", text))
-            .orElse(null);
-    LocalDate tradeDate = parseOptionalTradeDate(request);
-    // A page can have thousands of groups, so neither the client nor an event loop encodes it.
-    return feedQuota.runRequest(
-        request.grant,
-        () ->
-            feedReads.runRead(
-                () ->
-                    client
-                        .readFeed(cursor, since, tradeDate)
-                        .thenApplyAsync(batch -> encodeFeed(batch, isVisible), workers)));
   }
 
   private CompletableFuture<ApiResponse> listHalts(ApiRequest request) {
@@ -352,18 +321,18 @@ final class TradingRoutes {
   private int parseOptionalAccount(ApiRequest request) {
     return request
         .findParameter("account")
-        .map(name -> parseAccount(request.grant, name))
+        .map(name -> parseAccount(policy, request.grant, name))
         .orElse(LeglockClient.ALL_ACCOUNTS);
   }
 
-  private int parseAccount(Grant grant, String name) {
+  static int parseAccount(PolicySource policy, Grant grant, String name) {
     int account = policy.getMarkets().parseAccount(name);
     policy.getMarkets().getCatalog().validateId(new GroupId(account, name));
-    authorizeAccount(grant, account);
+    authorizeAccount(policy, grant, account);
     return account;
   }
 
-  private void authorizeAccount(Grant grant, int account) {
+  private static void authorizeAccount(PolicySource policy, Grant grant, int account) {
     if (!grant.allowsAccount(account)) {
       throw new ProblemException(
           ErrorCode.FORBIDDEN,
@@ -405,24 +374,6 @@ final class TradingRoutes {
     if (!policy.getMarkets().hasDefinitions(group)) {
       throw new ProblemException(ErrorCode.NO_QUORUM, PolicySource.NO_LEASE_REASON);
     }
-  }
-
-  private ApiResponse encodeFeed(FeedBatch batch, IntPredicate isVisible) {
-    batch.groups().forEach(entry -> requireDefinitions(entry.group()));
-    return ApiResponse.ofJson(
-        out -> {
-          out.writeStartObject();
-          out.writeStringField("cursor", batch.cursor());
-          out.writeBooleanField("atEnd", batch.atEnd());
-          out.writeArrayFieldStart("groups");
-          for (FinalGroup entry : batch.groups()) {
-            if (isVisible.test(entry.group().id().account())) {
-              GroupJson.writeStatus(out, entry.group(), entry.outcome(), policy.getMarkets());
-            }
-          }
-          out.writeEndArray();
-          out.writeEndObject();
-        });
   }
 
   private GroupResult countRefusal(GroupResult result) {

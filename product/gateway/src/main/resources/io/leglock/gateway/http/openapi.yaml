@@ -72,6 +72,25 @@ paths:
                   atEnd: {type: boolean}
                   groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/outcomes/stream:
+    get:
+      operationId: streamOutcomes
+      summary: Follow the outcomes of the token's accounts as server-sent events
+      parameters:
+        - $ref: "#/components/parameters/TradeDate"
+        - {name: since, in: query, description: The earliest decidedAt., schema: {type: string, format: date-time}}
+        - {name: cursor, in: query, description: 'From an event or a page, or "latest".', schema: {type: string}}
+        - {name: Last-Event-ID, in: header, description: A cursor that overrides the parameter., schema: {type: string}}
+        - $ref: "#/components/parameters/OptionalAccount"
+      responses:
+        "200":
+          description: >-
+            An event without a type holds a page of /v1/outcomes, and its id is that page's cursor.
+            The types "interruption" and "failure" hold a problem, and the latter ends the stream.
+          content:
+            text/event-stream:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/kill-switch:
     get:
       operationId: listHalts

@@ -2,17 +2,15 @@ package io.leglock.gateway.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leglock.gateway.http.FeedReadQueue;
-import io.leglock.protocol.access.AccountRange;
-import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,10 +38,13 @@ class DropCopyTest extends FixGatewayFixture {
       while (!peer.readMessage().contains("|35=4|34=9001|")) {
         // Reports can precede the second gap fill.
       }
-      int firstIndex = execIds.indexOf(getField(peer.expectMessage("35=8"), 17));
-      assertThat(firstIndex).isBetween(400, 500);
-      for (String execId : execIds.subList(firstIndex + 1, firstIndex + 1_000)) {
-        peer.expectMessage("97=Y|17=" + execId);
+      // The shards can interleave in another order than before.
+      Set<String> lostExecIds = new HashSet<>(execIds.subList(500, execIds.size()));
+      Set<String> unrepeatedExecIds = new HashSet<>(execIds.subList(400, execIds.size()));
+      while (!lostExecIds.isEmpty()) {
+        String execId = getField(peer.expectMessage("35=8|97=Y"), 17);
+        assertThat(unrepeatedExecIds.remove(execId)).as(execId).isTrue();
+        lostExecIds.remove(execId);
       }
     }
   }
@@ -79,25 +80,15 @@ class DropCopyTest extends FixGatewayFixture {
   }
 
   @Test
-  void waitsForTheFeedReadsOfOtherSessions() throws Exception {
+  void logonWithTheLatestCursorSkipsEarlierFills() throws Exception {
     commitGroups(0, 1);
-    FeedReadQueue feedReads = new FeedReadQueue(1, Duration.ofMillis(20));
-    CompletableFuture<String> otherRead = new CompletableFuture<>();
-    CompletableFuture<String> otherResult = feedReads.runRead(() -> otherRead);
-    Grant grant = new Grant("trader", List.of(AccountRange.ALL), false);
-    DropCopy dropCopy = new DropCopy(client, feedReads, grant, settings.accessPolicy());
-    for (int pollCount = 0; pollCount < 100; pollCount++) {
-      assertThat(dropCopy.pollReports(2)).isEmpty();
-      Thread.sleep(10);
+    try (FixPeer peer = reopenSession("A", DROP_COPY_LOGON.formatted(1) + "|20002=latest")) {
+      // A fill that precedes the start is skipped, so this commits until one follows it.
+      for (int index = 1; !peer.hasInput(); index++) {
+        commitGroups(index, index + 1);
+      }
+      assertThat(peer.expectMessage("35=8")).doesNotContain("66=" + formatId(0));
     }
-
-    otherRead.complete("page");
-    assertThat(otherResult.join()).isEqualTo("page");
-    List<OutgoingMessage> reports;
-    do {
-      reports = dropCopy.pollReports(2);
-    } while (reports.isEmpty());
-    assertThat(reports).hasSameSizeAs(LEGS);
   }
 
   @Test

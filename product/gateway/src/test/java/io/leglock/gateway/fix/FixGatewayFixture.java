@@ -6,6 +6,7 @@ import io.leglock.client.FakeCoordinator;
 import io.leglock.client.LeglockClient;
 import io.leglock.gateway.LocalOutcomes;
 import io.leglock.gateway.TestMarkets;
+import io.leglock.gateway.stream.PollingShardClient;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
@@ -74,7 +75,12 @@ abstract class FixGatewayFixture {
             },
             LocalOutcomes.NONE,
             Duration.ofMinutes(1));
-    gateway = new FixGateway(settings, client, new Metrics());
+    gateway =
+        new FixGateway(
+            settings,
+            client,
+            PollingShardClient.createHub(client, coordinator.topology.shards().size()),
+            new Metrics());
   }
 
   @AfterEach

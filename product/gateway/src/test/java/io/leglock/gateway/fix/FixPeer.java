@@ -60,6 +60,10 @@ final class FixPeer implements AutoCloseable {
     return text.toString().replace('\001', '|');
   }
 
+  boolean hasInput() throws IOException {
+    return in.available() > 0;
+  }
+
   String expectMessage(String fields) throws Exception {
     String message = readMessage();
     for (String field : fields.split("\\|", -1)) {

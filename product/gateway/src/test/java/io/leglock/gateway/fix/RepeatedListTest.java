@@ -2,6 +2,7 @@ package io.leglock.gateway.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leglock.gateway.stream.PollingShardClient;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
@@ -70,7 +71,12 @@ class RepeatedListTest extends FixGatewayFixture {
       coordinator.submissions.acquire();
     }
     gateway.close();
-    gateway = new FixGateway(settings, client, new Metrics());
+    gateway =
+        new FixGateway(
+            settings,
+            client,
+            PollingShardClient.createHub(client, coordinator.topology.shards().size()),
+            new Metrics());
     try (FixPeer peer = openSession("A")) {
       peer.runScript("> 35=M|34=2|66=a; < 35=N|431=6|11=a1|11=a2");
       peer.runScript("> 35=M|34=3|66=hold; < 35=N|431=3|11=h1|11=h2");

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leglock.client.FakeCoordinator;
 import io.leglock.client.LeglockClient;
 import io.leglock.gateway.TestMarkets;
+import io.leglock.gateway.stream.PollingShardClient;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
@@ -88,6 +89,7 @@ abstract class GatewayFixture {
             new HttpSettings(new Endpoint("127.0.0.1", 0), null, null, idleTimeout),
             createNodeInfo("C0"),
             client,
+            PollingShardClient.createHub(client, coordinator.topology.shards().size()),
             id -> CompletableFuture.completedFuture(coordinator.groups.containsKey(id)),
             () ->
                 List.of(

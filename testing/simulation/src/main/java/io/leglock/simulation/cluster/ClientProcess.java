@@ -2,6 +2,7 @@ package io.leglock.simulation.cluster;
 
 import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
+import io.leglock.client.FeedStreams;
 import io.leglock.client.GroupResult;
 import io.leglock.client.ResultCallback;
 import io.leglock.protocol.actor.Address;
@@ -21,8 +22,10 @@ import io.leglock.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A production {@link ClientActor}, each of whose results is checked. It never crashes. */
 final class ClientProcess extends SimulatedProcess {
@@ -30,6 +33,7 @@ final class ClientProcess extends SimulatedProcess {
   private final ClientInvariants invariants;
   private final ClientActor actor;
   private final Network link;
+  private final @Nullable StreamReader streamReader;
   private boolean isRevoked;
 
   ClientProcess(Cluster cluster, int index, String token) {
@@ -51,11 +55,21 @@ final class ClientProcess extends SimulatedProcess {
             topology -> {},
             new Random(random.nextLong()),
             context.metrics());
+    FeedStreams streams = new FeedStreams(link, this::wakeLoops);
+    actor.setGatewayListener(streams);
+    streamReader = random.nextBoolean(0.4) ? new StreamReader(cluster, streams) : null;
+  }
+
+  Optional<String> findMissingOutcome() {
+    return streamReader == null ? Optional.empty() : streamReader.findMissingOutcome();
   }
 
   /** From now on, no request of this client may start a group or learn of one. */
   void markRevoked() {
     isRevoked = true;
+    if (streamReader != null) {
+      streamReader.markRevoked();
+    }
   }
 
   void submitGroup(Group group, long startTimeoutNs, Consumer<GroupResult> resultConsumer) {

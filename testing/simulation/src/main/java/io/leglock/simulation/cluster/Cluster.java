@@ -75,6 +75,7 @@ public final class Cluster {
     for (int gateway = 0; gateway < ClusterShape.GATEWAY_COUNT; gateway++) {
       gateways.add(new GatewayProcess(this, gateway));
       network.registerGateway(gateways.get(gateway).getAddress(), gateways.get(gateway));
+      network.registerGateway(gateways.get(gateway).getFeedAddress(), gateways.get(gateway));
     }
     clients.add(createClient(0, ClusterShape.ADMIN_TOKEN));
     clients.add(createClient(1, ClusterShape.TRADER_TOKEN));
@@ -144,6 +145,13 @@ public final class Cluster {
   public Optional<String> findUnreadyShard() {
     return shape.listShards().stream()
         .flatMap(shard -> findUnreadyReplica(shard).stream())
+        .findFirst();
+  }
+
+  /** Describes an outcome that a client's stream has yet to get. */
+  public Optional<String> findLaggingStream() {
+    return Stream.concat(clients.stream(), Stream.of(revocableClient))
+        .flatMap(client -> client.findMissingOutcome().stream())
         .findFirst();
   }
 

@@ -1,20 +1,32 @@
 package io.leglock.simulation.cluster;
 
+import io.leglock.client.ClientActor;
+import io.leglock.client.ClientSettings;
 import io.leglock.gateway.binary.GatewayActor;
+import io.leglock.gateway.stream.BinaryFeedService;
+import io.leglock.gateway.stream.FeedHub;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.message.client.ClientReply;
+import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.SimulatedProcess;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A production {@link GatewayActor}. Without its config lease, it misses every config change. */
 public final class GatewayProcess extends SimulatedProcess {
   /** Above the index of any node. */
   private static final int FIRST_ADDRESS_INDEX = 1_000;
+
+  /** As in production, the feed has a client on a thread of its own. */
+  private static final int FEED_LOOP = 1;
 
   private final Cluster cluster;
   private final Address address;
@@ -39,6 +51,10 @@ public final class GatewayProcess extends SimulatedProcess {
     return address;
   }
 
+  Address getFeedAddress() {
+    return Address.ofCoordinator(address.index(), FEED_LOOP);
+  }
+
   /** Ends the lease, or renews it with the current config. */
   public void setLeased(boolean isLeased) {
     hasLease = isLeased;
@@ -56,16 +72,48 @@ public final class GatewayProcess extends SimulatedProcess {
   @Override
   protected List<EventLoop> createLoops() {
     hasLease = true;
+    Network link = cluster.getNetwork().createLink(address, GatewayProcess::toAddress);
     actor =
         new GatewayActor(
             ClusterShape.GATEWAY_TOKEN,
             cluster.getTopology(),
             cluster.getPolicy(),
-            cluster.getNetwork().createLink(address, GatewayProcess::toAddress),
+            link,
             topology -> {},
             new Random(context.random().nextLong()),
             context.metrics());
-    return List.of(new EventLoop(this, address, actor, () -> null));
+    ClientActor feedClient = createFeedClient();
+    FeedHub hub =
+        new FeedHub(
+            "simulation",
+            cluster.getShape().shardCount(),
+            (shard, queryFactory) -> sendFeedQuery(feedClient, shard, queryFactory),
+            context.random().nextLogUniform(500, 100_000),
+            getClock()::getNowNs);
+    actor.addService(new BinaryFeedService(hub, link, () -> submitTask(0, nowNs -> {})));
+    return List.of(
+        new EventLoop(this, address, actor, () -> null),
+        new EventLoop(this, getFeedAddress(), feedClient, () -> null));
+  }
+
+  private ClientActor createFeedClient() {
+    ClientActor client =
+        ClientActor.createForShards(
+            List.of(),
+            ClientSettings.of(ClusterShape.GATEWAY_TOKEN),
+            cluster.getNetwork().createLink(getFeedAddress(), GatewayProcess::toAddress),
+            topology -> {},
+            new Random(context.random().nextLong()),
+            context.metrics());
+    client.applyTopology(cluster.getTopology(), getClock().getNowNs());
+    return client;
+  }
+
+  private CompletableFuture<ClientReply> sendFeedQuery(
+      ClientActor client, int shard, LongFunction<ClientRequest> queryFactory) {
+    CompletableFuture<Long> startNs = new CompletableFuture<>();
+    submitTask(FEED_LOOP, startNs::complete);
+    return startNs.thenCompose(nowNs -> client.sendFeedQuery(shard, queryFactory, nowNs));
   }
 
   @Override

@@ -106,6 +106,7 @@ public final class LivenessChecks {
     awaitTermination("healed", () -> ledgers.findOpenLock(venues));
     awaitReadableOutcomes(shards);
     awaitRecovery(cluster.getHistory()::findUnfinishedGroup);
+    awaitRecovery(cluster::findLaggingStream);
     shards.forEach(shard -> awaitRecovery(() -> findShortArchive(shard)));
     shards.forEach(shard -> awaitScrub(() -> findUnrepairedReplica(shard)));
   }

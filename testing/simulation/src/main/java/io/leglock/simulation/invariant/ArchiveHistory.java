@@ -1,6 +1,7 @@
 package io.leglock.simulation.invariant;
 
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.disk.FileLabel;
@@ -28,10 +29,15 @@ public final class ArchiveHistory {
   private final Map<Integer, Partition> partitionsByEpochDay =
       new TreeMap<>(Map.of(TradeDates.NONE, new Partition()));
   private final Set<Integer> droppableEpochDays = new TreeSet<>();
-  private int size;
+  private final List<GroupId> ids = new ArrayList<>();
 
   public int getSize() {
-    return size;
+    return ids.size();
+  }
+
+  /** Returns the IDs in the order of their feed positions. */
+  List<GroupId> getIds() {
+    return ids;
   }
 
   public int getPartitionSize(int epochDay) {
@@ -72,10 +78,11 @@ public final class ArchiveHistory {
     return getPartition(epochDay).payloads.get((int) recordIndex);
   }
 
-  void addPayload(int epochDay, byte[] payload) {
-    Partition partition = partitionsByEpochDay.computeIfAbsent(epochDay, unused -> new Partition());
+  void addPayload(GroupId id, byte[] payload) {
+    Partition partition =
+        partitionsByEpochDay.computeIfAbsent(id.epochDay(), unused -> new Partition());
     partition.payloads.add(payload);
-    size++;
+    ids.add(id);
   }
 
   /** Shares no code with the product's {@code RecordFormat}, so that it detects a defect there. */

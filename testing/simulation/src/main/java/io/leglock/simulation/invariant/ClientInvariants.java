@@ -148,7 +148,7 @@ public final class ClientInvariants implements MessageObserver {
     return group;
   }
 
-  private void recordOutcome(int client, GroupHistory group, @Nullable Outcome outcome) {
+  void recordOutcome(int client, GroupHistory group, @Nullable Outcome outcome) {
     if (outcome != null) {
       history.checkGroup(
           group.outcome != null,

@@ -56,7 +56,7 @@ public final class History {
           Invariant.DURABILITY,
           group,
           "the feed positions have a gap or a duplicate");
-      archive.addPayload(epochDay, payload);
+      archive.addPayload(archived.group().id(), payload);
     }
     checkGroup(
         Arrays.equals(archive.getPayload(epochDay, recordIndex), payload),

@@ -1,0 +1,153 @@
+package io.leglock.gateway.stream;
+
+import io.leglock.client.RequestFailedException;
+import io.leglock.protocol.feed.AccountSet;
+import io.leglock.protocol.feed.FeedFilter;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.FeedPage;
+import io.leglock.protocol.message.client.FeedQuery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the outcomes of one shard that precede the tail buffer, one page at a time. Readers at
+ * nearby positions share each page, so a crowd that resumes together costs the shard one scan. It
+ * is thread-safe.
+ */
+final class ShardHistory {
+  private static final int MAX_WAITER_COUNT = 16_384;
+
+  /** The oldest waiter lets readers that are this close behind it catch up, and then joins them. */
+  private static final long MAX_JOIN_DISTANCE = 32L * FeedPage.MAX_SCANNED_COUNT;
+
+  private static final int MAX_DEFERRAL_COUNT = 64;
+
+  /** {@code outcomes} can have earlier positions and other accounts than a reader asked for. */
+  record Page(OutcomeChunk outcomes, long nextPosition, boolean atEnd) {}
+
+  private static final class Waiter {
+    final long position;
+    final FeedFilter filter;
+    final boolean isShared;
+    final CompletableFuture<Page> result = new CompletableFuture<>();
+
+    Waiter(long position, FeedFilter filter, boolean isShared) {
+      this.position = position;
+      this.filter = filter;
+      this.isShared = isShared;
+    }
+
+    boolean canJoin(Waiter first, long maxDistance) {
+      return isShared
+          && first.isShared
+          && filter.sinceMs() == first.filter.sinceMs()
+          && filter.epochDay() == first.filter.epochDay()
+          && position >= first.position
+          && position - first.position < maxDistance;
+    }
+  }
+
+  private final int shard;
+  private final ShardClient client;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private boolean isReading;
+  private int deferralCount;
+
+  ShardHistory(int shard, ShardClient client) {
+    this.shard = shard;
+    this.client = client;
+  }
+
+  /**
+   * Reads a page that ends after {@code position}, or at the end of the feed. The caller may cancel
+   * the result.
+   *
+   * @param isShared false if the page's end must not depend on other readers
+   */
+  synchronized CompletableFuture<Page> readPage(
+      long position, FeedFilter filter, boolean isShared) {
+    if (waiters.size() >= MAX_WAITER_COUNT) {
+      return CompletableFuture.failedFuture(
+          new RequestFailedException(
+              ErrorCode.OVERLOADED, MAX_WAITER_COUNT + " feed reads wait for shard " + shard));
+    }
+    Waiter waiter = new Waiter(position, filter, isShared);
+    waiters.add(waiter);
+    startRead();
+    return waiter.result;
+  }
+
+  private void startRead() {
+    if (isReading) {
+      return;
+    }
+    waiters.removeIf(waiter -> waiter.result.isDone());
+    if (waiters.isEmpty()) {
+      return;
+    }
+    Waiter first = selectWaiter();
+    List<Waiter> members =
+        waiters.stream()
+            .filter(
+                waiter -> waiter.equals(first) || waiter.canJoin(first, FeedPage.MAX_SCANNED_COUNT))
+            .toList();
+    FeedFilter filter =
+        first.filter.withAccounts(
+            AccountSet.of(
+                members.stream()
+                    .flatMap(member -> member.filter.accounts().listRanges().stream())
+                    .toList()));
+    isReading = true;
+    var unused =
+        client
+            .sendQuery(shard, requestId -> new FeedQuery(requestId, shard, first.position, filter))
+            .whenComplete((reply, failure) -> onAnswer(first, members, (FeedPage) reply, failure));
+  }
+
+  private Waiter selectWaiter() {
+    Waiter oldest = waiters.get(0);
+    Waiter selected = oldest;
+    if (deferralCount < MAX_DEFERRAL_COUNT) {
+      for (Waiter waiter : waiters) {
+        if (waiter.position < selected.position && oldest.canJoin(waiter, MAX_JOIN_DISTANCE)) {
+          selected = waiter;
+        }
+      }
+    }
+    deferralCount = selected.equals(oldest) ? 0 : deferralCount + 1;
+    return selected;
+  }
+
+  private synchronized void onAnswer(
+      Waiter first, List<Waiter> members, @Nullable FeedPage reply, Throwable failure) {
+    if (reply == null) {
+      failWaiters(first, FeedFailures.unwrapFailure(failure));
+    } else {
+      OutcomeChunk outcomes = new OutcomeChunk();
+      reply.entries().forEachEntry(outcomes::addEntry);
+      Page page = new Page(outcomes, reply.nextPosition(), reply.atEnd());
+      for (Waiter member : members) {
+        if (member.equals(first)
+            || member.position < page.nextPosition()
+            || (member.position == page.nextPosition() && page.atEnd())) {
+          member.result.complete(page);
+        }
+      }
+    }
+    isReading = false;
+    startRead();
+  }
+
+  /** An outage fails every waiter, or each would wait for the timeouts of all before it. */
+  private void failWaiters(Waiter first, RequestFailedException failure) {
+    boolean concernsQuery =
+        failure.getCode() == ErrorCode.INVALID || failure.getCode() == ErrorCode.TRADE_DATE_DROPPED;
+    for (Waiter waiter : new ArrayList<>(waiters)) {
+      if (!concernsQuery || waiter.equals(first) || waiter.canJoin(first, 1)) {
+        waiter.result.completeExceptionally(failure);
+      }
+    }
+  }
+}
