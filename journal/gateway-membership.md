@@ -1,0 +1,74 @@
+# Gateways as members of the cluster
+
+## Problem
+
+With 3,000 clients, the work for each connection must leave the lanes, so gateway processes carry all client traffic. The
+`gateway` command of 0.4.0 could not be that tier. It borrowed a node's certificate and admin token, no client could discover it,
+and neither `cluster status` nor the page knew that it existed.
+
+## What a gateway's token may do
+
+| Option | Verdict |
+|---|---|
+| A node's admin token, as before | A host that faces every trader could change the config and issue tokens. |
+| A token for all accounts that is no admin | It could trade under its own name, which no revocation of a trader's token covers. |
+| No account; it forwards under a caller's token name, and the lane checks that name again | Chosen. |
+| Forward the caller's token itself | The only option under which a stolen gateway cannot name any trader. It costs 52 bytes and a SHA-256 for each request on the lane, or a session table there, and the gateway sees the tokens of its callers anyway. Not built. |
+
+Two paths in HTTP and FIX resubmitted a known ID under the gateway's own name, which worked only because that was an admin's. They
+now name the caller.
+
+## What a gateway stores
+
+It keeps the config in memory, and only rewrites `cluster.yaml`, without token hashes.
+
+- With a stored record, like a venue's, each gateway would be one more input of `recover`. One whose history had diverged would
+  need its disk erased. In memory, a restart is the whole remedy.
+- With no file written at all, as in 0.4.0, a gateway that restarts after all the nodes of its first file were replaced finds none.
+  Nodes dial venues, but never gateways.
+
+It holds the same lease as a node. A revocation waits for the lease's duration and for no gateway's answer, so a dead one delays
+nothing.
+
+## Draining takes two revisions
+
+A node's drain revokes its token in the same revision. For a gateway that is wrong: the nodes answer no poll with a revoked token,
+so it would never learn that it is drained, could not tell its clients, and would lose its lease under them 2 s later. So the first
+revision takes it out of the topology, and the second revokes the token once its Java clients have left, or after 10 s.
+
+## clusterVersion
+
+A revision's hash covers the config's YAML, and `findChange` formats a candidate again to recognize it. A new field with a default
+value would therefore have made every stored revision unrecognizable. So `clusterVersion`, `gateways` and a token's `gateway` are
+omitted while they have their defaults, and the configs of earlier releases format to the same bytes. They have no version until
+`cluster finalize-upgrade`.
+
+- A stored config that does not parse was treated as damaged, and replaced by the file. For one of a later release that would have
+  started an old binary on new data. The version is now checked on the YAML tree, before any unknown field, and is fatal.
+- A venue's copy has no version. Otherwise finalizing would stop every venue that upgrades on its own schedule.
+- Only version 7 exists, so nothing is gated on it yet. The tests cover absent to 7 on the data of release 0.1.0, and 7 to 8 with
+  constructed reports and files.
+
+## An edited address keeps its revision
+
+After all nodes were stopped and one's address was edited, a running client got `NO_QUORUM` from a healthy cluster. The topology's
+version had the revision and the account count, and such an edit changes neither.
+
+| Option | Verdict |
+|---|---|
+| Commit the edit as a revision | Each host may have edited only its own process, and the leader's view would outdate the others' edits. |
+| Put a checksum into the topology's version | A checksum has no order, so every comparison of versions would change. |
+| Send the topology on each new connection, and accept an equal version | Chosen for clients. An edit needs a restart, which closes the connections. |
+| Send a checksum of the editable settings in each poll reply | Chosen for gateways and venues. It replaces the special case for the account count. |
+
+A follower that adopted whatever differs from its own config would oscillate between nodes with different edits. It adopts a node's
+edit only when that node's checksum changes, and the status warns while the nodes disagree.
+
+## 10,000 tokens
+
+Three nodes and two gateways with TLS, on 19 shared cores under a load average of 25 to 45. Single runs.
+
+| `token create` | Seconds |
+|---|---|
+| Before | 14.2, 15.9, 13.6 |
+| Comparing the two token lists through a set: `List.containsAll` had 72% of the command's samples | 9.1, 9.4 |
