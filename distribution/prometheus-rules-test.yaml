@@ -98,3 +98,14 @@ tests:
       - {expr: ALERTS, eval_time: 4m, exp_samples: []}
       - {expr: 'count by (severity) (ALERTS)', eval_time: 15m, exp_samples: [{labels: '{severity="warning"}', value: 1}]}
       - {expr: 'count(ALERTS{severity="critical"})', eval_time: 20m, exp_samples: [{labels: "{}", value: 1}]}
+  - name: one node keeps an old address
+    interval: 1m
+    input_series:
+      - {series: 'leglock_config_edit_checksum{job="leglock",instance="first"}', values: 1x40}
+      - {series: 'leglock_config_edit_checksum{job="leglock",instance="second"}', values: 1x20 2x20}
+      - {series: 'leglock_config_edit_checksum{job="leglock",instance="venue"}', values: 3x40}
+      - {series: 'leglock_max_index_runs{job="leglock",instance="first"}', values: 0x40}
+      - {series: 'leglock_max_index_runs{job="leglock",instance="second"}', values: 0x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 19m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 39m, exp_samples: [{labels: "{}", value: 1}]}

@@ -73,6 +73,12 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "The node or gateway {{ $labels.instance }} has no config lease, so it serves no client."}
+      - alert: LeglockConfigEditsDiffer
+        expr: max by (job) (leglock_config_edit_checksum and on (job, instance) leglock_max_index_runs)
+          != min by (job) (leglock_config_edit_checksum and on (job, instance) leglock_max_index_runs)
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Nodes run with different addresses or account counts. `leglock cluster status` names them."}
       - alert: LeglockUpgradeNotFinalized
         expr: min by (job) (leglock_max_cluster_version unless on (job, instance) leglock_session_capacity_per_second)
           > max by (job) (leglock_cluster_version)

@@ -43,6 +43,8 @@ class GatewayEndToEndTest {
                 .sendUntilAnswered("G1", deskToken, "/v1/groups/first?account=A0007", null)
                 .body())
         .isEqualTo(committed.body());
+    assertThat(cluster.sendUntilAnswered("G1", deskToken, "/v1/outcomes", null).body().toString())
+        .contains("\"first\"");
 
     String serviceToken = cluster.directory.readServiceToken("G0");
     assertThat(submitGroup("C0", serviceToken, "own", "A0007").statusCode()).isEqualTo(403);

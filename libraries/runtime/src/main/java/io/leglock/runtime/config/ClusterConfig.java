@@ -21,7 +21,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -294,6 +296,39 @@ public record ClusterConfig(
           copy.limits = source.limits;
           copy.markets = source.markets;
         });
+  }
+
+  /** Returns this config with the fields of {@link #computeEditChecksum} from {@code edited}. */
+  public ClusterConfig withEditsOf(ClusterConfig edited) {
+    return createCopy(
+        copy -> {
+          copy.accountCount = Math.max(accountCount, edited.accountCount);
+          copy.coordinators = copyAddresses(coordinators, edited.coordinators);
+          copy.venues = copyAddresses(venues, edited.venues);
+          copy.gateways = copyAddresses(gateways, edited.gateways);
+        });
+  }
+
+  /** Covers what a restart with an edited file changes for other processes, within one revision. */
+  public int computeEditChecksum() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(Integer.toString(accountCount).getBytes(StandardCharsets.UTF_8));
+    for (ProcessConfig process : listProcesses()) {
+      String address = String.join(" ", "", process.host(), process.listPorts(1).toString());
+      checksum.update(address.getBytes(StandardCharsets.UTF_8));
+    }
+    return (int) (checksum.getValue() >>> 1);
+  }
+
+  private static List<ProcessConfig> copyAddresses(
+      List<ProcessConfig> targets, List<ProcessConfig> sources) {
+    return IntStream.range(0, targets.size())
+        .mapToObj(
+            index ->
+                index < sources.size()
+                    ? targets.get(index).withAddressOf(sources.get(index))
+                    : targets.get(index))
+        .toList();
   }
 
   private ClusterConfig createSuccessor(Consumer<ClusterConfigBuilder> change) {

@@ -38,6 +38,7 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
   static final String CREDENTIALS_DIRECTORY = "credentials";
 
   private static final ParseCache<ByteBuffer, ClusterConfig> CACHE = new ParseCache<>();
+  private static final ParseCache<ClusterConfig, String> TEXT_CACHE = new ParseCache<>();
 
   public ClusterDirectory {
     root = root.toAbsolutePath().normalize();
@@ -102,7 +103,12 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
       byte[] content = Files.readAllBytes(file);
       return CACHE.getOrParse(
           ByteBuffer.wrap(content),
-          () -> YamlFiles.parseBytes(file.toString(), content, ClusterConfig.class));
+          () ->
+              YamlFiles.parseBytes(
+                  file.toString(),
+                  content,
+                  ClusterConfig.class,
+                  tree -> ClusterVersions.validateTree(file.toString(), tree)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -116,8 +122,8 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
   }
 
   public void writeConfig(ClusterConfig config) {
-    AtomicFiles.writeText(configFile, YamlFiles.formatValue(config));
-    writeFallbackConfig(config);
+    writeConfigFile(configFile, config);
+    writeConfigFile(getFallbackConfigFile(), config);
   }
 
   /** Returns the unedited copy of the config, for when the file is invalid or outdated. */
@@ -125,8 +131,8 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
     return root.resolve(configFile.getFileName() + ".last-valid");
   }
 
-  private void writeFallbackConfig(ClusterConfig config) {
-    AtomicFiles.writeText(getFallbackConfigFile(), YamlFiles.formatValue(config));
+  private static void writeConfigFile(Path file, ClusterConfig config) {
+    AtomicFiles.writeText(file, TEXT_CACHE.getOrParse(config, () -> YamlFiles.formatValue(config)));
   }
 
   /**
@@ -147,7 +153,7 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
             if (file.equals(fallback)
                 || file.withRevision(config.revision()).equals(config)
                 || isCommitted.test(file)) {
-              AtomicFiles.writeText(configFile, YamlFiles.formatValue(config));
+              writeConfigFile(configFile, config);
             } else {
               warning =
                   Optional.of(
@@ -156,7 +162,7 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
             }
           }
           if (fallback == null || config.revision() > fallback.revision()) {
-            writeFallbackConfig(config);
+            writeConfigFile(getFallbackConfigFile(), config);
           }
           return warning;
         });

@@ -123,6 +123,19 @@ public record ProcessConfig(
     return YamlFiles.applyOverrides("settings", VenueConfig.DEFAULT, settings, VenueConfig.class);
   }
 
+  ProcessConfig withAddressOf(ProcessConfig other) {
+    return new ProcessConfig(
+        name,
+        other.host,
+        other.port,
+        other.httpPort,
+        other.fixPort,
+        zone,
+        drained,
+        dataDirectory,
+        settings);
+  }
+
   public ProcessConfig markDrained() {
     return new ProcessConfig(
         name, host, port, httpPort, fixPort, zone, true, dataDirectory, settings);

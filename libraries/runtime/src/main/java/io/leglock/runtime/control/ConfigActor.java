@@ -145,6 +145,7 @@ final class ConfigActor implements Actor {
     metrics.getGauge("config_revision").set(version.isCommitted() ? version.revision() : 0);
     metrics.getGauge("config_lease").set(store.hasLease() ? 1 : 0);
     metrics.getGauge("cluster_version").set(store.getConfig().getClusterVersionOrZero());
+    metrics.getGauge("config_edit_checksum").set(store.getEditChecksum());
     return deadlineNs;
   }
 }

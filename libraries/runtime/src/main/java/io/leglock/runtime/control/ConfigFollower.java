@@ -56,6 +56,7 @@ final class ConfigFollower {
   private final Map<Integer, ConfigVersion> finishedVersionsByNode = new HashMap<>();
 
   private final VenueReports venueReports;
+  private final EditFollower editFollower;
   private final Map<Integer, ConfigVersion> versionsByNode = new HashMap<>();
 
   /** Formatting is costly, and any venue can ask for it. */
@@ -79,6 +80,7 @@ final class ConfigFollower {
     this.random = random;
     nonce = random.nextLong();
     venueReports = new VenueReports(nowNs);
+    editFollower = new EditFollower(store);
     moveProgress = new MoveProgress(store);
     isAwaitingVenues = isNode();
   }
@@ -247,7 +249,7 @@ final class ConfigFollower {
             poll.nonce(),
             poll.sentNs(),
             store.getVersion(),
-            store.getConfig().accountCount(),
+            store.getEditChecksum(),
             createEvidence(),
             isCaughtUp(),
             venueReports.getVerifiedVenues(),
@@ -299,14 +301,11 @@ final class ConfigFollower {
       adoptRecord(node, parseText(node, reply.text()));
     }
     moveProgress.addPeerReport(reply.version(), reply.placedGroups());
-    if (self.role() == Address.Role.CLIENT
-        && reply.version().equals(store.getVersion())
-        && reply.accountCount() > store.getConfig().accountCount()) {
-      // A gateway ignores its file, and the nodes commit no edit that also changes a process.
+    if (!isNode() && editFollower.hasNewEdit(node, reply)) {
       if (reply.text().isEmpty()) {
         requestText(node, nowNs);
       } else {
-        store.adoptEdit(parseText(node, reply.text()).config());
+        editFollower.adoptEdit(node, parseText(node, reply.text()).config());
       }
     }
     if (isNode() && !store.getRecord().containsVersion(reply.version())) {

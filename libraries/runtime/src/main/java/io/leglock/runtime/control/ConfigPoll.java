@@ -25,7 +25,7 @@ record ConfigPoll(
   /**
    * The answer, which repeats {@code nonce} and {@code sentNs}.
    *
-   * @param accountCount can exceed that of {@code version}, after a restart with an edited file
+   * @param editChecksum see {@link EditFollower}
    * @param verifiedVenues see {@link VenueReports}
    * @param isReceiverDeparted whether the receiver is a departed node, which gets no text
    * @param text a {@link ConfigRecord}, or empty if none was requested
@@ -34,7 +34,7 @@ record ConfigPoll(
       long nonce,
       long sentNs,
       ConfigVersion version,
-      int accountCount,
+      int editChecksum,
       ConfigEvidence evidence,
       boolean isCaughtUp,
       BitSet verifiedVenues,
@@ -47,7 +47,7 @@ record ConfigPoll(
       out.writeFixedLong(nonce)
           .writeLong(sentNs)
           .write(version)
-          .writeInt(accountCount)
+          .writeInt(editChecksum)
           .write(evidence)
           .writeBoolean(isCaughtUp)
           .writeBytes(verifiedVenues.toByteArray())

@@ -47,6 +47,7 @@ public final class ConfigStore implements PolicySource {
   private volatile ConfigRecord current;
   private volatile AccessPolicy policy;
   private volatile Topology topology;
+  private volatile int editChecksum;
   private volatile long leaseExpiryNs;
   private volatile long quorumExpiryNs;
   private volatile long contactExpiryNs;
@@ -64,6 +65,7 @@ public final class ConfigStore implements PolicySource {
     missingHashes = marketStore.loadTables(catalog.manifest());
     policy = initial.config().toAccessPolicy(marketStore.createMarkets(catalog));
     topology = initial.config().toTopology();
+    editChecksum = initial.config().computeEditChecksum();
   }
 
   /** Opens the store of node or venue {@code name}, which keeps each committed config on disk. */
@@ -231,8 +233,7 @@ public final class ConfigStore implements PolicySource {
       LOG.info("applying config {}", adopted.toVersion().formatText());
     }
 
-    topology = adopted.config().toTopology();
-    current = adopted;
+    setRecord(adopted);
     isReportedDeparted = false;
     evidenceBySource.values().removeIf(adopted::containsVersion);
     evidenceRecordsBySource.values().removeIf(other -> adopted.containsVersion(other.toVersion()));
@@ -243,9 +244,20 @@ public final class ConfigStore implements PolicySource {
 
   /** Uses the start-up settings with which a node runs the current revision. */
   synchronized void adoptEdit(ClusterConfig edited) {
-    topology = edited.toTopology();
-    current = current.withConfig(edited);
+    LOG.info("applying a node's edit of {}", getVersion().formatText());
+    setRecord(current.withConfig(edited));
     publishPolicy();
+  }
+
+  private void setRecord(ConfigRecord next) {
+    topology = next.config().toTopology();
+    editChecksum = next.config().computeEditChecksum();
+    current = next;
+  }
+
+  /** See {@link ClusterConfig#computeEditChecksum}. */
+  int getEditChecksum() {
+    return editChecksum;
   }
 
   /** Withholds the lease until this process's history contains the version of {@code evidence}. */

@@ -1,6 +1,7 @@
 package io.leglock.runtime.monitor;
 
 import io.leglock.protocol.market.Markets;
+import io.leglock.runtime.config.ProcessConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ final class Mismatches {
             markets,
             Mismatches::findWireVersion)
         .ifPresent(alerts::add);
+    findEditAlert(statusesByName, markets).ifPresent(alerts::add);
     for (String authority : List.of("ca", "venue-ca")) {
       compareValues(
               "Processes started with different CAs in %s.pem, so copy hosts/HOST to each host and restart"
@@ -31,6 +33,29 @@ final class Mismatches {
           .ifPresent(alerts::add);
     }
     return alerts;
+  }
+
+  /** It is only a warning, because a rolling restart with an edited file passes through it. */
+  private static Optional<Alert> findEditAlert(
+      Map<String, NodeStatus> statusesByName, Markets markets) {
+    long revision =
+        statusesByName.values().stream()
+            .flatMapToLong(status -> status.streamValues("config_revision"))
+            .max()
+            .orElse(0);
+    return compareValues(
+            "Nodes run with different addresses or account counts, so copy one cluster.yaml to each host and restart",
+            statusesByName,
+            markets,
+            status ->
+                ProcessConfig.getRoleOf(status.name()).equals("coordinator")
+                        && status.streamValues("config_revision").sum() == revision
+                    ? status
+                        .streamValues("config_edit_checksum")
+                        .mapToObj("checksum %08x"::formatted)
+                        .findAny()
+                    : Optional.empty())
+        .map(alert -> new Alert(Alert.Level.WARNING, alert.text()));
   }
 
   private static Optional<Alert> compareValues(

@@ -13,6 +13,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.message.ConfigMessage;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.runtime.TestConfigs;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.LimitConfig;
 import io.leglock.runtime.config.YamlFiles;
@@ -35,6 +36,40 @@ import org.junit.jupiter.api.Test;
 class ConfigReplicationTest {
 
   private SimulatedConfigCluster cluster = new SimulatedConfigCluster(1);
+
+  @Test
+  void runningVenueFollowsAnEditedAddressAndItsReversal() {
+    cluster.advanceTime(3_000);
+    List<Disk> disks = cluster.copyDisks();
+    List<Disk> editedDisks = disks.stream().map(ConfigReplicationTest::moveNodeC2).toList();
+
+    cluster.startNodes(editedDisks);
+    cluster.advanceTime(3_000);
+    assertThat(getHostOfC2AtVenue()).isEqualTo("moved");
+    assertThat(cluster.venue.getRevision()).isEqualTo(SEED_CONFIG.revision());
+
+    cluster.startNodes(disks);
+    cluster.advanceTime(3_000);
+    assertThat(getHostOfC2AtVenue()).isEqualTo("host2");
+
+    cluster.startNode(0, editedDisks.get(0));
+    int changeCount = 0;
+    for (int step = 0; step < 3_000; step++) {
+      String previousHost = getHostOfC2AtVenue();
+      cluster.runStep();
+      changeCount += getHostOfC2AtVenue().equals(previousHost) ? 0 : 1;
+    }
+    assertThat(changeCount).as("while the nodes disagree").isBetween(1, COORDINATOR_COUNT);
+  }
+
+  private String getHostOfC2AtVenue() {
+    return cluster.venue.store.getTopology().coordinators().get(2).host();
+  }
+
+  private static Disk moveNodeC2(Disk disk) {
+    String text = YamlFiles.formatValue(disk.storedRecord().config()).replace("host2", "moved");
+    return new Disk(disk.storedRecord().withConfig(TestConfigs.parseConfig(text)), disk.log());
+  }
 
   @Test
   void noLeaseOutlivesACompletedChange() {

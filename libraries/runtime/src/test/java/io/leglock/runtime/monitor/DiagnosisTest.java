@@ -344,6 +344,28 @@ class DiagnosisTest {
         .isEqualTo(expectedLevel);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 1, false", "5, 2, true", "6, 2, false"})
+  void warnsOfNodesWithDifferentEditsOfOneRevision(
+      int otherRevision, int otherChecksum, boolean expectsAlert) {
+    Metrics otherMetrics = new Metrics();
+    metrics.getGauge("config_revision").set(5);
+    metrics.getGauge("config_edit_checksum").set(1);
+    otherMetrics.getGauge("config_revision").set(otherRevision);
+    otherMetrics.getGauge("config_edit_checksum").set(otherChecksum);
+    Map<String, NodeStatus> statuses =
+        Map.of(
+            "C0",
+            createStatus("C0", metrics, List.of()),
+            "C1",
+            createStatus("C1", otherMetrics, List.of()));
+
+    assertThat(Mismatches.listAlerts(statuses, NAMED_MARKETS))
+        .hasSize(expectsAlert ? 1 : 0)
+        .allMatch(
+            alert -> alert.text().endsWith("checksum 00000001 at C0; checksum 00000002 at C1"));
+  }
+
   private Diagnosis analyzeWithVenue(List<LockHistory.Entry> locks) {
     return Diagnosis.analyzeStatuses(
         Map.of(
