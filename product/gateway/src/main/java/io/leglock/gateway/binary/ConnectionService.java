@@ -17,6 +17,9 @@ public interface ConnectionService {
   /** Receives a message from a lane that answers no request. */
   default void onShardMessage(Message message, long nowNs) {}
 
+  /** Precedes the write of the replies that a batch of input has caused. See {@link #poll}. */
+  default void onInputEnd(long nowNs, boolean hasLease) {}
+
   /**
    * Returns the time of the next timer.
    *

@@ -135,6 +135,14 @@ public final class GatewayActor implements Actor {
     }
   }
 
+  /** The host writes the batch's replies next, so their pushes must be queued now to join them. */
+  @Override
+  public void onInputEnd(long nowNs) {
+    for (ConnectionService service : services) {
+      service.onInputEnd(nowNs, hasLease(nowNs));
+    }
+  }
+
   @Override
   public long poll(long nowNs) {
     if (hasNewConfiguration) {

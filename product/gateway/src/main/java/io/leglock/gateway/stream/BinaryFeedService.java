@@ -97,6 +97,13 @@ public final class BinaryFeedService implements ConnectionService {
   }
 
   @Override
+  public void onInputEnd(long nowNs, boolean hasCurrentLease) {
+    if (hasCurrentLease) {
+      fanOut.sendMarkedOutcomes(nowNs);
+    }
+  }
+
+  @Override
   public long poll(long nowNs, boolean hasCurrentLease) {
     hasLease = hasCurrentLease;
     for (int count = 0; count < MAX_TASKS_PER_POLL && !tasks.isEmpty(); count++) {

@@ -68,6 +68,7 @@ public final class FeedFanOut {
 
   private long lingerDeadlineNs = Actor.NO_DEADLINE;
   private long nextTickNs;
+  private boolean hasNewMark;
 
   /** Set while only a change of a buffer would give this thread work. */
   private volatile boolean isAwaitingChange;
@@ -113,7 +114,19 @@ public final class FeedFanOut {
   void onMark(FeedMark mark) {
     if (mark.shard() < shards.length) {
       shards[mark.shard()].mark = mark;
+      hasNewMark = true;
     }
+  }
+
+  /**
+   * Does only the part of {@link #poll} that can join the replies. The caller must hold a lease.
+   */
+  void sendMarkedOutcomes(long nowNs) {
+    if (hasNewMark && !streams.isEmpty()) {
+      passOutcomes(nowNs);
+      sendBatches(nowNs);
+    }
+    hasNewMark = false;
   }
 
   /**
@@ -145,10 +158,7 @@ public final class FeedFanOut {
       stream.isQueued = false;
       cost += STEP_COST + stream.runStep();
     }
-    for (int streamIndex = 0; streamIndex < dirtyStreams.size(); streamIndex++) {
-      dirtyStreams.get(streamIndex).sendBatch(nowNs);
-    }
-    dirtyStreams.clear();
+    sendBatches(nowNs);
     return queuedSteps.isEmpty() ? Math.min(nextTickNs, lingerDeadlineNs) : nowNs;
   }
 
@@ -184,6 +194,13 @@ public final class FeedFanOut {
 
   String formatCursor(long[] positions) {
     return cursorFormat.formatPositions(positions);
+  }
+
+  private void sendBatches(long nowNs) {
+    for (int streamIndex = 0; streamIndex < dirtyStreams.size(); streamIndex++) {
+      dirtyStreams.get(streamIndex).sendBatch(nowNs);
+    }
+    dirtyStreams.clear();
   }
 
   private void runTick(long nowNs, boolean hasLease) {

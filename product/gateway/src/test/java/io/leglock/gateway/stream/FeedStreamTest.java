@@ -70,7 +70,7 @@ class FeedStreamTest extends StreamFixture {
   }
 
   @Test
-  void markReleasesAnOutcomeInTheSamePollAndOnlyForItsSource() {
+  void markReleasesAnOutcomeBeforeTheRepliesAreWrittenAndOnlyForItsSource() {
     Reader reader = followAccount(gateway, 1, LATEST_CURSOR);
     runFor(100);
     FinalGroup outcome = shards.addOutcome(0, 1, null, 2);
@@ -80,7 +80,9 @@ class FeedStreamTest extends StreamFixture {
     assertThat(reader.outcomes).isEmpty();
 
     gateway.service.onShardMessage(shards.syncShard(0), nowNs);
-    pollActors();
+    gateway.service.onInputEnd(nowNs, /* hasCurrentLease= */ false);
+    assertThat(deliveries).isEmpty();
+    gateway.service.onInputEnd(nowNs, /* hasCurrentLease= */ true);
     deliverMessages();
     assertThat(reader.outcomes).containsExactly(outcome);
   }
