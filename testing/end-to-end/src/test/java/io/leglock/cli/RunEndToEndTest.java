@@ -7,6 +7,7 @@ import io.leglock.operations.ClusterSpec;
 import io.leglock.operations.Polling;
 import io.leglock.operations.PortAllocator;
 import io.leglock.operations.Provisioner;
+import io.leglock.protocol.metrics.Stage;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +88,28 @@ class RunEndToEndTest {
         .isGreaterThan(report.get("offered").asInt());
     assertThat(report.get("duplicateReservations").asInt()).isZero();
     assertThat(directory.resolve("cluster/data")).doesNotExist();
+  }
+
+  @Test
+  void auditsTheStreamsOfASmallFullSizeRun() throws IOException {
+    String scenario = Path.of("../../scenarios/full-size.yaml").toAbsolutePath().toString();
+    JsonNode report =
+        runScenarioText(
+            SMALL_SCENARIO.replace("durationSeconds: 10", "extends: " + scenario),
+            "--duration 8 --rate 300 --set cluster.gatewayCount=2 --set workload.accountCount=60 --set workload.threadCount=2"
+                .split(" "));
+
+    assertThat(report.get("clientCount").asInt()).isEqualTo(60);
+    assertThat(report.get("faults").findValuesAsText("detail"))
+        .anyMatch(detail -> detail.startsWith("kill G"));
+    assertThat(report.get("committed").asInt()).isPositive();
+    assertThat(report.at("/audited/streamEvents").asInt())
+        .isGreaterThanOrEqualTo(report.get("committed").asInt() + report.get("aborted").asInt());
+    assertThat(report.has("streamDelayMs")).isTrue();
+    assertThat(report.get("gatewayCpuMicrosPerGroup").asDouble()).isPositive();
+    assertThat(report.get("stageLatencyMs").fieldNames())
+        .toIterable()
+        .containsAll(Stream.of(Stage.values()).map(Stage::getLabel).toList());
   }
 
   @Test
@@ -247,7 +271,11 @@ class RunEndToEndTest {
   }
 
   private JsonNode runScenario(String extraYaml, String... options) throws IOException {
-    Path file = Files.writeString(directory.resolve("small.yaml"), SMALL_SCENARIO + extraYaml);
+    return runScenarioText(SMALL_SCENARIO + extraYaml, options);
+  }
+
+  private JsonNode runScenarioText(String yaml, String... options) throws IOException {
+    Path file = Files.writeString(directory.resolve("small.yaml"), yaml);
     List<String> arguments =
         new ArrayList<>(List.of("run", file.toString(), "--output", directory.toString()));
     Collections.addAll(arguments, options);

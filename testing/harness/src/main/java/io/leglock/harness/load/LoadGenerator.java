@@ -2,6 +2,7 @@ package io.leglock.harness.load;
 
 import io.leglock.client.ClientSettings;
 import io.leglock.harness.audit.HistoryRecorder;
+import io.leglock.operations.ClusterException;
 import io.leglock.operations.Polling;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Group;
@@ -212,7 +213,9 @@ public final class LoadGenerator implements Closeable {
   /** Throws if a load thread has stopped, which leaves its history incomplete. */
   public void checkThreads() {
     Throwable error = failure;
-    if (error != null) {
+    if (error instanceof ClusterException clusterError) {
+      throw clusterError;
+    } else if (error != null) {
       throw new IllegalStateException("a load thread failed: " + error, error);
     }
   }

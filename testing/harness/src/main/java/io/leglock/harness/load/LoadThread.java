@@ -61,8 +61,10 @@ final class LoadThread implements Closeable {
   CompletableFuture<?> addAccountClient(int account, ClientSettings settings) {
     LeglockClient connection = LeglockClient.connect(seeds, settings, tls, threads);
     isPerAccount = true;
-    clients.add(new Client(account, connection, null));
-    return connection.getTopology();
+    OutcomeStream stream = new OutcomeStream(account, failureHandler);
+    clients.add(new Client(account, connection, stream));
+    connection.subscribeFeed(LeglockClient.LATEST_CURSOR, stream);
+    return stream.getEstablished();
   }
 
   /** Starts the driver that {@code createDriver} returns. This thread closes {@code newHistory}. */

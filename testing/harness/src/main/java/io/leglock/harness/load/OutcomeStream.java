@@ -1,14 +1,16 @@
 package io.leglock.harness.load;
 
 import io.leglock.client.FeedBatch;
+import io.leglock.client.FeedListener;
 import io.leglock.client.RequestFailedException;
+import io.leglock.operations.ClusterException;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.group.NameFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One client's subscription to the outcomes of its account. It runs on the client's thread. */
-final class OutcomeStream {
+final class OutcomeStream implements FeedListener {
   private final CompletableFuture<Void> established = new CompletableFuture<>();
   private final int account;
   private final Consumer<Throwable> failureHandler;
@@ -42,7 +44,8 @@ final class OutcomeStream {
     return missingEventCount <= 0;
   }
 
-  void onBatch(FeedBatch batch) {
+  @Override
+  public void onBatch(FeedBatch batch) {
     established.complete(null);
     missingEventCount -= batch.groups().size();
     try {
@@ -52,9 +55,10 @@ final class OutcomeStream {
     }
   }
 
-  void onFailure(RequestFailedException failure) {
+  @Override
+  public void onFailure(RequestFailedException failure) {
     failureHandler.accept(
-        new IllegalStateException(
+        new ClusterException(
             "the stream of %s ended: %s"
                 .formatted(NameFormat.ACCOUNT.format(account), failure.getMessage()),
             failure));
