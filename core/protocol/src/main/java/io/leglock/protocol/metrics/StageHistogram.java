@@ -19,11 +19,16 @@ public final class StageHistogram {
   private final AtomicLong sumMicros;
 
   public StageHistogram(Metrics metrics, Stage stage) {
+    this(metrics, stage.getLabel());
+  }
+
+  /** Times a stage that precedes the submission, and so is not a {@link Stage}. */
+  public StageHistogram(Metrics metrics, String label) {
     for (long boundMicros : BOUNDS_MICROS) {
-      buckets.add(getBucket(metrics, stage, Long.toString(boundMicros)));
+      buckets.add(getBucket(metrics, label, Long.toString(boundMicros)));
     }
-    buckets.add(getBucket(metrics, stage, "+Inf"));
-    sumMicros = metrics.getCounter(NAME + "_sum", "stage", stage.getLabel());
+    buckets.add(getBucket(metrics, label, "+Inf"));
+    sumMicros = metrics.getCounter(NAME + "_sum", "stage", label);
   }
 
   public void recordDuration(long durationNs) {
@@ -33,7 +38,7 @@ public final class StageHistogram {
     sumMicros.addAndGet(micros);
   }
 
-  private static AtomicLong getBucket(Metrics metrics, Stage stage, String bound) {
-    return metrics.getCounter(NAME + "_bucket", "stage", stage.getLabel(), "le", bound);
+  private static AtomicLong getBucket(Metrics metrics, String label, String bound) {
+    return metrics.getCounter(NAME + "_bucket", "stage", label, "le", bound);
   }
 }

@@ -3,6 +3,7 @@ package io.leglock.harness.load;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.metrics.StageHistogram;
 import io.leglock.transport.ActorHost;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -33,6 +34,10 @@ final class LoadDriver extends ClientDriver {
   private final int latestGroupLimit;
   private final Queue<Group> latestGroups = new ArrayDeque<>();
   private final LoadCounters counters;
+
+  /** Of the committed groups only, like the other stages. */
+  private final StageHistogram sendLagStage;
+
   private final Histogram sendLagMicros = new Histogram(MAX_SEND_LAG_MICROS, 3);
   private @Nullable Arrival nextArrival;
   private double probeCredit;
@@ -49,6 +54,7 @@ final class LoadDriver extends ClientDriver {
       double initialProbeCredit,
       int latestGroupLimit,
       LoadCounters counters,
+      StageHistogram sendLagStage,
       BasketMix baskets,
       LoadMarkets markets) {
     super(clients);
@@ -61,6 +67,7 @@ final class LoadDriver extends ClientDriver {
     probeCredit = initialProbeCredit;
     this.latestGroupLimit = latestGroupLimit;
     this.counters = counters;
+    this.sendLagStage = sendLagStage;
     nextArrival = takeArrival();
   }
 
@@ -102,11 +109,12 @@ final class LoadDriver extends ClientDriver {
       Arrival basket = baskets.findBasket(nextArrival);
       Arrival arrival = basket != null ? basket : markets.mapNames(nextArrival);
       long sentNs = ActorHost.getNowNs();
+      long lagNs = sentNs - clock.originNs() - arrival.offsetNs();
       if (arrival.offsetNs() >= 0) {
-        sendLagMicros.recordValue((sentNs - clock.originNs() - arrival.offsetNs()) / 1_000);
+        sendLagMicros.recordValue(lagNs / 1_000);
       }
       RecordingClient client = clients.selectClient(arrival.group());
-      client.submitArrival(arrival, result -> onResult(client, arrival, result), sentNs);
+      client.submitArrival(arrival, result -> onResult(client, arrival, lagNs, result), sentNs);
       latestGroups.add(arrival.group());
       if (latestGroups.size() > latestGroupLimit) {
         latestGroups.remove();
@@ -120,10 +128,13 @@ final class LoadDriver extends ClientDriver {
     }
   }
 
-  private void onResult(RecordingClient client, Arrival arrival, GroupResult result) {
+  private void onResult(RecordingClient client, Arrival arrival, long lagNs, GroupResult result) {
     GroupStatus status = result.status();
     baskets.recordResult(arrival.group(), result.outcome(), markets.getMarkets());
     counters.countResult(arrival, status);
+    if (status == GroupStatus.COMMITTED) {
+      sendLagStage.recordDuration(lagNs);
+    }
     if (status == GroupStatus.UNKNOWN) {
       prober.addUnknownGroup(arrival.group());
     } else if (result.outcome() != null && !result.replayed()) {

@@ -7,6 +7,7 @@ import io.leglock.operations.Polling;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.protocol.metrics.StageHistogram;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
 import io.leglock.runtime.warmup.ClassPreloader;
@@ -35,6 +36,9 @@ public final class LoadGenerator implements Closeable {
 
   /** The timeout of {@link #connectClients}. */
   public static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(2);
+
+  /** The label of the stage from the scheduled time to the submission. */
+  public static final String SEND_LAG_STAGE = "send_lag";
 
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STREAM_TIMEOUT = Duration.ofSeconds(30);
@@ -129,7 +133,9 @@ public final class LoadGenerator implements Closeable {
           new Worker<>(
               thread,
               thread.startDriver(
-                  history, clock, clients -> createLoadDriver(number, clients, clock))));
+                  history,
+                  clock,
+                  clients -> createLoadDriver(number, clients, clock, thread.getMetrics()))));
     }
     for (Map.Entry<Integer, LoadThread> entry : stormThreads.entrySet()) {
       LoadThread thread = entry.getValue();
@@ -160,7 +166,8 @@ public final class LoadGenerator implements Closeable {
         markets::getMarkets);
   }
 
-  private LoadDriver createLoadDriver(int number, ClientPool clients, RunClock clock) {
+  private LoadDriver createLoadDriver(
+      int number, ClientPool clients, RunClock clock, Metrics metrics) {
     SplittableRandom random = plan.createRandom(number);
     return new LoadDriver(
         clients,
@@ -172,6 +179,7 @@ public final class LoadGenerator implements Closeable {
         (double) number / plan.getTotalThreadCount(),
         plan.divideAmongThreads(plan.scenario().getMaxStormGroupCount()),
         counters,
+        new StageHistogram(metrics, SEND_LAG_STAGE),
         baskets,
         markets);
   }

@@ -34,7 +34,7 @@ record MergedResults(Scenario scenario, ClusterConfig config, List<HostResult> h
     hosts.forEach(host -> metrics.add(host.loadMetrics()));
     Map<String, StageLatency> stages =
         StageLatency.computeStages(
-            sendLag, metrics, getRoundTripMs(), config.gateways().isEmpty() ? 0 : getRoundTripMs());
+            metrics, getRoundTripMs(), config.gateways().isEmpty() ? 0 : getRoundTripMs());
     sections.put("stageLatencyMs", stages);
     sections.put("stageSumMs", StageLatency.sumStages(stages.values()));
     if (sumCpuMicros("gateway") > 0 && committedCount > 0) {

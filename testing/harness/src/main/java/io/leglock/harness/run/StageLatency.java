@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.DoubleUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -33,10 +35,7 @@ record StageLatency(double mean, double p50, double p99, double limit) {
    * @param gatewayRoundTripMs 0 if the gateways are part of the nodes
    */
   static Map<String, StageLatency> computeStages(
-      LoadGenerator.SendLagMs sendLag,
-      List<Map<String, Double>> processMetrics,
-      double roundTripMs,
-      double gatewayRoundTripMs) {
+      List<Map<String, Double>> processMetrics, double roundTripMs, double gatewayRoundTripMs) {
     Map<String, Double> sumMicrosByStage = new HashMap<>();
     Map<String, NavigableMap<Double, Double>> bucketsByStage = new HashMap<>();
     for (Map<String, Double> metrics : processMetrics) {
@@ -59,29 +58,34 @@ record StageLatency(double mean, double p50, double p99, double limit) {
           });
     }
     Map<String, StageLatency> stages = new LinkedHashMap<>();
-    stages.put("send_lag", ofMs(sendLag.mean(), sendLag.p50(), sendLag.p99(), 0));
+    BiConsumer<String, DoubleUnaryOperator> addStage =
+        (label, computeLimitMs) -> {
+          NavigableMap<Double, Double> buckets = bucketsByStage.get(label);
+          if (buckets != null) {
+            double count = buckets.lastEntry().getValue();
+            double meanMs = sumMicrosByStage.getOrDefault(label, 0.0) / count / 1_000;
+            stages.put(
+                label,
+                ofMs(
+                    meanMs,
+                    interpolateRank(buckets, 0.5 * count) / 1_000,
+                    interpolateRank(buckets, 0.99 * count) / 1_000,
+                    computeLimitMs.applyAsDouble(meanMs)));
+          }
+        };
+    addStage.accept(LoadGenerator.SEND_LAG_STAGE, meanMs -> 0);
     for (Stage stage : Stage.values()) {
-      NavigableMap<Double, Double> buckets = bucketsByStage.get(stage.getLabel());
-      if (buckets != null) {
-        double count = buckets.lastEntry().getValue();
-        double meanMs = sumMicrosByStage.getOrDefault(stage.getLabel(), 0.0) / count / 1_000;
-        double limitMs =
-            switch (stage) {
-              case CLIENT, VOTE_NETWORK, CONFIRM_NETWORK -> roundTripMs;
-              case GATEWAY -> gatewayRoundTripMs;
-              case BEGIN_LOG, DECISION_LOG, OUTCOME_LOG -> roundTripMs + SYNC_MS;
-              case VOTE_FSYNC, CONFIRM_FSYNC -> SYNC_MS;
-              case VOTE_INJECTED, CONFIRM_INJECTED -> meanMs;
-              case QUEUE, VOTE_ENGINE, CONFIRM_ENGINE, ARCHIVE_SYNC -> 0;
-            };
-        stages.put(
-            stage.getLabel(),
-            ofMs(
-                meanMs,
-                interpolateRank(buckets, 0.5 * count) / 1_000,
-                interpolateRank(buckets, 0.99 * count) / 1_000,
-                limitMs));
-      }
+      addStage.accept(
+          stage.getLabel(),
+          meanMs ->
+              switch (stage) {
+                case CLIENT, VOTE_NETWORK, CONFIRM_NETWORK -> roundTripMs;
+                case GATEWAY -> gatewayRoundTripMs;
+                case BEGIN_LOG, DECISION_LOG, OUTCOME_LOG -> roundTripMs + SYNC_MS;
+                case VOTE_FSYNC, CONFIRM_FSYNC -> SYNC_MS;
+                case VOTE_INJECTED, CONFIRM_INJECTED -> meanMs;
+                case QUEUE, VOTE_ENGINE, CONFIRM_ENGINE, ARCHIVE_SYNC -> 0;
+              });
     }
     return stages;
   }

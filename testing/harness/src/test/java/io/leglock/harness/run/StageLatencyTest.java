@@ -3,9 +3,7 @@ package io.leglock.harness.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
-import io.leglock.harness.load.LoadGenerator;
 import io.leglock.protocol.metrics.Metrics;
-import io.leglock.protocol.metrics.Stage;
 import io.leglock.protocol.metrics.StageHistogram;
 import io.leglock.runtime.ClusterHttpClient;
 import io.leglock.runtime.monitor.PrometheusText;
@@ -19,22 +17,24 @@ class StageLatencyTest {
   void mergesTheHistogramsOfAllProcesses() {
     Map<String, StageLatency> stages =
         StageLatency.computeStages(
-            new LoadGenerator.SendLagMs(0.25, 0, 0.5, 1, 1),
-            List.of(recordLogTimes(98, 1), recordLogTimes(2, 46)),
+            List.of(
+                recordTimes("begin_log", 98, 1),
+                recordTimes("begin_log", 2, 46),
+                recordTimes("send_lag", 1, 2)),
             2,
             0);
 
     assertThat(stages)
         .containsExactly(
-            entry("send_lag", new StageLatency(0.25, 0, 0.5, 0)),
+            entry("send_lag", new StageLatency(2, 1.75, 2, 0)),
             entry("begin_log", new StageLatency(1.9, 0.88, 45, 2.5)));
     assertThat(StageLatency.sumStages(stages.values()))
-        .containsExactly(entry("mean", 2.15), entry("limit", 2.5));
+        .containsExactly(entry("mean", 3.9), entry("limit", 2.5));
   }
 
-  private static Map<String, Double> recordLogTimes(int groupCount, long durationMs) {
+  private static Map<String, Double> recordTimes(String stage, int groupCount, long durationMs) {
     Metrics metrics = new Metrics();
-    StageHistogram histogram = new StageHistogram(metrics, Stage.BEGIN_LOG);
+    StageHistogram histogram = new StageHistogram(metrics, stage);
     IntStream.range(0, groupCount)
         .forEach(unused -> histogram.recordDuration(durationMs * 1_000_000));
     return ClusterHttpClient.parseMetrics(PrometheusText.encodeMetrics(metrics));
