@@ -1,6 +1,5 @@
 package io.leglock.coordinator;
 
-import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * shard. No message to a venue waits here, so the sync uses none of a lease.
  */
 public final class OutcomeOutbox {
-  private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long STALL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_WAITING_BYTES = 32 << 20;
 
@@ -89,8 +87,11 @@ public final class OutcomeOutbox {
     return isSyncing && lane.getNowNs() - syncStartNs > STALL_TIMEOUT_NS;
   }
 
-  /** Sends the replies whose outcomes are synced, starts the next sync and returns the deadline. */
-  long poll() {
+  /**
+   * Sends the replies whose outcomes are synced, and starts the next sync, whose end wakes the
+   * lane.
+   */
+  void poll() {
     SyncObserver syncObserver = Objects.requireNonNull(observer);
     while (isSyncing || !waitingReplies.isEmpty() || syncObserver.needsSync()) {
       if (!isSyncing) {
@@ -104,7 +105,7 @@ public final class OutcomeOutbox {
         syncStartNs = lane.getNowNs();
       }
       if (!archive.isDurable(syncingSizesByEpochDay)) {
-        return lane.getNowNs() + POLL_INTERVAL_NS;
+        return;
       }
       isSyncing = false;
       syncObserver.onSyncEnd(syncingReplies);
@@ -117,6 +118,5 @@ public final class OutcomeOutbox {
       }
       syncingReplies.clear();
     }
-    return Actor.NO_DEADLINE;
   }
 }

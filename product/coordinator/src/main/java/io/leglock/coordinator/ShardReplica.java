@@ -353,10 +353,11 @@ final class ShardReplica implements ReplicatedStateMachine {
       return lane.nowNs + OPENING_STEP_NS;
     }
     long deadlineNs = leader == null ? Actor.NO_DEADLINE : leader.poll();
-    deadlineNs = Math.min(deadlineNs, outcomeOutbox.poll());
+    outcomeOutbox.poll();
     deadlineNs = Math.min(deadlineNs, feed.poll(getServingLeader()));
     // A page that the feed has just read waits for a sync.
-    return Math.min(deadlineNs, outcomeOutbox.poll());
+    outcomeOutbox.poll();
+    return deadlineNs;
   }
 
   long getOutcomeCount() {

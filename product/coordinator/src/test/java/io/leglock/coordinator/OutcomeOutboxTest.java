@@ -35,6 +35,7 @@ class OutcomeOutboxTest {
   private static final Group GROUP = createGroup(0, "basket");
 
   private final QueuedExecutor disk = new QueuedExecutor();
+  private int wakeUpCount;
   private ScriptedShard script;
 
   @BeforeEach
@@ -42,7 +43,8 @@ class OutcomeOutboxTest {
     ArchiveSettings settings =
         new ArchiveSettings(100, GroupKey::computeHash, new Random(0), name -> disk);
     ArchiveStore store = new ArchiveStore(new MemoryDisk().getRoot(), new DiskFaults(), settings);
-    script = new ScriptedShard(store.openArchive(0)).electLeader();
+    script =
+        new ScriptedShard(store.openArchive(0).setSyncListener(() -> wakeUpCount++)).electLeader();
   }
 
   @Test
@@ -96,6 +98,16 @@ class OutcomeOutboxTest {
       script.advanceTime(1);
       assertThat(script.takeMessages(CLIENT)).hasSize(1);
     }
+  }
+
+  @Test
+  void endOfASyncWakesTheLane() {
+    abortGroup(GROUP);
+    assertThat(wakeUpCount).isZero();
+
+    disk.awaitTasks();
+
+    assertThat(wakeUpCount).isEqualTo(1);
   }
 
   @Test

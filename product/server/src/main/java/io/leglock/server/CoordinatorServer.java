@@ -104,7 +104,10 @@ final class CoordinatorServer implements Server {
                                 Runtime.getRuntime().maxMemory(), config.laneCount())),
                         host,
                         log,
-                        shard -> archives.computeIfAbsent(shard, store::openArchive),
+                        shard ->
+                            archives.computeIfAbsent(
+                                shard,
+                                unused -> store.openArchive(shard).setSyncListener(host::wakeUp)),
                         ServerContext.createRandom(),
                         context.metrics,
                         System::currentTimeMillis,

@@ -11,6 +11,7 @@ import io.leglock.storage.disk.MarkerFile;
 import io.leglock.storage.disk.Quarantine;
 import io.leglock.storage.memory.InlineExecutor;
 import io.leglock.storage.memory.MemoryDisk;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,12 +25,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome archives of one node: for each shard and trade date, an append-only file of groups
@@ -42,12 +46,16 @@ public final class ArchiveStore implements AutoCloseable {
   /** An idle step takes 1 s. */
   private static final int IDLE_STEPS_BETWEEN_SCRUBS = 10;
 
+  /**
+   * Replies wait for syncs, so shards must not queue behind each other: journal/archive-sync.md.
+   */
+  private static final int WRITER_COUNT = 8;
+
   static final String GROUP_FILE_SUFFIX = ".groups";
   static final String DROP_MARKER_SUFFIX = ".dropped";
   static final String JOINED_MARKER_SUFFIX = ".joined";
   private static final String REMOVED_MARKER_SUFFIX = ".removed";
 
-  final ArchiveWorker writer;
   final ArchiveWorker indexer;
   final ArchiveWorker merger;
   final BackgroundExecutor reader;
@@ -55,16 +63,18 @@ public final class ArchiveStore implements AutoCloseable {
   final DiskFaults faults;
   final FileCache fileCache;
 
-  /** The bytes of all partitions that are queued for the writer. */
+  /** The bytes of all partitions that are queued for the writers. */
   final AtomicLong unwrittenBytes = new AtomicLong();
 
   /** The names of the partitions that have filled a batch since they were last idle. */
   final Set<String> busyPartitions = ConcurrentHashMap.newKeySet();
 
+  private final List<ArchiveWorker> writers;
   private final LockedDirectory directory;
   private final FileLabel clusterLabel;
   private final ArchiveSettings settings;
   private final Map<String, FileArchive> openArchives = new ConcurrentSkipListMap<>();
+  private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
   private long idleScrubStepCount;
 
   /** Opens or creates a store of no cluster in {@code path}, which may be of any file system. */
@@ -80,12 +90,15 @@ public final class ArchiveStore implements AutoCloseable {
     this.settings = settings;
     fileCache = settings.fileCache();
     directory = LockedDirectory.open(path, faults);
-    writer = new ArchiveWorker(settings.executorFactory().apply("archive-writer"));
-    indexer = new ArchiveWorker(settings.executorFactory().apply("archive-indexer"));
-    merger = new ArchiveWorker(settings.executorFactory().apply("archive-merger"));
+    writers =
+        IntStream.range(0, WRITER_COUNT)
+            .mapToObj(index -> createWorker("archive-writer-" + index))
+            .toList();
+    indexer = createWorker("archive-indexer");
+    merger = createWorker("archive-merger");
     reader = settings.executorFactory().apply("archive-reader");
-    writer.repeatEverySecond(directory::refreshFreeSpace);
-    writer.repeatSteps(this::tryAdvanceRestores, MergeScheduler.STEP_DELAY_NS);
+    writers.get(0).repeatEverySecond(directory::refreshFreeSpace);
+    writers.get(0).repeatSteps(this::tryAdvanceRestores, MergeScheduler.STEP_DELAY_NS);
     merger.repeatSteps(mergeScheduler::tryAdvanceMerge, MergeScheduler.STEP_DELAY_NS);
     merger.repeatSteps(
         () -> tryAdvanceAny(archive -> archive.rebuilder::tryAdvance),
@@ -144,7 +157,7 @@ public final class ArchiveStore implements AutoCloseable {
               settings.random(),
               fileCache);
       try {
-        FileArchive archive = new FileArchive(name, file, this);
+        FileArchive archive = new FileArchive(name, file, this, getWriter(shard));
         openArchives.put(name, archive);
         return archive;
       } catch (IOException | RuntimeException e) {
@@ -158,31 +171,51 @@ public final class ArchiveStore implements AutoCloseable {
 
   /** Sets {@code gauge} every second to the largest number of index runs that a lookup probes. */
   public void reportRunCount(AtomicLong gauge) {
-    writer.repeatEverySecond(
-        () ->
-            gauge.set(
-                openArchives.values().stream().mapToInt(FileArchive::getRunCount).max().orElse(0)));
+    writers
+        .get(0)
+        .repeatEverySecond(
+            () ->
+                gauge.set(
+                    openArchives.values().stream()
+                        .mapToInt(FileArchive::getRunCount)
+                        .max()
+                        .orElse(0)));
   }
 
   /**
    * Passes the name of each thread that stores outcomes, and an executor for one probe at a time.
    */
   public void registerThreads(BiConsumer<String, Executor> watcher) {
-    watcher.accept("archive writer", writer::runProbe);
+    watcher.accept("archive writer", probe -> probeWriters(0, probe));
     watcher.accept("archive indexer", indexer::runProbe);
+  }
+
+  /** Runs {@code probe} once each writer from {@code firstIndex} on has made progress. */
+  private void probeWriters(int firstIndex, Runnable probe) {
+    writers
+        .get(firstIndex)
+        .runProbe(
+            firstIndex == WRITER_COUNT - 1 ? probe : () -> probeWriters(firstIndex + 1, probe));
+  }
+
+  /** Returns the worker that writes and syncs the group files and markers of {@code shard}. */
+  ArchiveWorker getWriter(int shard) {
+    return writers.get(shard % WRITER_COUNT);
   }
 
   /** Closes the open archives too, so their owners must have stopped. */
   @Override
   public synchronized void close() {
+    Closeable writerCloser = () -> writers.forEach(ArchiveWorker::close);
     try (directory;
         mergeScheduler;
         merger;
         indexer;
-        writer;
+        writerCloser;
         reader) {
       // A drop passes through the three workers, and closes its partition on the last.
-      List.of(writer, indexer, merger).forEach(ArchiveWorker::awaitTasks);
+      writers.forEach(ArchiveWorker::awaitTasks);
+      List.of(indexer, merger).forEach(ArchiveWorker::awaitTasks);
       openArchives.values().forEach(FileArchive::close);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -240,8 +273,8 @@ public final class ArchiveStore implements AutoCloseable {
   /** Starts deleting a partition, after the queued writes and runs. Its owner must not use it. */
   void dropPartition(int shard, int epochDay) {
     String name = formatPartitionName(shard, epochDay);
-    writer.submitTask(
-        () -> indexer.submitTask(() -> merger.submitTask(() -> deletePartition(name))));
+    getWriter(shard)
+        .submitTask(() -> indexer.submitTask(() -> merger.submitTask(() -> deletePartition(name))));
   }
 
   /**
@@ -265,7 +298,7 @@ public final class ArchiveStore implements AutoCloseable {
    * must outlive an interrupted deletion. Its owner must not use them.
    */
   void deleteShard(int shard) {
-    List.of(writer, indexer, merger).forEach(ArchiveWorker::awaitTasks);
+    List.of(getWriter(shard), indexer, merger).forEach(ArchiveWorker::awaitTasks);
     String prefix = formatPartitionName(shard, TradeDates.NONE) + ".";
     try {
       for (Map.Entry<String, FileArchive> entry : openArchives.entrySet()) {
@@ -295,7 +328,7 @@ public final class ArchiveStore implements AutoCloseable {
   }
 
   void deleteRemovedMarker(int shard) {
-    writer.awaitTasks();
+    getWriter(shard).awaitTasks();
     try {
       Files.deleteIfExists(getRemovedMarker(shard).path());
       directory.syncEntries();
@@ -341,9 +374,10 @@ public final class ArchiveStore implements AutoCloseable {
   }
 
   void throwIfFailed() {
-    writer.throwIfFailed();
-    indexer.throwIfFailed();
-    merger.throwIfFailed();
+    RuntimeException cause = failure.get();
+    if (cause != null) {
+      throw cause;
+    }
   }
 
   /** No step of the archive's scrubber or rebuilder runs after this call. */
@@ -352,6 +386,10 @@ public final class ArchiveStore implements AutoCloseable {
       openArchives.remove(name);
       busyPartitions.remove(name);
     }
+  }
+
+  private ArchiveWorker createWorker(String name) {
+    return new ArchiveWorker(settings.executorFactory().apply(name), failure);
   }
 
   private boolean tryAdvanceRestores() throws IOException {

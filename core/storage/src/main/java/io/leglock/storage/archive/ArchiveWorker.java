@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** Runs background tasks in order, and none after the first that fails. */
+/** Runs background tasks in order, and none after any worker of its store has failed. */
 final class ArchiveWorker implements AutoCloseable {
   /** A disk operation. */
   interface Task {
@@ -24,10 +24,11 @@ final class ArchiveWorker implements AutoCloseable {
 
   private final BackgroundExecutor executor;
   private final AtomicReference<@Nullable Runnable> pendingProbe = new AtomicReference<>();
-  private volatile @Nullable RuntimeException failure;
+  private final AtomicReference<@Nullable RuntimeException> failure;
 
-  ArchiveWorker(BackgroundExecutor executor) {
+  ArchiveWorker(BackgroundExecutor executor, AtomicReference<@Nullable RuntimeException> failure) {
     this.executor = executor;
+    this.failure = failure;
   }
 
   /** Queues {@code task}. Each archive bounds what it queues. */
@@ -60,13 +61,6 @@ final class ArchiveWorker implements AutoCloseable {
     executor.awaitTasks();
   }
 
-  void throwIfFailed() {
-    RuntimeException cause = failure;
-    if (cause != null) {
-      throw cause;
-    }
-  }
-
   @Override
   public void close() {
     executor.close();
@@ -84,13 +78,14 @@ final class ArchiveWorker implements AutoCloseable {
       probe.run();
     }
     try {
-      if (failure == null) {
+      if (failure.get() == null) {
         task.run();
       }
     } catch (RuntimeException e) {
-      failure = e;
+      failure.compareAndSet(null, e);
     } catch (IOException | Error e) {
-      failure = new UncheckedIOException(new IOException("cannot write the archive: " + e, e));
+      failure.compareAndSet(
+          null, new UncheckedIOException(new IOException("cannot write the archive: " + e, e)));
     }
   }
 }

@@ -32,6 +32,7 @@ final class FileArchive implements OutcomeArchive {
 
   private final String name;
   private final ArchiveStore store;
+  private final ArchiveWorker writer;
   private final RunSet runs;
   private final ShardIndex index;
   private final AtomicBoolean isRepairQueued = new AtomicBoolean();
@@ -48,7 +49,9 @@ final class FileArchive implements OutcomeArchive {
   private boolean isBusy;
   private boolean isClosed;
 
-  FileArchive(String name, GroupFile file, ArchiveStore store) throws IOException {
+  FileArchive(String name, GroupFile file, ArchiveStore store, ArchiveWorker writer)
+      throws IOException {
+    this.writer = writer;
     this.name = name;
     this.file = file;
     this.store = store;
@@ -66,8 +69,8 @@ final class FileArchive implements OutcomeArchive {
     store.mergeScheduler.addRunSet(runs);
     if (!file.isCreated()) {
       // The creation takes two syncs, for which the owner's thread must not wait.
-      store.writer.submitTask(file::openFile);
-      appender = new GroupAppender(file, recovered, store);
+      writer.submitTask(file::openFile);
+      appender = new GroupAppender(file, recovered, store, writer);
       return;
     }
     try {
@@ -97,14 +100,14 @@ final class FileArchive implements OutcomeArchive {
     ArchiveWorker.Task indexing =
         index.finishBatch(
             new ArchivePrefix(getSize(), getAppender().getEndOffset()), nextBatchCapacity);
-    store.writer.submitTask(() -> store.indexer.submitTask(indexing));
+    writer.submitTask(() -> store.indexer.submitTask(indexing));
     awaitIndexCapacity();
   }
 
   /** A follower cannot refuse outcomes, so it bounds its memory by waiting for a slow disk. */
   private void awaitIndexCapacity() {
     if (index.isFull()) {
-      store.writer.awaitTasks();
+      writer.awaitTasks();
       store.indexer.awaitTasks();
     }
   }
@@ -259,7 +262,7 @@ final class FileArchive implements OutcomeArchive {
       file.format.encodeRecord(groups.get(next).copyTo(payload.clear()), records);
     }
     if (!isRepairQueued.getAndSet(true)) {
-      store.writer.submitTask(
+      writer.submitTask(
           () -> {
             store.faults.applyToWrite();
             isRepairQueued.set(false);
@@ -295,7 +298,7 @@ final class FileArchive implements OutcomeArchive {
   public void markJoined() {
     if (!hasJoinedMarker) {
       hasJoinedMarker = true;
-      store.writer.submitTask(() -> store.getJoinedMarker(name).writeValue(0));
+      writer.submitTask(() -> store.getJoinedMarker(name).writeValue(0));
     }
   }
 
@@ -303,7 +306,6 @@ final class FileArchive implements OutcomeArchive {
   public void flush() {
     requireUsable();
     getAppender().requestSync();
-    getAppender().releaseBuffers();
   }
 
   @Override
@@ -367,7 +369,7 @@ final class FileArchive implements OutcomeArchive {
 
   /** Waits for the queued writes and runs, and cancels the merges. */
   private void closeIndex() throws IOException {
-    store.writer.awaitTasks();
+    writer.awaitTasks();
     store.indexer.awaitTasks();
     closeRuns();
   }
@@ -400,7 +402,7 @@ final class FileArchive implements OutcomeArchive {
         if (offset >= syncedBytes) {
           file.rewriteTail(offset);
           file.syncPrefix(offset);
-          appender = new GroupAppender(file, recovered, store);
+          appender = new GroupAppender(file, recovered, store, writer);
           if (isBusy) {
             releaseMemory();
           }

@@ -5,10 +5,15 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.storage.disk.DiskFaults;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends records to a {@link GroupFile} in chunks, through the writer thread, and keeps each chunk
@@ -25,13 +30,19 @@ final class GroupAppender implements RecordCursor.ByteSource {
   private static final long STORE_BACKLOG_BYTES = 128L << 20;
   private static final long MAX_UNWRITTEN_BYTES = 256L << 20;
 
+  @SuppressWarnings("ArrayRecordComponent")
+  private record SubmittedChunk(byte[] buffer, int length) {}
+
   private final GroupFile file;
   private final ArchiveWorker writer;
   private final DiskFaults faults;
   private final AtomicLong storeUnwrittenBytes;
 
   /** The writer removes a chunk after it has advanced {@link #writtenOffset} past it. */
-  private final NavigableMap<Long, byte[]> submittedChunks = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, SubmittedChunk> submittedChunks = new ConcurrentSkipListMap<>();
+
+  /** The buffer of a written chunk, which the next chunk overwrites. */
+  private final AtomicReference<@Nullable Encoder> spareChunk = new AtomicReference<>();
 
   private Encoder payload = new Encoder();
   private Encoder chunk = new Encoder();
@@ -41,9 +52,9 @@ final class GroupAppender implements RecordCursor.ByteSource {
   private volatile long writtenOffset;
   private volatile long durableGroupCount;
 
-  GroupAppender(GroupFile file, ArchivePrefix synced, ArchiveStore store) {
+  GroupAppender(GroupFile file, ArchivePrefix synced, ArchiveStore store, ArchiveWorker writer) {
     this.file = file;
-    writer = store.writer;
+    this.writer = writer;
     faults = store.faults;
     storeUnwrittenBytes = store.unwrittenBytes;
     chunkOffset = synced.endOffset();
@@ -87,6 +98,7 @@ final class GroupAppender implements RecordCursor.ByteSource {
 
   /** Frees the buffers that appends have enlarged. */
   void releaseBuffers() {
+    spareChunk.set(null);
     if (payload.getBuffer().length > MAX_IDLE_BUFFER_BYTES) {
       payload = new Encoder();
     }
@@ -131,12 +143,18 @@ final class GroupAppender implements RecordCursor.ByteSource {
   }
 
   private int readSubmittedBytes(long offset, byte[] bytes) throws IOException {
-    Map.Entry<Long, byte[]> entry = submittedChunks.floorEntry(offset);
-    if (entry == null || offset < writtenOffset) {
-      return file.readBytes(offset, bytes);
+    Map.Entry<Long, SubmittedChunk> entry = submittedChunks.floorEntry(offset);
+    if (entry != null && offset >= writtenOffset) {
+      SubmittedChunk source = entry.getValue();
+      int byteCount =
+          copyBytes(source.buffer(), (int) (offset - entry.getKey()), source.length(), bytes);
+      // If the chunk was written during the copy, its buffer may already hold other records.
+      VarHandle.acquireFence();
+      if (offset >= writtenOffset) {
+        return byteCount;
+      }
     }
-    return copyBytes(
-        entry.getValue(), (int) (offset - entry.getKey()), entry.getValue().length, bytes);
+    return file.readBytes(offset, bytes);
   }
 
   private void submitChunk() {
@@ -149,17 +167,19 @@ final class GroupAppender implements RecordCursor.ByteSource {
               "more than " + MAX_UNWRITTEN_BYTES + " archive bytes are waiting for the disk"));
     }
     long offset = chunkOffset;
-    byte[] bytes = chunk.toByteArray();
-    storeUnwrittenBytes.addAndGet(bytes.length);
-    submittedChunks.put(offset, bytes);
-    chunkOffset += bytes.length;
-    chunk.clear();
+    Encoder submitted = chunk;
+    int length = submitted.getLength();
+    storeUnwrittenBytes.addAndGet(length);
+    submittedChunks.put(offset, new SubmittedChunk(submitted.getBuffer(), length));
+    chunkOffset += length;
+    chunk = Objects.requireNonNullElseGet(spareChunk.getAndSet(null), Encoder::new);
     writer.submitTask(
         () -> {
-          file.writeBytes(offset, bytes);
-          writtenOffset = offset + bytes.length;
+          file.writeBytes(offset, ByteBuffer.wrap(submitted.getBuffer(), 0, length));
+          writtenOffset = offset + length;
           submittedChunks.remove(offset);
-          storeUnwrittenBytes.addAndGet(-bytes.length);
+          storeUnwrittenBytes.addAndGet(-length);
+          spareChunk.set(submitted.clear());
         });
   }
 

@@ -112,7 +112,7 @@ final class GroupFile implements Closeable {
   }
 
   /** Syncs at once if too many files have unsynced records. */
-  synchronized void writeBytes(long offset, byte[] bytes) throws IOException {
+  synchronized void writeBytes(long offset, ByteBuffer bytes) throws IOException {
     FileChannel channel = handle.pin();
     try {
       UnreadablePages.writeBytes(channel, offset, bytes);
@@ -139,7 +139,7 @@ final class GroupFile implements Closeable {
       channel.truncate(byteCount).force(false);
       releaseUnsyncedPin();
       GroupHeader synced = header.withSyncedBytes(byteCount);
-      UnreadablePages.writeBytes(channel, 0, synced.encode());
+      UnreadablePages.writeBytes(channel, 0, ByteBuffer.wrap(synced.encode()));
       header = synced;
     } finally {
       handle.unpin();
@@ -184,7 +184,7 @@ final class GroupFile implements Closeable {
 
   /** Overwrites whole records. Intact bytes keep their values, so a torn write loses nothing. */
   synchronized void repairRange(long offset, byte[] records) throws IOException {
-    writeBytes(offset, records);
+    writeBytes(offset, ByteBuffer.wrap(records));
     if (hasUnsyncedRecords) {
       handle.getPinned().force(false);
       releaseUnsyncedPin();
@@ -214,7 +214,7 @@ final class GroupFile implements Closeable {
       FileChannel channel = current.getPinned();
       if (!header.equals(GroupHeader.read(toByteSource(channel)))) {
         LOGGER.warn("{} has a damaged header; rewriting it", path);
-        UnreadablePages.writeBytes(channel, 0, header.encode());
+        UnreadablePages.writeBytes(channel, 0, ByteBuffer.wrap(header.encode()));
       }
       if (restoredCopy == null) {
         if (Objects.equals(fileKey, readFileKey())) {

@@ -45,6 +45,7 @@ public final class ShardArchive {
   private int currentEpochDay = TradeDates.NONE;
   private boolean hasSkippedAbsentId;
   private boolean isRemoved;
+  private Runnable syncListener = () -> {};
 
   /** Opens the partitions of {@code shard}. The simulation observes them with {@code decorator}. */
   public ShardArchive(ArchiveStore store, int shard, UnaryOperator<OutcomeArchive> decorator) {
@@ -223,7 +224,7 @@ public final class ShardArchive {
   /** Starts recording that the shard has left this node, which then outlasts a loss of the log. */
   public void markRemoved() {
     isRemoved = true;
-    store.writer.submitTask(() -> store.getRemovedMarker(shard).writeValue(0));
+    store.getWriter(shard).submitTask(() -> store.getRemovedMarker(shard).writeValue(0));
   }
 
   public boolean isRemoved() {
@@ -257,6 +258,12 @@ public final class ShardArchive {
         });
   }
 
+  /** Runs {@code listener} on a writer thread when the work of a {@link #startSync} has ended. */
+  public ShardArchive setSyncListener(Runnable listener) {
+    syncListener = listener;
+    return this;
+  }
+
   /** Starts making every group durable, and returns the argument for {@link #isDurable}. */
   public Map<Integer, Long> startSync() {
     Map<Integer, Long> sizesByEpochDay = new HashMap<>();
@@ -267,6 +274,9 @@ public final class ShardArchive {
             sizesByEpochDay.put(epochDay, partition.getSize());
           }
         });
+    if (!sizesByEpochDay.isEmpty()) {
+      store.getWriter(shard).submitTask(syncListener::run);
+    }
     return sizesByEpochDay;
   }
 

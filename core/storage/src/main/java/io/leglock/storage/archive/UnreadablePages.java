@@ -44,15 +44,15 @@ final class UnreadablePages {
    * The kernel reads a page before it changes a part of it. If the write fails and its first or
    * last page is unreadable, this overwrites that page with zeros and repeats the write.
    */
-  static void writeBytes(FileChannel channel, long offset, byte[] bytes) throws IOException {
+  static void writeBytes(FileChannel channel, long offset, ByteBuffer bytes) throws IOException {
     try {
-      FileAccess.writeBytes(channel, offset, ByteBuffer.wrap(bytes));
+      FileAccess.writeBytes(channel, offset, bytes);
     } catch (IOException e) {
       boolean hasClearedFirst = tryClearPage(channel, offset);
-      if (!tryClearPage(channel, offset + bytes.length - 1) && !hasClearedFirst) {
+      if (!tryClearPage(channel, offset + bytes.limit() - 1) && !hasClearedFirst) {
         throw e;
       }
-      FileAccess.writeBytes(channel, offset, ByteBuffer.wrap(bytes));
+      FileAccess.writeBytes(channel, offset, bytes.rewind());
     }
   }
 

@@ -77,7 +77,7 @@ class ArchiveStoreTest {
       }
       assertContents(archive, groups);
       faults.setSyncDelay(Duration.ZERO);
-      store.writer.awaitTasks();
+      store.getWriter(0).awaitTasks();
       assertThat(archive.getDurableSize()).isEqualTo(groups.size());
     }
   }
@@ -204,7 +204,7 @@ class ArchiveStoreTest {
         List<FinalGroup> groups = createGroups(expected.size(), 30 + random.nextInt(50));
         appendGroups(archive, groups);
         expected.addAll(groups);
-        store.writer.awaitTasks();
+        store.getWriter(0).awaitTasks();
         store.indexer.awaitTasks();
         for (int stepCount = random.nextInt(3); stepCount > 0; stepCount--) {
           store.mergeScheduler.tryAdvanceMerge();
@@ -356,7 +356,7 @@ class ArchiveStoreTest {
       faults.setWriteFailing(true);
       appendGroups(archive, createGroups(0, 1));
       archive.flush();
-      store.writer.awaitTasks();
+      store.getWriter(0).awaitTasks();
       assertThatThrownBy(archive::getDurableSize).hasMessageContaining("No space left");
     }
   }
@@ -399,7 +399,7 @@ class ArchiveStoreTest {
   }
 
   private static void finishMerges(ArchiveStore store) throws IOException {
-    store.writer.awaitTasks();
+    store.getWriter(0).awaitTasks();
     store.indexer.awaitTasks();
     while (store.mergeScheduler.tryAdvanceMerge()) {}
   }

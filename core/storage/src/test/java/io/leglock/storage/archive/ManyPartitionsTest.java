@@ -41,6 +41,24 @@ class ManyPartitionsTest {
   @TempDir Path directory;
 
   @Test
+  void shardSyncsWhileTheWriterOfAnotherIsBlocked() throws IOException {
+    CompletableFuture<Boolean> stall = new CompletableFuture<>();
+    try (ArchiveStore store = openStore()) {
+      store.getWriter(0).submitTask(stall::join);
+      try {
+        OutcomeArchive partition = store.openPartition(1, TradeDates.NONE);
+        appendGroups(partition, GROUPS);
+        partition.flush();
+        store.getWriter(1).awaitTasks();
+
+        assertThat(partition.getDurableSize()).isEqualTo(GROUPS.size());
+      } finally {
+        stall.complete(true);
+      }
+    }
+  }
+
+  @Test
   void boundsDescriptorsAndMappingsAlsoAfterARestart() throws IOException {
     for (int start = 0; start < 2; start++) {
       try (ArchiveStore store = openStore()) {
@@ -108,7 +126,7 @@ class ManyPartitionsTest {
     Path file = directory.resolve("shard-0.groups");
     CompletableFuture<Void> stall = new CompletableFuture<>();
     try (ArchiveStore store = openStore()) {
-      store.writer.submitTask(stall::join);
+      store.getWriter(0).submitTask(stall::join);
       try {
         OutcomeArchive partition = store.openPartition(0, TradeDates.NONE);
         appendGroups(partition, GROUPS);
@@ -133,7 +151,7 @@ class ManyPartitionsTest {
           IntStream.range(0, 8)
               .mapToObj(day -> store.openPartition(0, FIRST_EPOCH_DAY + day))
               .toList();
-      store.writer.submitTask(stall::join);
+      store.getWriter(0).submitTask(stall::join);
       try {
         for (FinalGroup group : GROUPS.subList(0, 17)) {
           partitions.forEach(
@@ -157,7 +175,7 @@ class ManyPartitionsTest {
       appendGroups(partition, GROUPS.subList((int) partition.getSize(), GROUPS.size()));
       partition.flush();
     }
-    store.writer.awaitTasks();
+    store.getWriter(0).awaitTasks();
     store.indexer.awaitTasks();
     return partitions;
   }

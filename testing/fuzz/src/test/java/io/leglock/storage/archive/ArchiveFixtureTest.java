@@ -19,6 +19,7 @@ import io.leglock.storage.disk.LockedDirectory;
 import io.leglock.storage.disk.MarkerFile;
 import io.leglock.storage.log.CorruptLogException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -82,7 +83,7 @@ class ArchiveFixtureTest {
     Path path = directory.resolve("shard-9.groups");
     try (LockedDirectory locked = LockedDirectory.open(directory, new DiskFaults());
         GroupFile file = new GroupFile(locked, path, LABEL, new Random(1), new FileCache(2, 1))) {
-      file.writeBytes(GroupFile.DATA_OFFSET, record.toByteArray());
+      file.writeBytes(GroupFile.DATA_OFFSET, ByteBuffer.wrap(record.toByteArray()));
       file.syncPrefix(GroupFile.DATA_OFFSET + (long) record.getLength());
     }
 

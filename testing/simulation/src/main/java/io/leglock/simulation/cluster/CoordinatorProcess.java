@@ -156,7 +156,8 @@ public final class CoordinatorProcess extends NodeProcess {
           cluster.getHistory().onArchived(shard, recordIndex, payload);
         };
     return new ShardArchive(
-        store, shard, partition -> AppendObserver.observeAppends(partition, listener));
+            store, shard, partition -> AppendObserver.observeAppends(partition, listener))
+        .setSyncListener(this::wakeLoops);
   }
 
   private void submitToLanes(Consumer<CoordinatorLane> action) {
