@@ -43,6 +43,7 @@ final class ManyClientsBenchmark {
       benchmark.measureRequests(
           gateway, Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
     } finally {
+      benchmark.clients.forEach(ActorHost::close);
       benchmark.clientThread.close();
       benchmark.hosts.closeHosts();
     }
@@ -116,6 +117,7 @@ final class ManyClientsBenchmark {
           samples[samples.length / 2] / 1_000,
           samples[samples.length * 99 / 100] / 1_000);
     }
+    driver.close();
   }
 
   private HostSettings createClientSettings() {
