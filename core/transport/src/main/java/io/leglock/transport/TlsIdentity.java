@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -62,6 +63,27 @@ public final class TlsIdentity {
   public SslContext createServerContext() throws SSLException {
     // Without a trust manager, Netty would parse all of the JDK's root certificates.
     return createServerBuilder().trustManager(chain).build();
+  }
+
+  X509Certificate getCertificate() {
+    return chain.get(0);
+  }
+
+  /** Throws unless the key belongs to the certificate, which TLS checks only in a handshake. */
+  void verifyKeyPair() throws GeneralSecurityException {
+    Signature signature =
+        Signature.getInstance(
+            switch (key.getAlgorithm()) {
+              case "EC" -> "SHA256withECDSA";
+              case "RSA" -> "SHA256withRSA";
+              default -> key.getAlgorithm();
+            });
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(getCertificate().getPublicKey());
+    if (!signature.verify(signed)) {
+      throw new CertificateException("the key file does not belong to it");
+    }
   }
 
   SslContextBuilder createServerBuilder() {

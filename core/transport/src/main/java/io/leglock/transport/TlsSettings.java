@@ -2,7 +2,6 @@ package io.leglock.transport;
 
 import io.leglock.protocol.group.NameFormat;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -15,6 +14,7 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLParameters;
@@ -28,27 +28,27 @@ import org.jspecify.annotations.Nullable;
 public final class TlsSettings {
   static final String PRIORITY_SERVER_NAME = "member.leglock.invalid";
 
-  private final SslContext dialerContext;
-  private final @Nullable SslContext acceptorContext;
+  private final Supplier<SslContext> dialerContext;
+  private final @Nullable ServerCredentials serverCredentials;
 
-  private TlsSettings(SslContext dialerContext, @Nullable SslContext acceptorContext) {
-    this.dialerContext = dialerContext;
-    this.acceptorContext = acceptorContext;
+  private TlsSettings(SslContext clientContext) {
+    dialerContext = () -> clientContext;
+    serverCredentials = null;
+  }
+
+  private TlsSettings(ServerCredentials credentials) {
+    dialerContext = () -> credentials.getSnapshot().dialerContext();
+    serverCredentials = credentials;
   }
 
   /** Loads the credentials of a server process. {@code keyFile} is unencrypted PKCS #8. */
   public static TlsSettings forNode(
       AuthorityFiles authorities, Path certificateFile, Path keyFile) {
-    Path[] caFiles = {authorities.coordinatorCaFile(), authorities.venueCaFile()};
-    TlsIdentity identity = TlsIdentity.readFiles(certificateFile, keyFile);
-    return new TlsSettings(
-        buildContext(identity.createClientBuilder(), caFiles),
-        // Clients have no certificate. A peer that claims a node's address must have one.
-        buildContext(identity.createServerBuilder().clientAuth(ClientAuth.OPTIONAL), caFiles));
+    return new TlsSettings(new ServerCredentials(authorities, certificateFile, keyFile));
   }
 
   public static TlsSettings forClient(Path caFile) {
-    return new TlsSettings(buildContext(SslContextBuilder.forClient(), caFile), null);
+    return new TlsSettings(buildContext(SslContextBuilder.forClient(), caFile));
   }
 
   /**
@@ -58,12 +58,19 @@ public final class TlsSettings {
   public static TlsSettings forPinningClient(Path caFile, List<Path> pinnedFiles) {
     Path[] trustedFiles =
         Stream.concat(Stream.of(caFile), pinnedFiles.stream()).toArray(Path[]::new);
-    return new TlsSettings(buildContext(SslContextBuilder.forClient(), trustedFiles), null);
+    return new TlsSettings(buildContext(SslContextBuilder.forClient(), trustedFiles));
+  }
+
+  public ServerCredentials getServerCredentials() {
+    if (serverCredentials == null) {
+      throw new IllegalStateException("a listener needs TlsSettings.forNode, not forClient");
+    }
+    return serverCredentials;
   }
 
   /** A dialer that {@code hasPriority} does not wait behind the handshakes of clients. */
   SslHandler createDialerHandler(ByteBufAllocator allocator, boolean hasPriority) {
-    SslHandler handler = createHandler(dialerContext, allocator);
+    SslHandler handler = createHandler(dialerContext.get(), allocator);
     if (hasPriority) {
       SSLParameters parameters = handler.engine().getSSLParameters();
       parameters.setServerNames(List.of(new SNIHostName(PRIORITY_SERVER_NAME)));
@@ -73,10 +80,7 @@ public final class TlsSettings {
   }
 
   SslHandler createAcceptorHandler(ByteBufAllocator allocator) {
-    if (acceptorContext == null) {
-      throw new IllegalStateException("a listener needs TlsSettings.forNode, not forClient");
-    }
-    return createHandler(acceptorContext, allocator);
+    return createHandler(getServerCredentials().getSnapshot().acceptorContext(), allocator);
   }
 
   private static SslHandler createHandler(SslContext context, ByteBufAllocator allocator) {
@@ -109,7 +113,7 @@ public final class TlsSettings {
     }
   }
 
-  private static SslContext buildContext(SslContextBuilder builder, Path... caFiles) {
+  static SslContext buildContext(SslContextBuilder builder, Path... caFiles) {
     try {
       List<X509Certificate> trusted = new ArrayList<>();
       for (Path caFile : caFiles) {

@@ -23,7 +23,7 @@ class RecordingActor implements Actor {
 
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
-    deliveries.add(new Delivery(sender, message));
+    deliveries.add(new Delivery(sender, message.toRecord()));
   }
 
   @Override

@@ -38,6 +38,15 @@ final class TestAuthority {
         writePem(bundle.getPrivateKeyPEM()));
   }
 
+  /** Overwrites the two files with a new key and its certificate. */
+  void writeCredentials(
+      CertificateBuilder builder, String processName, Path certificateFile, Path keyFile)
+      throws Exception {
+    X509Bundle bundle = builder.subject("CN=" + processName).buildIssuedBy(root);
+    Files.writeString(certificateFile, bundle.getCertificatePEM());
+    Files.writeString(keyFile, bundle.getPrivateKeyPEM());
+  }
+
   private Path writePem(String text) throws IOException {
     return Files.writeString(Files.createTempFile(directory, "", ".pem"), text);
   }

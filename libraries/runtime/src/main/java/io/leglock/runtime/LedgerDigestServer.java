@@ -45,7 +45,11 @@ public final class LedgerDigestServer implements AutoCloseable {
     HttpServer http = new HttpServer(1);
     resources.add(0, http);
     http.bindPort(
-        ServerContext.createHttpSettings(directory, venue, usesTls, venue.httpPort()),
+        ServerContext.createHttpSettings(
+            directory,
+            venue,
+            usesTls ? directory.loadNodeTls(venue.name()) : null,
+            venue.httpPort()),
         new PolicySource.Fixed(new AccessPolicy(Map.of(), List.of())),
         new Metrics(),
         List.of(Route.ofConstant(LedgerDigest.PATH, response)));

@@ -31,7 +31,7 @@ import io.leglock.storage.log.RetainedLog;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
 import io.leglock.transport.LinkFaults;
-import io.leglock.transport.TlsIdentity;
+import io.leglock.transport.NativeLibraries;
 import io.leglock.transport.TlsSettings;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -117,8 +117,9 @@ public final class ServerContext implements AutoCloseable {
     monitor.watchQuarantines(List.of(dataPath, dataPath.resolve(ARCHIVE_DIRECTORY)));
     if (tls != null) {
       monitor.watchCertificates(
-          directory.getCertificateFile(self.name()), directory.getAuthorityFiles());
+          directory.getCertificateFile(self.name()), tls.getServerCredentials());
     }
+    NativeLibraries.listWarnings(tls != null).forEach(LOG::warn);
   }
 
   /** Has {@link #close} close {@code resource}, before those that were added earlier. */
@@ -279,21 +280,17 @@ public final class ServerContext implements AutoCloseable {
   }
 
   public HttpSettings createHttpSettings(int port) throws IOException {
-    return createHttpSettings(directory, self, tls != null, port);
+    return createHttpSettings(directory, self, tls, port);
   }
 
   static HttpSettings createHttpSettings(
-      ClusterDirectory directory, ProcessConfig self, boolean usesTls, int port)
-      throws IOException {
+      ClusterDirectory directory, ProcessConfig self, @Nullable TlsSettings tls, int port) {
     Endpoint endpoint = new Endpoint(getBindHost(self.host()), port);
-    if (!usesTls) {
+    if (tls == null) {
       return new HttpSettings(endpoint, null, null);
     }
-    TlsIdentity identity =
-        TlsIdentity.readFiles(
-            directory.getCertificateFile(self.name()), directory.getKeyFile(self.name()));
     return new HttpSettings(
-        endpoint, identity.createServerContext(), directory.getAuthorityFiles());
+        endpoint, tls.getServerCredentials()::getPublicContext, directory.getAuthorityFiles());
   }
 
   public LeglockClient connectClient() {

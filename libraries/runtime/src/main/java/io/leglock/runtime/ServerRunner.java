@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -32,6 +33,7 @@ public final class ServerRunner {
   /** The system property that names a process with which this one ends. */
   public static final String OWNER_PID_PROPERTY = "leglock.ownerPid";
 
+  private static final String NAME_CACHE_PROPERTY = "networkaddress.cache.ttl";
   private static final Logger LOG = LoggerFactory.getLogger(ServerRunner.class);
   private static final long SHUTDOWN_TIMEOUT_MS = 8_000;
   private static final NonBlockingOutput STDERR = new NonBlockingOutput(System.err);
@@ -66,6 +68,7 @@ public final class ServerRunner {
   public static void runServer(
       Path configFile, String name, String role, BooleanSupplier warmUp, Server.Factory factory) {
     installHaltHandlers();
+    limitNameCaching();
     try {
       Thread warmUpThread = new Thread(() -> runWarmUp(warmUp), "warm-up");
       warmUpThread.start();
@@ -84,6 +87,18 @@ public final class ServerRunner {
     Runtime.getRuntime().addShutdownHook(new Thread(STDERR::drainQueue, "stderr-drain"));
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> haltProcess(error));
     Optional.ofNullable(Long.getLong(OWNER_PID_PROPERTY)).ifPresent(ServerRunner::haltWithOwner);
+  }
+
+  /**
+   * The JVM would keep a host name's old address for 30 s, and a failed lookup for 10 s. It reads
+   * these settings at its first lookup.
+   */
+  public static void limitNameCaching() {
+    if (Security.getProperty(NAME_CACHE_PROPERTY) == null
+        && System.getProperty("sun.net.inetaddr.ttl") == null) {
+      Security.setProperty(NAME_CACHE_PROPERTY, "1");
+      Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    }
   }
 
   private static void runWarmUp(BooleanSupplier warmUp) {

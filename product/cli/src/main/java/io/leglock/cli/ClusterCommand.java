@@ -208,7 +208,7 @@ final class ClusterCommand {
     }
     HostBundles.rewriteBundles(directory, config);
     System.err.printf(
-        "Copy %s to each HOST, and restart its processes.%n",
+        "Copy %s to each HOST. Its processes load renewed certificates while they run.%n",
         HostBundles.getBundlePath(directory, "HOST"));
   }
 

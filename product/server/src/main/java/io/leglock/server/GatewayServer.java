@@ -94,6 +94,7 @@ public final class GatewayServer implements Server {
     ConfigStore configStore = ConfigStore.openForGateway(directory);
     ProcessConfig node = configStore.getConfig().getProcess(name).requireRole("coordinator");
     ServerRunner.installHaltHandlers();
+    ServerRunner.limitNameCaching();
     try (ServerContext context =
         new ServerContext(directory, configStore, node, ServerRunner::haltProcess)) {
       GatewayServer server = new GatewayServer(context);

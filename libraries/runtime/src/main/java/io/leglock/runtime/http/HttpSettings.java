@@ -4,6 +4,7 @@ import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.transport.AuthorityFiles;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record HttpSettings(
     Endpoint listen,
-    @Nullable SslContext serverTls,
+    @Nullable Supplier<SslContext> serverTls,
     @Nullable AuthorityFiles authorities,
     Duration idleTimeout) {
   public HttpSettings(
-      Endpoint listen, @Nullable SslContext serverTls, @Nullable AuthorityFiles authorities) {
+      Endpoint listen,
+      @Nullable Supplier<SslContext> serverTls,
+      @Nullable AuthorityFiles authorities) {
     this(listen, serverTls, authorities, Duration.ofSeconds(60));
   }
 }

@@ -178,12 +178,12 @@ public record Diagnosis(
     addAlert(
         alerts,
         Alert.Level.ERROR,
-        "A certificate or CA has expired, so run `leglock cluster renew` and restart",
+        "A certificate or CA has expired, so run `leglock cluster renew` and copy its files",
         selectNames(statusesByName, markets, status -> expiresBefore(status, endTime)));
     addAlert(
         alerts,
         Alert.Level.WARNING,
-        "A certificate expires within %d days, so run `leglock cluster renew` and restart"
+        "A certificate expires within %d days, so run `leglock cluster renew` and copy its files"
             .formatted(EXPIRY_WARNING.toDays()),
         selectNames(
             statusesByName,

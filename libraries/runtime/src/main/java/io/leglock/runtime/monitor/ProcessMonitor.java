@@ -5,9 +5,8 @@ import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.Quarantine;
 import io.leglock.storage.log.FileLog;
-import io.leglock.transport.AuthorityFiles;
+import io.leglock.transport.ServerCredentials;
 import io.leglock.transport.TlsErrors;
-import io.leglock.transport.TlsIdentity;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -161,37 +160,42 @@ public final class ProcessMonitor implements AutoCloseable {
   }
 
   /**
-   * Reads the files only once, because a process keeps the certificates with which it started.
+   * Reloads {@code credentials} when their files change, and reports those in use.
    *
    * @throws IllegalArgumentException if {@code certificateFile} is not valid now
    */
-  public void watchCertificates(Path certificateFile, AuthorityFiles authorities) {
-    processCertificate = recordCertificateExpiry("process", certificateFile);
-    recordAuthority("ca", authorities.coordinatorCaFile());
-    recordAuthority("venue-ca", authorities.venueCaFile());
+  public void watchCertificates(Path certificateFile, ServerCredentials credentials) {
+    recordCertificates(credentials);
     Optional<String> error = findCertificateError();
     if (error.isPresent()) {
       throw new IllegalArgumentException(certificateFile + ": " + error.get());
     }
+    repeatEverySecond(
+        () -> {
+          credentials.reloadChangedFiles();
+          recordCertificates(credentials);
+        });
+  }
+
+  private void recordCertificates(ServerCredentials credentials) {
+    processCertificate = credentials.getCertificate();
+    recordExpiry("process", credentials.getCertificate());
+    recordAuthority("ca", credentials.getAuthority(/* isCoordinator= */ true));
+    recordAuthority("venue-ca", credentials.getAuthority(/* isCoordinator= */ false));
   }
 
   /** A renewal keeps a CA's key, so all processes of a cluster report one checksum. */
-  private void recordAuthority(String label, Path file) {
+  private void recordAuthority(String label, X509Certificate certificate) {
+    recordExpiry(label, certificate);
     CRC32C checksum = new CRC32C();
-    checksum.update(recordCertificateExpiry(label, file).getPublicKey().getEncoded());
+    checksum.update(certificate.getPublicKey().getEncoded());
     metrics.getGauge("ca_key_checksum", "certificate", label).set(checksum.getValue());
   }
 
-  private X509Certificate recordCertificateExpiry(String label, Path file) {
-    try {
-      X509Certificate certificate = TlsIdentity.readFirstCertificate(file);
-      metrics
-          .getGauge("certificate_expiry_timestamp_seconds", "certificate", label)
-          .set(certificate.getNotAfter().toInstant().getEpochSecond());
-      return certificate;
-    } catch (IOException | CertificateException e) {
-      throw new IllegalArgumentException("cannot read the certificate " + file + ": " + e, e);
-    }
+  private void recordExpiry(String label, X509Certificate certificate) {
+    metrics
+        .getGauge("certificate_expiry_timestamp_seconds", "certificate", label)
+        .set(certificate.getNotAfter().toInstant().getEpochSecond());
   }
 
   /** Returns the increase of each {@code groups_*} counter that grew within the window. */

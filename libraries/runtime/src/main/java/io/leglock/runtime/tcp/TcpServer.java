@@ -27,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The event loops and the listening socket of a gateway, with a limit on its connections. */
@@ -52,7 +53,7 @@ public final class TcpServer implements AutoCloseable {
   /** Listens on {@code endpoint}, or closes this server and throws. */
   public void bindPort(
       Endpoint endpoint,
-      @Nullable SslContext tls,
+      @Nullable Supplier<SslContext> tls,
       int maxConnections,
       Metrics metrics,
       BiConsumer<SocketChannel, ClientQuotas.ConnectionUsage> initializer) {
@@ -79,7 +80,7 @@ public final class TcpServer implements AutoCloseable {
                         .pipeline()
                         .addLast(new ReadGate(channel, usage, getInputDelay(channel.eventLoop())));
                     if (tls != null) {
-                      SslHandler handler = tls.newHandler(channel.alloc());
+                      SslHandler handler = tls.get().newHandler(channel.alloc());
                       // The protocol's idle or logon timeout applies. See
                       // journal/bugs/handshake-burst-never-ends.md.
                       handler.setHandshakeTimeoutMillis(0);

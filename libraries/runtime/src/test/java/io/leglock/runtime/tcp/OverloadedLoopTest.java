@@ -29,7 +29,8 @@ class OverloadedLoopTest {
     keys.init(null, null);
     SslContext tls = SslContextBuilder.forServer(keys).sslProvider(SslProvider.JDK).build();
     try (TcpServer server = new TcpServer("test", 1)) {
-      server.bindPort(new Endpoint("127.0.0.1", 0), tls, 16, new Metrics(), (channel, usage) -> {});
+      server.bindPort(
+          new Endpoint("127.0.0.1", 0), () -> tls, 16, new Metrics(), (channel, usage) -> {});
       try (Socket client = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
         client.setSoTimeout(12_000);
 

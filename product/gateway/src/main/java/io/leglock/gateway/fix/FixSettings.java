@@ -5,6 +5,7 @@ import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.cluster.Endpoint;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record FixSettings(
     Endpoint listen,
-    @Nullable SslContext serverTls,
+    @Nullable Supplier<SslContext> serverTls,
     PolicySource accessPolicy,
     LocalOutcomes localOutcomes,
     Duration maxListAge) {
