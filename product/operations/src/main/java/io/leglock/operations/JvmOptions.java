@@ -132,15 +132,18 @@ public final class JvmOptions {
           GC_THREADS,
           SERVER_LOGGING);
 
-  /** Every request waits for a gateway's pauses. ZGC starts too slowly: journal/interfaces.md. */
+  /**
+   * Every request waits for a gateway's pauses. ZGC starts too slowly: journal/interfaces.md. The
+   * old generation has room for the feed buffer of 256 MiB, since each time that it grows costs a
+   * full collection; see journal/gateway-membership.md.
+   */
   private static final List<String> GATEWAY =
-      List.of(
-          "-XX:+UseParallelGC",
-          GC_THREADS,
+      joinLists(
+          PARALLEL_GC,
           "-Xms1g",
           "-Xmx3g",
-          "-Xmn768m",
-          PRE_TOUCH,
+          "-Xmn384m",
+          "-XX:-UseAdaptiveSizePolicy",
           SERVER_LOGGING);
 
   /** The load generator and the checker allocate quickly on several threads. */

@@ -3,6 +3,7 @@ package io.leglock.server;
 import io.leglock.runtime.ServerRunner;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.server.warmup.CoordinatorWarmUp;
+import io.leglock.server.warmup.GatewayWarmUp;
 import java.nio.file.Path;
 
 /** Runs one coordinator node or gateway as the JVM's only job. */
@@ -31,6 +32,8 @@ public final class ServerMain {
 
   /** Like {@link #runServer}, for a gateway. */
   public static void runGateway(Path configFile, String name) {
-    ServerRunner.runServer(configFile, name, "gateway", () -> true, GatewayServer::start);
+    CoordinatorWarmUp.preloadClasses();
+    ServerRunner.runServer(
+        configFile, name, "gateway", GatewayWarmUp::warmUpGateway, GatewayServer::start);
   }
 }

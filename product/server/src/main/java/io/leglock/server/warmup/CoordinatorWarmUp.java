@@ -47,18 +47,24 @@ public final class CoordinatorWarmUp {
   private static final int REJOIN_STEP = 150;
   private static final int HANDOVER_STEP = 200;
 
-  private static final long START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
+  static final long START_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
   /** The log limits are low enough to cause checkpoints and a snapshot transfer. */
   private static final ShardSettings SETTINGS =
       new ShardSettings(50, 256, new ConsensusSettings(16 << 10, 16, 1 << 20));
 
-  private static final String TOKEN = "warm-up";
+  static final String TOKEN = "warm-up";
+  static final AccessPolicy POLICY =
+      new AccessPolicy(
+          Map.of(
+              AccessPolicy.hashToken(TOKEN),
+              new Grant(TOKEN, List.of(AccountRange.ALL), /* admin= */ true)),
+          List.of());
   private static final Catalog CATALOG = new Catalog(6, 1_000, 1_000);
   private static final List<Integer> NODES = List.of(0, 1, 2);
   private static final List<Address> ADDRESSES =
       NODES.stream().map(node -> Address.ofCoordinator(node, 0)).toList();
-  private static final Topology TOPOLOGY =
+  static final Topology TOPOLOGY =
       new Topology(
           1,
           CATALOG,
@@ -67,7 +73,7 @@ public final class CoordinatorWarmUp {
           Collections.nCopies(CATALOG.venueCount(), new Endpoint("", 0)),
           List.of(new ShardPlacement(NODES, NODES)));
 
-  private final MemoryCluster cluster = new MemoryCluster();
+  final MemoryCluster cluster = new MemoryCluster();
   private final Random random = new Random(0);
   private final Metrics metrics;
   private final List<CoordinatorLane> lanes = new ArrayList<>();
@@ -147,21 +153,19 @@ public final class CoordinatorWarmUp {
   }
 
   /** Returns the leader that {@code node} knows, or -1. */
-  private int findLeader(int node) {
+  int findLeader(int node) {
     List<ShardStatus> statuses = lanes.get(node).getShardStatuses();
     return statuses.isEmpty() ? -1 : statuses.get(0).leaderNode();
   }
 
   private CoordinatorLane startLane(Address address) {
-    Grant grant = new Grant(TOKEN, List.of(AccountRange.ALL), /* admin= */ true);
-    AccessPolicy policy = new AccessPolicy(Map.of(AccessPolicy.hashToken(TOKEN), grant), List.of());
     return cluster.addActor(
         address,
         network ->
             new CoordinatorLane(
                 address,
                 TOPOLOGY,
-                policy,
+                POLICY,
                 SETTINGS,
                 network,
                 cluster.createLog(),
@@ -173,7 +177,7 @@ public final class CoordinatorWarmUp {
   }
 
   /** Draws half of the legs on venue 0, so that some groups have several legs at one venue. */
-  private Group drawGroup() {
+  Group drawGroup() {
     List<Leg> legs = new ArrayList<>();
     for (int count = random.nextInt(Group.MIN_LEG_COUNT, Group.MAX_LEG_COUNT + 1);
         count > 0;
