@@ -1,0 +1,51 @@
+# The gateway tier
+
+## The problem
+Each Java client connected to every lane. 3,000 clients opened 54,000 connections, nothing was batched, and the threads that run Raft and
+the leases did the clients' TLS, refusals and notices. At 635c7052, 600 clients on one machine committed 2 to 6% of the peak, and 3,000 on
+separate machines 0.6%.
+
+## Options for the hop
+| Option | For | Against |
+|---|---|---|
+| A gateway forwards single attempts, and only the client retries | The gateway has no timers | A failover costs a round trip to each client and its backoff. Every resend after a leader's notice makes a refusal an abort. |
+| A gateway calls `LeglockClient`, as HTTP does | No new code | Two thread hand-offs and a future for each group, and the simulation cannot run it |
+| **A gateway is an actor with the client's own `Dispatcher`** | One copy of routing and of rule C1. A failover stays between the gateway and the lanes. | Two layers retry, so their retries could multiply |
+
+Only the third was built; the others were rejected on paper.
+
+Retries do not multiply, because a client's repeated attempt joins the open request (rule G2). The first idea was to retransmit under the same request ID. That
+is unsafe: the copy can arrive just after a refusal has left, and start the group that the client then reports as refused. The second was to keep a list of attempts for each
+request, which a start timeout of a day would fill. So the newer attempt takes over the reply, and the older one is released.
+
+Other calls get no start timeout at the gateway: it does not know the caller's, and an attempt that it held during an outage would turn `NO_QUORUM` into `UNKNOWN`.
+
+## Choosing a gateway
+A random pick spreads clients once, but leaves a restarted or added gateway idle, and a rolling restart piles them on the first nodes. Each client
+therefore orders the gateways by a rendezvous hash, and keeps trying those that it prefers. No standby is kept: it doubles the connections, and a reconnection
+takes less than a failover of a shard.
+
+A paused node used to cost its shards an election. Now it also holds the clients of its embedded gateway, so the old detection (an attempt timeout of 500 ms, and a
+Hello timeout of 1 s) would have outlasted the start timeout. A busy client that hears nothing for 100 ms probes, and dials the next gateway after 150 ms more.
+
+## A refused resubmission
+With 600 or 3,000 clients and no fault, the audit found `RESUBMISSION_REFUSED`. A run of 635c7052 with 600 clients reproduced it at the first try:
+
+    STATUS by client 197 to C1, sent 1799569029604256, answered 1799569034511073: PENDING
+    RESUBMIT by client 197, sent 1799569034521150, answered 1799569035522847: REFUSED NO_QUORUM
+
+The shards had leaders, but answered after about 5 s. A link whose Hello was unanswered for 1 s was not ready, a request with no ready link to its leader was not
+sent there, and at its start timeout the client reported `NO_QUORUM`. So a slow link counted as an outage. A gateway's crash would have done the same to every client that needed over
+a second to reconnect.
+
+| Fix | Verdict |
+|---|---|
+| The client remembers the IDs that it saw begin | Unbounded, and another client's ID is still refused |
+| Every refusal without a lookup becomes UNKNOWN | Breaks P5: without a quorum, new groups are refused |
+| **Refuse only on evidence of an outage, and otherwise wait for the lookup (rule C2)** | Chosen. The leader enforces the start deadline, so a late attempt starts nothing. |
+
+The cost is that a cluster which goes silent is refused after 5 s, and no longer after the start timeout. One refusal without a lookup remains, as documented: the client's own at `maxInFlight`.
+
+## Failures on the way
+- A request whose deadline was before the clock's origin got the timer 0, which also meant "no timer", and the gateway looped. The simulation found it in its first seeds.
+- The first `REFUSAL` violation with gateways was the simulation's: it duplicated a client's message, which TCP cannot.
