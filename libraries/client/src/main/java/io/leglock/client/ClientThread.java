@@ -53,7 +53,13 @@ final class ClientThread implements Actor, AutoCloseable {
     host.start(nowNs -> this);
   }
 
-  void handOffRequest(Request request) {
+  /** Starts {@code request} if its caller has a permit for it, and otherwise refuses it. */
+  void startOrRefuse(Request request, boolean hasPermit) {
+    if (!hasPermit) {
+      request.reportFailure(
+          ErrorCode.OVERLOADED, ClientActor.IN_FLIGHT_LIMIT_DETAIL, ActorHost.getNowNs());
+      return;
+    }
     inbox.add(request);
     // Read after the add: either this call or the closing thread finds the request.
     String reason = closeReason;

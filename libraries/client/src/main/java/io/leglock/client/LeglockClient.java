@@ -64,32 +64,32 @@ public final class LeglockClient implements AutoCloseable {
   /** Starts a subscription at the end of the feed. Its first batch is empty, and fixes that end. */
   public static final String LATEST_CURSOR = "latest";
 
-  private static final int MAX_OPEN_CLUSTER_REQUESTS = 65_536;
-
   private final ClientThread thread;
-  private final long resultTimeoutNs;
   private final Semaphore groupPermits;
-
-  /** Separate, so that the kill switch works while submissions fill the client. */
-  private final Semaphore clusterPermits = new Semaphore(MAX_OPEN_CLUSTER_REQUESTS);
-
-  private final MarketCache marketCache =
-      new MarketCache(this::getTopology, this::startClusterRequest);
-
-  private final FirstReleaseOutcomes firstReleaseOutcomes =
-      new FirstReleaseOutcomes(
-          (shard, sinceMs) -> readFeedPage(shard, 0, sinceMs, TradeDates.NONE),
-          this::getStatus,
-          this::findOutcome);
+  private final ClusterCalls calls;
+  private final HaltOperations halts;
+  private final ShardOperations shards;
+  private final FeedOperations feed;
+  private final MarketCache marketCache;
+  private final FirstReleaseOutcomes firstReleaseOutcomes;
 
   /** 0 until it is first needed. It never changes in a cluster. */
   private volatile int shardCount;
 
   private LeglockClient(
       HostSettings hostSettings, ClientSettings settings, @Nullable ClientThreads threads) {
-    resultTimeoutNs = settings.resultTimeout().toNanos();
     groupPermits = new Semaphore(settings.maxInFlight());
     thread = new ClientThread(hostSettings, settings, threads);
+    calls = new ClusterCalls(thread, settings);
+    halts = new HaltOperations(calls);
+    shards = new ShardOperations(calls);
+    feed = new FeedOperations(calls, thread);
+    marketCache = new MarketCache(calls::getTopology, calls::startClusterRequest);
+    firstReleaseOutcomes =
+        new FirstReleaseOutcomes(
+            (shard, sinceMs) -> feed.readFeedPage(shard, 0, sinceMs, TradeDates.NONE),
+            this::getStatus,
+            this::findOutcome);
   }
 
   /** Creates a client of a cluster without TLS. One reachable seed is enough. */
@@ -210,8 +210,7 @@ public final class LeglockClient implements AutoCloseable {
 
   /** Completes once a seed has accepted the token and described the cluster. */
   public CompletableFuture<Topology> getTopology() {
-    return startClusterRequest(ClusterRequest.forTopology(ActorHost.getNowNs() + resultTimeoutNs))
-        .thenApply(reply -> Objects.requireNonNull(((Welcome) reply).topology()));
+    return calls.getTopology();
   }
 
   /**
@@ -219,7 +218,7 @@ public final class LeglockClient implements AutoCloseable {
    * tables that have changed since the last call.
    */
   public CompletableFuture<Markets> getMarkets() {
-    return marketCache.getMarkets(ActorHost.getNowNs() + resultTimeoutNs);
+    return marketCache.getMarkets(calls.computeDeadlineNs());
   }
 
   /** Reads a few megabytes of the outcomes after {@code cursor}, for the token's accounts. */
@@ -236,10 +235,7 @@ public final class LeglockClient implements AutoCloseable {
    */
   public CompletableFuture<FeedBatch> readFeed(
       String cursor, @Nullable Instant since, @Nullable LocalDate tradeDate) {
-    FeedFilter filter = FeedFilter.of(since, tradeDate);
-    return readFeedBatch(
-        cursor,
-        (shard, position) -> readFeedPage(shard, position, filter.sinceMs(), filter.epochDay()));
+    return feed.readFeed(cursor, since, tradeDate);
   }
 
   /** Has the outcomes after {@code cursor} pushed to {@code listener}, for the token's accounts. */
@@ -262,8 +258,7 @@ public final class LeglockClient implements AutoCloseable {
   /** Sends a query of one shard's feed. It serves the gateways, and is not a stable API. */
   public CompletableFuture<ClientReply> sendFeedQuery(
       int shard, LongFunction<ClientRequest> queryFactory) {
-    return startClusterRequest(
-        new PageRequest(shard, queryFactory, ActorHost.getNowNs() + resultTimeoutNs));
+    return feed.sendFeedQuery(shard, queryFactory);
   }
 
   /**
@@ -271,23 +266,9 @@ public final class LeglockClient implements AutoCloseable {
    */
   public CompletableFuture<FeedBatch> readRetainedFeed(
       String cursor, LocalDate tradeDate, TradeDateList dates) {
-    int epochDay = TradeDates.toEpochDay(tradeDate);
-    return readFeedBatch(
-        cursor,
-        (shard, position) ->
-            dates.getShardStatus(shard, epochDay).state() == TradeDateStatus.State.DROPPED
-                ? CompletableFuture.completedFuture(new FeedPage(0, position, true, List.of()))
-                : readFeedPage(shard, position, 0, epochDay));
+    return feed.readRetainedFeed(cursor, tradeDate, dates);
   }
 
-  private CompletableFuture<FeedBatch> readFeedBatch(
-      String cursor, BiFunction<Integer, Long, CompletableFuture<FeedPage>> pageReader) {
-    return getTopology()
-        .thenCompose(
-            topology ->
-                new FeedRead(cursor, thread.getClusterId(), topology.shards().size(), pageReader)
-                    .readBatch());
-  }
 
   /**
    * Sets the kill switch of {@code account}, or of {@link #ALL_ACCOUNTS}, on every shard. After a
@@ -301,17 +282,7 @@ public final class LeglockClient implements AutoCloseable {
 
   /** Like {@link #setHalted(int, boolean)}, for a change that was requested {@code age} ago. */
   public CompletableFuture<Void> setHalted(int account, boolean halted, Duration age) {
-    long issuedNs = ActorHost.getNowNs() - TimeUnit.NANOSECONDS.convert(age);
-    if (age.isNegative() || age.compareTo(ClientSettings.MAX_TIMEOUT) > 0) {
-      return CompletableFuture.failedFuture(
-          new RequestFailedException(
-              ErrorCode.INVALID,
-              "the request's age " + age + " is outside 0 to " + ClientSettings.MAX_TIMEOUT));
-    }
-    return halted
-        ? haltTrading(account).thenAccept(halt -> {})
-        : sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs, "")
-            .thenAccept(halts -> {});
+    return halts.setHalted(account, halted, age);
   }
 
   /** Like {@code setHalted(account, true)}, and returns the argument for {@link #liftHalt}. */
@@ -330,31 +301,22 @@ public final class LeglockClient implements AutoCloseable {
    */
   public CompletableFuture<Halt> haltTradingOnBehalfOf(
       String tokenName, int account, @Nullable String idempotencyKey) {
-    return new HaltCall(
-            tokenName,
-            account,
-            idempotencyKey,
-            (action, halt) -> sendHaltRequest(action, halt, 0, tokenName),
-            call -> startHaltRequests(HaltRequest.Action.READ, call, 0, ""))
-        .sendRequests();
+    return halts.haltTradingOnBehalfOf(tokenName, account, idempotencyKey);
   }
 
   /** Reads who changed which kill switch, oldest first. It needs an admin token. */
   public CompletableFuture<List<HaltChange>> listHaltChanges() {
-    return sendHaltRequest(HaltRequest.Action.READ_HISTORY, new Halt(ALL_ACCOUNTS, 0), 0, "")
-        .thenApplyAsync(ShardHalts::mergeHistories);
+    return halts.listHaltChanges();
   }
 
   /** Reads the kill switches that are on at any shard. It needs an admin token. */
   public CompletableFuture<List<Halt>> listHalts() {
-    return readHalts().thenApply(ShardHalts::listLatest);
+    return halts.listHalts();
   }
 
   /** Like {@link #listHalts}, but names the shards that do not answer instead of failing. */
   public CompletableFuture<HaltList> listAvailableHalts() {
-    Halt noHalt = new Halt(ALL_ACCOUNTS, 0);
-    return startHaltRequests(HaltRequest.Action.READ_HISTORY, noHalt, 0, "")
-        .thenCompose(HaltList::collectReplies);
+    return halts.listAvailableHalts();
   }
 
   /**
@@ -367,32 +329,12 @@ public final class LeglockClient implements AutoCloseable {
 
   /** For gateways: the history names {@code tokenName} as the author. */
   public CompletableFuture<Void> liftHaltOnBehalfOf(String tokenName, Halt halt) {
-    return readHalts()
-        .thenCompose(
-            halts -> {
-              Halt latest = halts.findLatest(halt.account()).orElse(null);
-              if (latest == null) {
-                if (halts.listLatest().stream().anyMatch(on -> on.haltId() == halt.haltId())) {
-                  throw new RequestFailedException(
-                      ErrorCode.CONFLICT,
-                      "haltId %d stays on, because it belongs to another kill switch: pass the account with which it was set, or none for all accounts"
-                          .formatted(halt.haltId()));
-                }
-                return CompletableFuture.completedFuture(halts);
-              } else if (!latest.equals(halt)) {
-                throw new RequestFailedException(
-                    ErrorCode.CONFLICT,
-                    "the kill switch stays on: its haltId is %d, not %d"
-                        .formatted(latest.haltId(), halt.haltId()));
-              }
-              return sendHaltRequest(HaltRequest.Action.OFF_BY_ID, halt, 0, tokenName);
-            })
-        .thenAccept(halts -> {});
+    return halts.liftHaltOnBehalfOf(tokenName, halt);
   }
 
   /** Reads the state and the outcome count of every trade date. */
   public CompletableFuture<TradeDateList> listTradeDates() {
-    return changeTradeDate(shard -> null);
+    return shards.listTradeDates();
   }
 
   /**
@@ -400,12 +342,7 @@ public final class LeglockClient implements AutoCloseable {
    * token. After a failure only some shards may have changed, so call it again.
    */
   public CompletableFuture<TradeDateList> setTradeDateClosed(LocalDate tradeDate, boolean closed) {
-    TradeDateChange change =
-        new TradeDateChange(
-            TradeDates.toEpochDay(tradeDate),
-            closed ? TradeDateStatus.State.CLOSED : TradeDateStatus.State.OPEN,
-            0);
-    return changeTradeDate(shard -> change);
+    return shards.setTradeDateClosed(tradeDate, closed);
   }
 
   /**
@@ -414,13 +351,7 @@ public final class LeglockClient implements AutoCloseable {
    */
   public CompletableFuture<TradeDateList> dropTradeDate(
       LocalDate tradeDate, TradeDateList exported) {
-    int epochDay = TradeDates.toEpochDay(tradeDate);
-    return changeTradeDate(
-        shard ->
-            new TradeDateChange(
-                epochDay,
-                TradeDateStatus.State.DROPPED,
-                exported.getShardStatus(shard, epochDay).outcomeCount()));
+    return shards.dropTradeDate(tradeDate, exported);
   }
 
   /**
@@ -453,31 +384,13 @@ public final class LeglockClient implements AutoCloseable {
    * serves the operator commands, and is not a stable API.
    */
   public CompletableFuture<List<Integer>> waiveVenues(List<Integer> venues) {
-    return getTopology()
-        .thenCompose(
-            topology ->
-                askAllShards(
-                    topology,
-                    (shard, deadlineNs) ->
-                        new ClusterRequest(
-                            shard,
-                            (attemptId, link) -> new WaiverRequest(attemptId, shard, venues),
-                            deadlineNs)))
-        .thenApply(
-            replies ->
-                replies.stream()
-                    .flatMap(reply -> ((WaiverReply) reply).awaitedVenues().stream())
-                    .distinct()
-                    .sorted()
-                    .toList());
+    return shards.waiveVenues(venues);
   }
 
   /** Sends a {@link RecoveryRequest}. It serves the operator commands, and is not a stable API. */
   public CompletableFuture<RecoveryReply> sendRecoveryRequest(
       int shard, LongFunction<RecoveryRequest> requestFactory) {
-    return startClusterRequest(
-            new PageRequest(shard, requestFactory, ActorHost.getNowNs() + resultTimeoutNs))
-        .thenApply(RecoveryReply.class::cast);
+    return shards.sendRecoveryRequest(shard, requestFactory);
   }
 
   /**
@@ -524,58 +437,14 @@ public final class LeglockClient implements AutoCloseable {
               }
               future.complete(result);
             });
-    startOrRefuse(request, hasPermit);
+    thread.startOrRefuse(request, hasPermit);
     return future;
   }
 
-  private CompletableFuture<TradeDateList> changeTradeDate(
-      IntFunction<@Nullable TradeDateChange> changeByShard) {
-    return getTopology()
-        .thenCompose(
-            topology ->
-                askAllShards(
-                    topology,
-                    (shard, deadlineNs) ->
-                        ClusterRequest.forTradeDates(
-                            shard, changeByShard.apply(shard), deadlineNs)))
-        .thenApply(LeglockClient::requireConfirmedDates);
-  }
 
-  private static TradeDateList requireConfirmedDates(List<ClientReply> replies) {
-    if (!replies.stream().allMatch(reply -> ((TradeDateReply) reply).isConfirmed())) {
-      throw new RequestFailedException(
-          ErrorCode.VENUE_UNAVAILABLE,
-          "the change of the trade date is applied, but unconfirmed, because no venue has stored evidence of it: repeat it once a venue is reachable");
-    }
-    return new TradeDateList(replies);
-  }
 
-  private CompletableFuture<ShardHalts> readHalts() {
-    return sendHaltRequest(HaltRequest.Action.READ, new Halt(ALL_ACCOUNTS, 0), 0, "");
-  }
 
-  private CompletableFuture<ShardHalts> sendHaltRequest(
-      HaltRequest.Action action, Halt halt, long issuedNs, String author) {
-    return startHaltRequests(action, halt, issuedNs, author)
-        .thenCompose(LeglockClient::joinReplies)
-        .thenApply(ShardHalts::new);
-  }
 
-  private CompletableFuture<List<CompletableFuture<ClientReply>>> startHaltRequests(
-      HaltRequest.Action action, Halt halt, long issuedNs, String author) {
-    if (halt.account() < ALL_ACCOUNTS || halt.account() == Integer.MAX_VALUE) {
-      return CompletableFuture.failedFuture(
-          new RequestFailedException(
-              ErrorCode.INVALID, "account " + halt.account() + " is not an account index"));
-    }
-    return getTopology()
-        .thenApply(
-            topology ->
-                startShardRequests(
-                    topology,
-                    (shard, deadlineNs) ->
-                        new KillSwitchRequest(shard, action, halt, issuedNs, author, deadlineNs)));
-  }
 
   private boolean acquireGroupPermit(long timeoutNs) {
     try {
@@ -588,49 +457,9 @@ public final class LeglockClient implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<ClientReply> startClusterRequest(ClusterRequest request) {
-    boolean hasPermit = clusterPermits.tryAcquire();
-    startOrRefuse(request, hasPermit);
-    // The caller gets a copy, since cancelling a stage would skip its action.
-    return request
-        .reply
-        .whenComplete((reply, failure) -> clusterPermits.release(hasPermit ? 1 : 0))
-        .copy();
-  }
 
-  private void startOrRefuse(Request request, boolean hasPermit) {
-    if (hasPermit) {
-      thread.handOffRequest(request);
-    } else {
-      request.reportFailure(
-          ErrorCode.OVERLOADED, ClientActor.IN_FLIGHT_LIMIT_DETAIL, ActorHost.getNowNs());
-    }
-  }
 
-  private CompletableFuture<List<ClientReply>> askAllShards(
-      Topology topology, BiFunction<Integer, Long, ClusterRequest> requestFactory) {
-    return joinReplies(startShardRequests(topology, requestFactory));
-  }
 
-  private static CompletableFuture<List<ClientReply>> joinReplies(
-      List<CompletableFuture<ClientReply>> replies) {
-    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> replies.stream().map(CompletableFuture::join).toList());
-  }
 
-  private List<CompletableFuture<ClientReply>> startShardRequests(
-      Topology topology, BiFunction<Integer, Long, ClusterRequest> requestFactory) {
-    long deadlineNs = ActorHost.getNowNs() + resultTimeoutNs;
-    return IntStream.range(0, topology.shards().size())
-        .mapToObj(shard -> requestFactory.apply(shard, deadlineNs))
-        .map(this::startClusterRequest)
-        .toList();
-  }
 
-  private CompletableFuture<FeedPage> readFeedPage(
-      int shard, long position, long sinceMs, int epochDay) {
-    return sendFeedQuery(
-            shard, attemptId -> new FeedQuery(attemptId, shard, position, sinceMs, epochDay))
-        .thenApply(FeedPage.class::cast);
-  }
 }

@@ -1,0 +1,148 @@
+package io.leglock.client;
+
+import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.cluster.TradeDateChange;
+import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.feed.FeedFilter;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.OrderDetails;
+import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.message.client.ClientReply;
+import io.leglock.protocol.message.client.ClientRequest;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.FeedPage;
+import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltChange;
+import io.leglock.protocol.message.client.HaltRequest;
+import io.leglock.protocol.message.client.RecoveryReply;
+import io.leglock.protocol.message.client.RecoveryRequest;
+import io.leglock.protocol.message.client.TradeDateReply;
+import io.leglock.protocol.message.client.WaiverReply;
+import io.leglock.protocol.message.client.WaiverRequest;
+import io.leglock.protocol.message.client.Welcome;
+import io.leglock.transport.ActorHost;
+import io.leglock.transport.HostSettings;
+import io.leglock.transport.LinkRole;
+import io.leglock.transport.TlsSettings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The kill switch methods of {@link LeglockClient}, which documents them. */
+final class HaltOperations {
+  private final ClusterCalls calls;
+
+  HaltOperations(ClusterCalls calls) {
+    this.calls = calls;
+  }
+
+  CompletableFuture<Void> setHalted(int account, boolean halted, Duration age) {
+    long issuedNs = ActorHost.getNowNs() - TimeUnit.NANOSECONDS.convert(age);
+    if (age.isNegative() || age.compareTo(ClientSettings.MAX_TIMEOUT) > 0) {
+      return CompletableFuture.failedFuture(
+          new RequestFailedException(
+              ErrorCode.INVALID,
+              "the request's age " + age + " is outside 0 to " + ClientSettings.MAX_TIMEOUT));
+    }
+    return halted
+        ? haltTradingOnBehalfOf("", account, null).thenAccept(halt -> {})
+        : sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs, "")
+            .thenAccept(halts -> {});
+  }
+
+  CompletableFuture<Halt> haltTradingOnBehalfOf(
+      String tokenName, int account, @Nullable String idempotencyKey) {
+    return new HaltCall(
+            tokenName,
+            account,
+            idempotencyKey,
+            (action, halt) -> sendHaltRequest(action, halt, 0, tokenName),
+            call -> startHaltRequests(HaltRequest.Action.READ, call, 0, ""))
+        .sendRequests();
+  }
+
+  CompletableFuture<List<HaltChange>> listHaltChanges() {
+    return sendHaltRequest(HaltRequest.Action.READ_HISTORY, new Halt(LeglockClient.ALL_ACCOUNTS, 0), 0, "")
+        .thenApplyAsync(ShardHalts::mergeHistories);
+  }
+
+  CompletableFuture<List<Halt>> listHalts() {
+    return readHalts().thenApply(ShardHalts::listLatest);
+  }
+
+  CompletableFuture<HaltList> listAvailableHalts() {
+    Halt noHalt = new Halt(LeglockClient.ALL_ACCOUNTS, 0);
+    return startHaltRequests(HaltRequest.Action.READ_HISTORY, noHalt, 0, "")
+        .thenCompose(HaltList::collectReplies);
+  }
+
+  CompletableFuture<Void> liftHaltOnBehalfOf(String tokenName, Halt halt) {
+    return readHalts()
+        .thenCompose(
+            halts -> {
+              Halt latest = halts.findLatest(halt.account()).orElse(null);
+              if (latest == null) {
+                if (halts.listLatest().stream().anyMatch(on -> on.haltId() == halt.haltId())) {
+                  throw new RequestFailedException(
+                      ErrorCode.CONFLICT,
+                      "haltId %d stays on, because it belongs to another kill switch: pass the account with which it was set, or none for all accounts"
+                          .formatted(halt.haltId()));
+                }
+                return CompletableFuture.completedFuture(halts);
+              } else if (!latest.equals(halt)) {
+                throw new RequestFailedException(
+                    ErrorCode.CONFLICT,
+                    "the kill switch stays on: its haltId is %d, not %d"
+                        .formatted(latest.haltId(), halt.haltId()));
+              }
+              return sendHaltRequest(HaltRequest.Action.OFF_BY_ID, halt, 0, tokenName);
+            })
+        .thenAccept(halts -> {});
+  }
+
+  private CompletableFuture<ShardHalts> readHalts() {
+    return sendHaltRequest(HaltRequest.Action.READ, new Halt(LeglockClient.ALL_ACCOUNTS, 0), 0, "");
+  }
+
+  private CompletableFuture<ShardHalts> sendHaltRequest(
+      HaltRequest.Action action, Halt halt, long issuedNs, String author) {
+    return startHaltRequests(action, halt, issuedNs, author)
+        .thenCompose(ClusterCalls::joinReplies)
+        .thenApply(ShardHalts::new);
+  }
+
+  private CompletableFuture<List<CompletableFuture<ClientReply>>> startHaltRequests(
+      HaltRequest.Action action, Halt halt, long issuedNs, String author) {
+    if (halt.account() < LeglockClient.ALL_ACCOUNTS || halt.account() == Integer.MAX_VALUE) {
+      return CompletableFuture.failedFuture(
+          new RequestFailedException(
+              ErrorCode.INVALID, "account " + halt.account() + " is not an account index"));
+    }
+    return calls.getTopology()
+        .thenApply(
+            topology ->
+                calls.startShardRequests(
+                    topology,
+                    (shard, deadlineNs) ->
+                        new KillSwitchRequest(shard, action, halt, issuedNs, author, deadlineNs)));
+  }
+
+}

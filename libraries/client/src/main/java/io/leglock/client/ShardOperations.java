@@ -1,0 +1,130 @@
+package io.leglock.client;
+
+import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.cluster.TradeDateChange;
+import io.leglock.protocol.cluster.TradeDateStatus;
+import io.leglock.protocol.feed.FeedFilter;
+import io.leglock.protocol.group.Catalog;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.OrderDetails;
+import io.leglock.protocol.group.TradeDates;
+import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.message.client.ClientReply;
+import io.leglock.protocol.message.client.ClientRequest;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.FeedPage;
+import io.leglock.protocol.message.client.FeedQuery;
+import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltChange;
+import io.leglock.protocol.message.client.HaltRequest;
+import io.leglock.protocol.message.client.RecoveryReply;
+import io.leglock.protocol.message.client.RecoveryRequest;
+import io.leglock.protocol.message.client.TradeDateReply;
+import io.leglock.protocol.message.client.WaiverReply;
+import io.leglock.protocol.message.client.WaiverRequest;
+import io.leglock.protocol.message.client.Welcome;
+import io.leglock.transport.ActorHost;
+import io.leglock.transport.HostSettings;
+import io.leglock.transport.LinkRole;
+import io.leglock.transport.TlsSettings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The trade date, waiver and recovery methods of {@link LeglockClient}, which documents them. */
+final class ShardOperations {
+  private final ClusterCalls calls;
+
+  ShardOperations(ClusterCalls calls) {
+    this.calls = calls;
+  }
+
+  CompletableFuture<TradeDateList> listTradeDates() {
+    return changeTradeDate(shard -> null);
+  }
+
+  CompletableFuture<TradeDateList> setTradeDateClosed(LocalDate tradeDate, boolean closed) {
+    TradeDateChange change =
+        new TradeDateChange(
+            TradeDates.toEpochDay(tradeDate),
+            closed ? TradeDateStatus.State.CLOSED : TradeDateStatus.State.OPEN,
+            0);
+    return changeTradeDate(shard -> change);
+  }
+
+  CompletableFuture<TradeDateList> dropTradeDate(
+      LocalDate tradeDate, TradeDateList exported) {
+    int epochDay = TradeDates.toEpochDay(tradeDate);
+    return changeTradeDate(
+        shard ->
+            new TradeDateChange(
+                epochDay,
+                TradeDateStatus.State.DROPPED,
+                exported.getShardStatus(shard, epochDay).outcomeCount()));
+  }
+
+  CompletableFuture<List<Integer>> waiveVenues(List<Integer> venues) {
+    return calls.getTopology()
+        .thenCompose(
+            topology ->
+                calls.askAllShards(
+                    topology,
+                    (shard, deadlineNs) ->
+                        new ClusterRequest(
+                            shard,
+                            (attemptId, link) -> new WaiverRequest(attemptId, shard, venues),
+                            deadlineNs)))
+        .thenApply(
+            replies ->
+                replies.stream()
+                    .flatMap(reply -> ((WaiverReply) reply).awaitedVenues().stream())
+                    .distinct()
+                    .sorted()
+                    .toList());
+  }
+
+  CompletableFuture<RecoveryReply> sendRecoveryRequest(
+      int shard, LongFunction<RecoveryRequest> requestFactory) {
+    return calls.startClusterRequest(
+            new PageRequest(shard, requestFactory, calls.computeDeadlineNs()))
+        .thenApply(RecoveryReply.class::cast);
+  }
+
+  private CompletableFuture<TradeDateList> changeTradeDate(
+      IntFunction<@Nullable TradeDateChange> changeByShard) {
+    return calls.getTopology()
+        .thenCompose(
+            topology ->
+                calls.askAllShards(
+                    topology,
+                    (shard, deadlineNs) ->
+                        ClusterRequest.forTradeDates(
+                            shard, changeByShard.apply(shard), deadlineNs)))
+        .thenApply(ShardOperations::requireConfirmedDates);
+  }
+
+  private static TradeDateList requireConfirmedDates(List<ClientReply> replies) {
+    if (!replies.stream().allMatch(reply -> ((TradeDateReply) reply).isConfirmed())) {
+      throw new RequestFailedException(
+          ErrorCode.VENUE_UNAVAILABLE,
+          "the change of the trade date is applied, but unconfirmed, because no venue has stored evidence of it: repeat it once a venue is reachable");
+    }
+    return new TradeDateList(replies);
+  }
+
+}
