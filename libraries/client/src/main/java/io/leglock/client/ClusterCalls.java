@@ -1,50 +1,15 @@
 package io.leglock.client;
 
-import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
-import io.leglock.protocol.cluster.TradeDateChange;
-import io.leglock.protocol.cluster.TradeDateStatus;
-import io.leglock.protocol.feed.FeedFilter;
-import io.leglock.protocol.group.Catalog;
-import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.GroupId;
-import io.leglock.protocol.group.OrderDetails;
-import io.leglock.protocol.group.TradeDates;
-import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ClientReply;
-import io.leglock.protocol.message.client.ClientRequest;
-import io.leglock.protocol.message.client.ErrorCode;
-import io.leglock.protocol.message.client.FeedPage;
-import io.leglock.protocol.message.client.FeedQuery;
-import io.leglock.protocol.message.client.Halt;
-import io.leglock.protocol.message.client.HaltChange;
-import io.leglock.protocol.message.client.HaltRequest;
-import io.leglock.protocol.message.client.RecoveryReply;
-import io.leglock.protocol.message.client.RecoveryRequest;
-import io.leglock.protocol.message.client.TradeDateReply;
-import io.leglock.protocol.message.client.WaiverReply;
-import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.transport.ActorHost;
-import io.leglock.transport.HostSettings;
-import io.leglock.transport.LinkRole;
-import io.leglock.transport.TlsSettings;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Starts the requests of a {@link LeglockClient} that concern no single group. */
 final class ClusterCalls {
@@ -53,7 +18,9 @@ final class ClusterCalls {
   private final ClientThread thread;
   private final long resultTimeoutNs;
 
-  /** Separate from those of groups, so that the kill switch works while submissions fill the client. */
+  /**
+   * Separate from those of groups, so that the kill switch works while submissions fill the client.
+   */
   private final Semaphore clusterPermits = new Semaphore(MAX_OPEN_REQUESTS);
 
   ClusterCalls(ClientThread thread, ClientSettings settings) {
@@ -99,5 +66,4 @@ final class ClusterCalls {
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> replies.stream().map(CompletableFuture::join).toList());
   }
-
 }

@@ -16,7 +16,6 @@ import io.leglock.protocol.metrics.Metrics;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -46,10 +45,12 @@ final class Dispatcher {
    */
   private static final int LEADERLESS_BACKOFF_DOUBLINGS = 4;
 
+  private record ShardQueues(Set<Request> light, Set<Request> heavy) {}
+
   private final RequestTable requests = new RequestTable();
 
-  /** The requests that are sent, paced, as soon as their shard has a link. */
-  private final Map<Integer, Set<Request>> queuesByShard = new TreeMap<>();
+  /** By shard, the requests that are sent, paced, as soon as a link can take them. */
+  private final Map<Integer, ShardQueues> queues = new TreeMap<>();
 
   private final Links links;
   private final Network network;
@@ -100,6 +101,8 @@ final class Dispatcher {
       return;
     }
     if (sender.equals(request.getSentLink())) {
+      sender.window.advanceTo(request.windowPosition);
+      schedulePacing();
       sender.trustedUntilNs = nowNs + ATTEMPT_TIMEOUT_NS / 2;
       if (request.getAttemptCount() == 1) {
         sender.highestAnsweredSequence = Math.max(sender.highestAnsweredSequence, request.sequence);
@@ -162,7 +165,7 @@ final class Dispatcher {
 
   /** Has the queues examined at the next pacing interval. */
   void schedulePacing() {
-    if (!queuesByShard.isEmpty()) {
+    if (!queues.isEmpty()) {
       nextPacingNs = lastPacingNs + PACING_INTERVAL_NS;
     }
   }
@@ -181,10 +184,11 @@ final class Dispatcher {
     if (nowNs >= nextPacingNs) {
       lastPacingNs = nowNs;
       nextPacingNs = Actor.NO_DEADLINE;
-      for (int shard : List.copyOf(queuesByShard.keySet())) {
-        sendPacedBatch(shard, nowNs);
+      for (ShardQueues shardQueues : List.copyOf(queues.values())) {
+        int lightCount = sendPacedBatch(shardQueues.light(), PACED_BATCH_SIZE, nowNs);
+        sendPacedBatch(shardQueues.heavy(), PACED_BATCH_SIZE - lightCount, nowNs);
       }
-      queuesByShard.values().removeIf(Set::isEmpty);
+      queues.values().removeIf(entry -> entry.light().isEmpty() && entry.heavy().isEmpty());
     }
     return Math.min(requests.getNextTimerNs(), nextPacingNs);
   }
@@ -200,6 +204,7 @@ final class Dispatcher {
       removeRequest(request);
       request.reportReply(new Welcome(0, 0, knownTopology), nowNs);
     } else {
+      links.onRequestRouted(request);
       sendRequest(request, nowNs);
     }
   }
@@ -360,7 +365,10 @@ final class Dispatcher {
   private void enqueueRequest(Request request) {
     request.abandonAttempt();
     requests.setTimer(request, Actor.NO_DEADLINE);
-    request.queue = queuesByShard.computeIfAbsent(request.shard, shard -> new LinkedHashSet<>());
+    ShardQueues shardQueues =
+        queues.computeIfAbsent(
+            request.shard, shard -> new ShardQueues(new LinkedHashSet<>(), new LinkedHashSet<>()));
+    request.queue = request.isHeavy ? shardQueues.heavy() : shardQueues.light();
     request.queue.add(request);
     schedulePacing();
   }
@@ -372,17 +380,20 @@ final class Dispatcher {
     }
   }
 
-  private void sendPacedBatch(int shard, long nowNs) {
-    if (!links.hasLink(shard)) {
-      return;
-    }
-    Set<Request> queue = Objects.requireNonNull(queuesByShard.get(shard));
-    for (int count = 0; count < PACED_BATCH_SIZE && !queue.isEmpty(); count++) {
-      sendRequest(queue.iterator().next(), nowNs);
+  /** Returns how many requests it sent. */
+  private int sendPacedBatch(Set<Request> queue, int maxCount, long nowNs) {
+    int count = 0;
+    for (; count < maxCount && !queue.isEmpty(); count++) {
+      Request request = queue.iterator().next();
+      if (links.selectLink(request, nowNs) == null) {
+        return count;
+      }
+      sendRequest(request, nowNs);
     }
     if (!queue.isEmpty()) {
       schedulePacing();
     }
+    return count;
   }
 
   private void failRequest(Request request, ErrorCode code, String detail, long nowNs) {
@@ -393,6 +404,10 @@ final class Dispatcher {
 
   private boolean removeRequest(Request request) {
     dequeueRequest(request);
-    return requests.removeRequest(request);
+    boolean wasOpen = requests.removeRequest(request);
+    if (wasOpen && request.shard != Request.NO_SHARD) {
+      links.onRequestEnded(request);
+    }
+    return wasOpen;
   }
 }

@@ -1,49 +1,18 @@
 package io.leglock.client;
 
-import io.leglock.protocol.cluster.Endpoint;
-import io.leglock.protocol.cluster.Topology;
-import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.feed.FeedFilter;
-import io.leglock.protocol.group.Catalog;
-import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.GroupId;
-import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.TradeDates;
-import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
-import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
-import io.leglock.protocol.message.client.Halt;
-import io.leglock.protocol.message.client.HaltChange;
-import io.leglock.protocol.message.client.HaltRequest;
-import io.leglock.protocol.message.client.RecoveryReply;
-import io.leglock.protocol.message.client.RecoveryRequest;
-import io.leglock.protocol.message.client.TradeDateReply;
-import io.leglock.protocol.message.client.WaiverReply;
-import io.leglock.protocol.message.client.WaiverRequest;
-import io.leglock.protocol.message.client.Welcome;
-import io.leglock.transport.ActorHost;
-import io.leglock.transport.HostSettings;
-import io.leglock.transport.LinkRole;
-import io.leglock.transport.TlsSettings;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The paged feed methods of {@link LeglockClient}, which documents them. */
@@ -81,8 +50,7 @@ final class FeedOperations {
         new PageRequest(shard, queryFactory, calls.computeDeadlineNs()));
   }
 
-  CompletableFuture<FeedPage> readFeedPage(
-      int shard, long position, long sinceMs, int epochDay) {
+  CompletableFuture<FeedPage> readFeedPage(int shard, long position, long sinceMs, int epochDay) {
     return sendFeedQuery(
             shard, attemptId -> new FeedQuery(attemptId, shard, position, sinceMs, epochDay))
         .thenApply(FeedPage.class::cast);
@@ -90,11 +58,11 @@ final class FeedOperations {
 
   private CompletableFuture<FeedBatch> readFeedBatch(
       String cursor, BiFunction<Integer, Long, CompletableFuture<FeedPage>> pageReader) {
-    return calls.getTopology()
+    return calls
+        .getTopology()
         .thenCompose(
             topology ->
                 new FeedRead(cursor, thread.getClusterId(), topology.shards().size(), pageReader)
                     .readBatch());
   }
-
 }

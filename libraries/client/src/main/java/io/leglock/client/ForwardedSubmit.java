@@ -65,6 +65,11 @@ class ForwardedSubmit extends SubmissionRequest {
   }
 
   @Override
+  int getAccount() {
+    return submit.getGroup().getAccount();
+  }
+
+  @Override
   void reportReply(ClientReply reply, long nowNs) {
     sendReply(new SubmitReply(clientRequestId, ((SubmitReply) reply).outcome()));
   }

@@ -112,11 +112,6 @@ final class GatewayLinks extends Links {
   }
 
   @Override
-  boolean hasLink(int shard) {
-    return isReady();
-  }
-
-  @Override
   @Nullable NodeLink selectLink(Request request, long nowNs) {
     if (isReady()) {
       return current;

@@ -2,8 +2,6 @@ package io.leglock.client;
 
 import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.Topology;
-import io.leglock.protocol.cluster.TradeDateChange;
-import io.leglock.protocol.cluster.TradeDateStatus;
 import io.leglock.protocol.feed.FeedFilter;
 import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Group;
@@ -13,18 +11,11 @@ import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
-import io.leglock.protocol.message.client.ErrorCode;
-import io.leglock.protocol.message.client.FeedPage;
-import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.Halt;
 import io.leglock.protocol.message.client.HaltChange;
-import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
-import io.leglock.protocol.message.client.TradeDateReply;
-import io.leglock.protocol.message.client.WaiverReply;
 import io.leglock.protocol.message.client.WaiverRequest;
-import io.leglock.protocol.message.client.Welcome;
 import io.leglock.transport.ActorHost;
 import io.leglock.transport.HostSettings;
 import io.leglock.transport.LinkRole;
@@ -39,11 +30,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -269,7 +257,6 @@ public final class LeglockClient implements AutoCloseable {
     return feed.readRetainedFeed(cursor, tradeDate, dates);
   }
 
-
   /**
    * Sets the kill switch of {@code account}, or of {@link #ALL_ACCOUNTS}, on every shard. After a
    * failure only some shards may have changed, so call it again. A switch that is turned on after
@@ -441,11 +428,6 @@ public final class LeglockClient implements AutoCloseable {
     return future;
   }
 
-
-
-
-
-
   private boolean acquireGroupPermit(long timeoutNs) {
     try {
       return groupPermits.tryAcquire()
@@ -456,10 +438,4 @@ public final class LeglockClient implements AutoCloseable {
       return false;
     }
   }
-
-
-
-
-
-
 }

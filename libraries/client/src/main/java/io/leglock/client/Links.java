@@ -53,10 +53,7 @@ abstract class Links {
   /** Returns whether some request could be sent now. */
   abstract boolean isReady();
 
-  /** Returns whether an unpinned request for {@code shard} could be sent now. */
-  abstract boolean hasLink(int shard);
-
-  /** Returns the ready link for the next attempt of {@code request}, or starts to connect. */
+  /** Returns a link that can take the next attempt of {@code request}, or else prepares one. */
   abstract @Nullable NodeLink selectLink(Request request, long nowNs);
 
   /** Returns whether every peer that could take {@code request} is down, and none is only slow. */
@@ -86,6 +83,11 @@ abstract class Links {
 
   abstract void onDisconnect(NodeLink link, long nowNs);
 
+  /** Precedes the first {@link #selectLink} of a request with a shard. */
+  void onRequestRouted(Request request) {}
+
+  void onRequestEnded(Request request) {}
+
   /** Precedes {@link #onDisconnect}. */
   void onConnectionRefused(NodeLink link, ConnectionRefusal reason, long nowNs) {}
 
@@ -100,6 +102,7 @@ abstract class Links {
   final void sendHello(NodeLink link, long nowNs) {
     link.isRequested = false;
     link.lastHelloNs = nowNs;
+    link.lastHelloPosition = link.window.getSentCount();
     link.silentSinceNs = Math.min(link.silentSinceNs, nowNs);
     link.unansweredHelloCount++;
     long version = topology == null || !link.clock.hasSample() ? 0 : topology.version();
@@ -114,6 +117,9 @@ abstract class Links {
     long sentNs = -welcome.requestId();
     if (sentNs <= 0 || sentNs < link.minHelloNs) {
       return false;
+    }
+    if (sentNs == link.lastHelloNs) {
+      link.window.advanceTo(link.lastHelloPosition);
     }
     long roundTripNs = nowNs - sentNs;
     boolean isFirstSample = !link.clock.hasSample();
@@ -131,6 +137,7 @@ abstract class Links {
   /** Forgets the connection's authentication and clock, since the peer may have restarted. */
   final void resetLink(NodeLink link, long nowNs) {
     link.clock.clearSamples();
+    link.window.advanceTo(link.window.getSentCount());
     link.minHelloNs = nowNs;
     link.isReady = false;
   }

@@ -19,6 +19,7 @@ final class NodeLink {
 
   final Address address;
   final NodeClock clock = new NodeClock();
+  final SendWindow window = new SendWindow();
 
   /** Whether the connection is authenticated and the clock is sampled. */
   boolean isReady;
@@ -38,6 +39,9 @@ final class NodeLink {
   int unansweredHelloCount;
   long lastHelloNs;
   long nextHelloNs;
+
+  /** The position in {@code window} at the last Hello. */
+  long lastHelloPosition;
 
   /** The time of the first Hello after which no message has arrived, or {@link #NEVER}. */
   long silentSinceNs = NEVER;

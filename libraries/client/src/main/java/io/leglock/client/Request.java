@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 abstract class Request {
   static final int NO_SHARD = -1;
 
+  static final int NO_ACCOUNT = -1;
   static final long NO_TIMER = Long.MIN_VALUE;
   private static final int ATTEMPT_BITS = 16;
 
@@ -43,6 +44,12 @@ abstract class Request {
 
   /** Whether a replica or a gateway has reported that the shard has no reachable leader. */
   boolean hasOutageEvidence;
+
+  /** Whether its account had many open requests when it began; see {@link SendWindow}. */
+  boolean isHeavy;
+
+  /** The position of the current attempt in its link's window. */
+  long windowPosition;
 
   /** The {@link Dispatcher}'s queue in which this request waits. */
   @Nullable Set<Request> queue;
@@ -109,6 +116,11 @@ abstract class Request {
     return false;
   }
 
+  /** Returns the account whose share of a busy shard this request uses. */
+  int getAccount() {
+    return NO_ACCOUNT;
+  }
+
   /** Receives how long the next hop held a sampled group. */
   void onLeaderTiming(long durationNs, long nowNs) {}
 
@@ -170,6 +182,7 @@ abstract class Request {
     attemptCount++;
     ClientRequest message = createMessage(getAttemptId(), link, nowNs);
     sentLink = link;
+    windowPosition = link.window.addAttempt();
     return message;
   }
 

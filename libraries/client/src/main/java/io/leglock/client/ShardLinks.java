@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class ShardLinks extends Links {
   private static final int SEARCHED_NODES_PER_ROUND = 8;
 
   private final List<ShardRoute> routes = new ArrayList<>();
+  private final Int2IntCounterMap openCountsByAccount = new Int2IntCounterMap(0);
   private final BitSet connectedShards = new BitSet();
   private final List<Address> untriedSeeds;
   private final Random random;
@@ -91,8 +93,20 @@ final class ShardLinks extends Links {
   }
 
   @Override
-  boolean hasLink(int shard) {
-    return routes.get(shard).selectLink(0) != null;
+  void onRequestRouted(Request request) {
+    int account = request.getAccount();
+    if (account != Request.NO_ACCOUNT) {
+      request.isHeavy =
+          openCountsByAccount.incrementAndGet(account) > SendWindow.HEAVY_REQUEST_COUNT;
+    }
+  }
+
+  @Override
+  void onRequestEnded(Request request) {
+    int account = request.getAccount();
+    if (account != Request.NO_ACCOUNT) {
+      openCountsByAccount.decrementAndGet(account);
+    }
   }
 
   @Override
@@ -108,19 +122,20 @@ final class ShardLinks extends Links {
       connectedShards.set(request.shard);
       markReplicaLinks(request.shard);
     }
-    if (request.pinnedNode != ClientActor.ANY_NODE) {
-      NodeLink pinned = getReplicaLink(request.shard, request.pinnedNode);
-      if (!pinned.isReady) {
-        probeLink(pinned);
-      }
-      return pinned.isReady ? pinned : null;
-    }
     ShardRoute route = routes.get(request.shard);
-    NodeLink link = route.selectLink(request.sequence + request.getAttemptCount());
+    NodeLink link =
+        request.pinnedNode == ClientActor.ANY_NODE
+            ? route.selectLink(request.sequence + request.getAttemptCount())
+            : getReplicaLink(request.shard, request.pinnedNode);
     if (link == null) {
       route.getReplicas().forEach(this::probeLink);
+    } else if (link.isReady && link.window.hasRoom(request, nowNs)) {
+      return link;
+    } else {
+      // The answer also opens a window whose attempts were lost, or all wait for a venue.
+      probeLink(link);
     }
-    return link;
+    return null;
   }
 
   @Override
@@ -238,7 +253,7 @@ final class ShardLinks extends Links {
   private int selectNextShard(int shard) {
     for (int offset = 1; offset <= routes.size(); offset++) {
       int candidate = (shard + offset) % routes.size();
-      if (hasLink(candidate)) {
+      if (routes.get(candidate).selectLink(0) != null) {
         return candidate;
       }
     }

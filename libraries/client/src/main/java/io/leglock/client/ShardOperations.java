@@ -1,49 +1,20 @@
 package io.leglock.client;
 
-import io.leglock.protocol.cluster.Endpoint;
-import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.cluster.TradeDateStatus;
-import io.leglock.protocol.feed.FeedFilter;
-import io.leglock.protocol.group.Catalog;
-import io.leglock.protocol.group.Group;
-import io.leglock.protocol.group.GroupId;
-import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.TradeDates;
-import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ClientReply;
-import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
-import io.leglock.protocol.message.client.FeedPage;
-import io.leglock.protocol.message.client.FeedQuery;
-import io.leglock.protocol.message.client.Halt;
-import io.leglock.protocol.message.client.HaltChange;
-import io.leglock.protocol.message.client.HaltRequest;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.TradeDateReply;
 import io.leglock.protocol.message.client.WaiverReply;
 import io.leglock.protocol.message.client.WaiverRequest;
-import io.leglock.protocol.message.client.Welcome;
-import io.leglock.transport.ActorHost;
-import io.leglock.transport.HostSettings;
-import io.leglock.transport.LinkRole;
-import io.leglock.transport.TlsSettings;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The trade date, waiver and recovery methods of {@link LeglockClient}, which documents them. */
@@ -67,8 +38,7 @@ final class ShardOperations {
     return changeTradeDate(shard -> change);
   }
 
-  CompletableFuture<TradeDateList> dropTradeDate(
-      LocalDate tradeDate, TradeDateList exported) {
+  CompletableFuture<TradeDateList> dropTradeDate(LocalDate tradeDate, TradeDateList exported) {
     int epochDay = TradeDates.toEpochDay(tradeDate);
     return changeTradeDate(
         shard ->
@@ -79,7 +49,8 @@ final class ShardOperations {
   }
 
   CompletableFuture<List<Integer>> waiveVenues(List<Integer> venues) {
-    return calls.getTopology()
+    return calls
+        .getTopology()
         .thenCompose(
             topology ->
                 calls.askAllShards(
@@ -100,14 +71,15 @@ final class ShardOperations {
 
   CompletableFuture<RecoveryReply> sendRecoveryRequest(
       int shard, LongFunction<RecoveryRequest> requestFactory) {
-    return calls.startClusterRequest(
-            new PageRequest(shard, requestFactory, calls.computeDeadlineNs()))
+    return calls
+        .startClusterRequest(new PageRequest(shard, requestFactory, calls.computeDeadlineNs()))
         .thenApply(RecoveryReply.class::cast);
   }
 
   private CompletableFuture<TradeDateList> changeTradeDate(
       IntFunction<@Nullable TradeDateChange> changeByShard) {
-    return calls.getTopology()
+    return calls
+        .getTopology()
         .thenCompose(
             topology ->
                 calls.askAllShards(
@@ -126,5 +98,4 @@ final class ShardOperations {
     }
     return new TradeDateList(replies);
   }
-
 }

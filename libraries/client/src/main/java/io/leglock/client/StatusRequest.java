@@ -67,6 +67,11 @@ final class StatusRequest extends Request {
   }
 
   @Override
+  int getAccount() {
+    return id.account();
+  }
+
+  @Override
   boolean hasSideEffects() {
     return false;
   }

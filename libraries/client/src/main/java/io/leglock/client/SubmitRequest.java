@@ -75,6 +75,11 @@ final class SubmitRequest extends SubmissionRequest {
   }
 
   @Override
+  int getAccount() {
+    return group.id().account();
+  }
+
+  @Override
   void onLeaderTiming(long durationNs, long nowNs) {
     clientStage.recordDuration(nowNs - createdNs - durationNs);
   }

@@ -70,6 +70,7 @@ final class TierFixture {
   Function<ClientRequest, ClientReply> responder =
       request -> new SubmitReply(request.requestId(), ABORT);
 
+  boolean answersHello = true;
   long nowNs;
   private final Map<Address, Process> processes = new HashMap<>();
   private final PriorityQueue<Event> events =
@@ -311,7 +312,9 @@ final class TierFixture {
     @Override
     public void onMessage(Address sender, Message message, long laneNs) {
       if (message instanceof Hello hello) {
-        lane.send(sender, new Welcome(hello.requestId(), laneNs, null));
+        if (answersHello) {
+          lane.send(sender, new Welcome(hello.requestId(), laneNs, null));
+        }
         return;
       }
       ClientRequest request = (ClientRequest) message.toRecord();
