@@ -1,7 +1,7 @@
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.group.FinalGroup;
-import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.GroupKey;
 import io.leglock.storage.archive.ArchivedGroup;
 import io.leglock.storage.archive.GroupPage;
 import io.leglock.storage.archive.OutcomeArchive;
@@ -14,12 +14,12 @@ final class CountingArchive implements OutcomeArchive {
   private long size;
 
   @Override
-  public void append(GroupId id, Encodable group) {
+  public void append(GroupKey id, Encodable group) {
     size++;
   }
 
   @Override
-  public FinalGroup find(GroupId id) {
+  public FinalGroup find(GroupKey id) {
     return null;
   }
 

@@ -1,6 +1,7 @@
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.actor.WireDelivery;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.storage.log.MemoryLog;
@@ -59,6 +60,7 @@ final class TimedCluster {
 
   final RoundTrips roundTrips = new RoundTrips();
 
+  private final WireDelivery wireDelivery = new WireDelivery();
   private final Map<Address, Node> nodes = new LinkedHashMap<>();
   private final Map<Long, List<Delivery>> deliveriesByStep = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -145,7 +147,7 @@ final class TimedCluster {
   private void handleInput(Node node, ArrayDeque<Delivery> queue, int maxCount) {
     for (int count = 0; count < maxCount && !queue.isEmpty(); count++) {
       Delivery delivery = queue.remove();
-      node.actor.onMessage(delivery.sender(), delivery.message(), nowNs);
+      wireDelivery.deliverMessage(node.actor, delivery.sender(), delivery.message(), nowNs);
       node.pendingCpuNs += getCpuNs(delivery);
       node.pollDeadlineNs = nowNs;
     }

@@ -8,6 +8,7 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.codec.Encoded;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
@@ -89,7 +90,8 @@ public final class Preload {
         commands.add(new Command.Begin(Encoded.of(new Group(drawId(random, shard, shardCount), LEGS)), Encoded.of(Submitter.UNKNOWN)));
         commands.add(new Command.DecideAbort(sequence++, AbortReason.of(AbortCode.NO_LIQUIDITY)));
       }
-      state.applyBatch(new CommandBatch(TERM, System.currentTimeMillis(), commands));
+      CommandBatch batch = new CommandBatch(TERM, System.currentTimeMillis(), commands);
+      state.applyEntry(new Encoder().write(batch).toByteArray());
       long dueMs = startMs + 1_000 * sequence * shardCount / GROUPS_PER_SECOND;
       while (archive.isBacklogged() || System.currentTimeMillis() < dueMs) {
         Thread.sleep(5);

@@ -321,7 +321,7 @@ final class ClientConnections {
     if (shard == null) {
       return null;
     }
-    ShardStop stop = shard.getStop();
+    ShardStop stop = shard.lifecycle.getStop();
     if (stop != null) {
       requester.sendError(
           ErrorCode.SHARD_STOPPED, stop.describeShard(index) + "; any of its IDs may have traded");

@@ -176,17 +176,17 @@ public final class CoordinatorLane implements Actor {
 
   private void runMaintenance() {
     for (ShardReplica shard : shards.values()) {
-      if (shard.isRemoved()) {
+      if (shard.lifecycle.isRemoved()) {
         shard.markArchiveRemoved();
       }
     }
-    if (shards.values().removeIf(ShardReplica::isRemoved)) {
+    if (shards.values().removeIf(shard -> shard.lifecycle.isRemoved())) {
       applyPlacement(/* isStarting= */ false);
     }
     List<ShardStatus> statuses = new ArrayList<>();
     long archivedCount = 0;
     for (ShardReplica shard : shards.values()) {
-      statuses.add(shard.runMaintenance(isWarmingUp));
+      statuses.add(shard.lifecycle.runMaintenance(isWarmingUp));
       archivedCount += shard.getOutcomeCount();
     }
     outcomeCount = archivedCount;
@@ -200,7 +200,7 @@ public final class CoordinatorLane implements Actor {
       List<Integer> nodes = placements.get(index).nodes();
       ShardReplica shard = shards.get(index);
       if (shard != null) {
-        shard.setDesiredNodes(nodes);
+        shard.lifecycle.setDesiredNodes(nodes);
       } else if (context.coversShard(index) && needsReplica(index, placements.get(index))) {
         ShardArchive archive = archiveOpener.apply(index);
         if (!isStarting || replicaHost.isRemovedFrom(index)) {

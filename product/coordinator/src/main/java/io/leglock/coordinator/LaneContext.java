@@ -1,6 +1,7 @@
 package io.leglock.coordinator;
 
 import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
@@ -18,11 +19,15 @@ import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all shards on a lane share: its I/O, its configuration and the time of the current event.
  */
 public final class LaneContext {
+  private static final int MAX_CACHED_ACCOUNTS = 65_536;
+
   private final Address self;
   private final ShardSettings settings;
   private final Network network;
@@ -35,6 +40,11 @@ public final class LaneContext {
    * Each token that this lane has known at a change of the policy. A revoked one has no account.
    */
   private final Map<String, Grant> grantsByTokenName = new HashMap<>();
+
+  /** {@link AccessPolicy#getLimits} is a linear search, and a policy can list every account. */
+  private final Int2ObjectHashMap<AccountLimits> limitsByAccount = new Int2ObjectHashMap<>();
+
+  private @Nullable AccessPolicy policyOfLimits;
 
   Topology topology;
   AccessPolicy policy;
@@ -137,6 +147,23 @@ public final class LaneContext {
 
   public AccessPolicy getPolicy() {
     return policy;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  public AccountLimits getLimits(int account) {
+    if (policy.limits().isEmpty()) {
+      return AccountLimits.UNLIMITED;
+    }
+    if (policyOfLimits != policy || limitsByAccount.size() >= MAX_CACHED_ACCOUNTS) {
+      policyOfLimits = policy;
+      limitsByAccount.clear();
+    }
+    AccountLimits limits = limitsByAccount.get(account);
+    if (limits == null) {
+      limits = policy.getLimits(account);
+      limitsByAccount.put(account, limits);
+    }
+    return limits;
   }
 
   void setPolicy(AccessPolicy next) {

@@ -73,7 +73,7 @@ class AddedVenueTest {
 
     script.answerLogon(ADDED_VENUE, script.term, new ShardProgress(1, 0));
     script.commitLog();
-    assertThat(script.shard.getStop()).isNotNull();
+    assertThat(script.shard.lifecycle.getStop()).isNotNull();
   }
 
   @ParameterizedTest
@@ -83,18 +83,18 @@ class AddedVenueTest {
     script.answerLogon(ADDED_VENUE, script.term, ShardProgress.NONE);
     script.commitLog();
     requestOutcome();
-    script.shard.runMaintenance(false);
-    script.shard.onLeadershipLost();
+    script.shard.lifecycle.runMaintenance(false);
+    script.shard.lifecycle.onLeadershipLost();
     script.discardMessages();
     if (restoresSnapshot) {
-      script.shard.installSnapshot(script.shard.takeSnapshot().data());
+      script.shard.lifecycle.installSnapshot(script.shard.lifecycle.takeSnapshot().data());
     }
     script.receiveFrom(ADDED_VENUE, new Inquiry(0, 0));
     assertThat(script.takeVenueMessages(ADDED_VENUE)).containsExactly(new Forgotten(0, 0));
 
     // The next cold start has an outdated config, and so gives the venue no bound either.
     Command coldStart = new Command.StartTerm(Collections.nCopies(3, new ShardProgress(1, 1)));
-    script.shard.apply(
+    script.shard.lifecycle.apply(
         new Encoder().write(new CommandBatch(2, 1, List.of(coldStart))).toByteArray());
     script.receiveFrom(ADDED_VENUE, new Inquiry(0, 0));
     assertThat(script.takeVenueMessages(ADDED_VENUE)).isEmpty();

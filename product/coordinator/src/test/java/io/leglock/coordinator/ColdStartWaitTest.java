@@ -70,13 +70,13 @@ class ColdStartWaitTest {
   void onlyTheWaiverOfThatVenueEndsTheWait() {
     assertThat(waiveVenue(0)).containsExactly(2);
     assertThat(readFeed()).singleElement().isInstanceOf(Rejection.class);
-    assertThat(script.shard.runMaintenance(false).awaitedVenues()).containsExactly(2);
+    assertThat(script.shard.lifecycle.runMaintenance(false).awaitedVenues()).containsExactly(2);
 
     assertThat(waiveVenue(2)).isEmpty();
 
     assertThat(tryStartGroup("new")).isTrue();
     assertThat(readFeed()).singleElement().isInstanceOf(FeedPage.class);
-    assertThat(script.shard.runMaintenance(false).awaitedVenues()).isEmpty();
+    assertThat(script.shard.lifecycle.runMaintenance(false).awaitedVenues()).isEmpty();
     script.shard.readStatus(script.createRequester(), new GroupId(0, "absent"));
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.UNKNOWN);
   }
@@ -127,14 +127,14 @@ class ColdStartWaitTest {
     boolean hasStarted = tryStartGroup("lost");
     script.answerLogon(2, script.term, new ShardProgress(1, 1));
     script.commitLog();
-    Objects.requireNonNull(script.shard.getStop(), "venue 2 did not show the rollback");
+    Objects.requireNonNull(script.shard.lifecycle.getStop(), "venue 2 did not show the rollback");
 
     assertThat(hasStarted).isFalse();
   }
 
   private void restartFromSnapshot(boolean hasContinuousVoter) {
     ScriptedShard restarted = new ScriptedShard();
-    restarted.shard.installSnapshot(script.shard.takeSnapshot().data());
+    restarted.shard.lifecycle.installSnapshot(script.shard.lifecycle.takeSnapshot().data());
     restarted.term = script.term;
     restarted.hasContinuousVoter = hasContinuousVoter;
     script = restarted;

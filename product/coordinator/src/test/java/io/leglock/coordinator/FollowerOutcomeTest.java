@@ -79,7 +79,7 @@ class FollowerOutcomeTest {
     assertThat(script.takeVenueMessages(1)).containsExactly(new Forgotten(0, 0));
 
     Command coldStart = new Command.StartTerm(Collections.nCopies(3, new ShardProgress(1, 1)));
-    script.shard.apply(
+    script.shard.lifecycle.apply(
         new Encoder().write(new CommandBatch(2, 1, List.of(coldStart))).toByteArray());
     script.receiveFrom(1, new Inquiry(0, 0));
     assertThat(script.takeVenueMessages(1)).isEmpty();
@@ -100,7 +100,8 @@ class FollowerOutcomeTest {
                 0, Encoded.of(Outcome.ofCommit(List.of(new Fill(0, 1, 1), new Fill(1, 1, 1))))),
             new Command.RecordOutcome(0, null),
             new Command.SkipSequences(9));
-    script.shard.apply(new Encoder().write(new CommandBatch(2, 1, commands)).toByteArray());
+    script.shard.lifecycle.apply(
+        new Encoder().write(new CommandBatch(2, 1, commands)).toByteArray());
 
     script.receiveFrom(3, new Inquiry(0, 0));
     script.receiveFrom(3, new Inquiry(0, 5));
@@ -117,8 +118,8 @@ class FollowerOutcomeTest {
 
   private void loseLeadership() {
     script.commitLog();
-    script.shard.runMaintenance(false);
-    script.shard.onLeadershipLost();
+    script.shard.lifecycle.runMaintenance(false);
+    script.shard.lifecycle.onLeadershipLost();
     script.discardMessages();
   }
 }

@@ -146,7 +146,8 @@ class FormerReplicaTest {
               createTopology(node == 3 ? NODES_WITH_SELF : OTHER_NODES),
               POLICY,
               new ShardSettings(50),
-              (receiver, message) -> deliveries.add(new Delivery(self, receiver, message)),
+              (receiver, message) ->
+                  deliveries.add(new Delivery(self, receiver, message.toRecord())),
               logs.get(node),
               (node == 3 ? store : ArchiveStore.createInMemory())::openArchive,
               new Random(node),

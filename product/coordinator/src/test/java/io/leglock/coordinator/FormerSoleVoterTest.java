@@ -110,7 +110,7 @@ class FormerSoleVoterTest {
             createTopology(0),
             POLICY,
             new ShardSettings(50),
-            (receiver, message) -> deliveries.add(new Delivery(self, receiver, message)),
+            (receiver, message) -> deliveries.add(new Delivery(self, receiver, message.toRecord())),
             log,
             ArchiveStore.createInMemory()::openArchive,
             new Random(node),

@@ -210,8 +210,8 @@ class GroupRowsTest {
     groups.add(new Group(new GroupId(0, "a"), List.of(leg, createGroup(0, "a").legs().get(0))));
     Command begin =
         new Command.Begin(Encoded.of(groups.get(0)), Encoded.of(ScriptedShard.SUBMITTER));
-    script.shard.onLeadershipLost();
-    script.shard.apply(
+    script.shard.lifecycle.onLeadershipLost();
+    script.shard.lifecycle.apply(
         new Encoder().write(new CommandBatch(1, script.unixTimeMs, List.of(begin))).toByteArray());
 
     script.startNextTerm();
@@ -350,13 +350,13 @@ class GroupRowsTest {
   }
 
   private void takeOver(boolean installsSnapshot) {
-    script.shard.onLeadershipLost();
+    script.shard.lifecycle.onLeadershipLost();
     if (installsSnapshot) {
-      byte[] snapshot = script.shard.takeSnapshot().data();
+      byte[] snapshot = script.shard.lifecycle.takeSnapshot().data();
       byte[] reusedBuffer = snapshot.clone();
-      script.shard.installSnapshot(reusedBuffer);
+      script.shard.lifecycle.installSnapshot(reusedBuffer);
       Arrays.fill(reusedBuffer, (byte) 0xFF);
-      assertThat(script.shard.takeSnapshot().data()).isEqualTo(snapshot);
+      assertThat(script.shard.lifecycle.takeSnapshot().data()).isEqualTo(snapshot);
     }
     script.discardMessages();
     script.electLeader().advanceTime(1);

@@ -153,7 +153,7 @@ class HandoverTest {
   void abandonedHandoverStartsNoTransfer() {
     runFor(2_990);
     for (int step = 0; step < 50; step++) {
-      script.shard.runMaintenance(/* isWarmingUp= */ false);
+      script.shard.lifecycle.runMaintenance(/* isWarmingUp= */ false);
       script.advanceTime(10);
     }
     assertThat(getEventCount("leadership_handover_abandoned")).isOne();
@@ -212,7 +212,7 @@ class HandoverTest {
 
   private void runFor(int durationMs) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
-      script.shard.runMaintenance(/* isWarmingUp= */ false);
+      script.shard.lifecycle.runMaintenance(/* isWarmingUp= */ false);
       script.advanceTime(10);
       script.commitLog();
       script.discardMessages();

@@ -30,14 +30,17 @@ class HistoryIdTest {
 
   @Test
   void rejectsAReplicaOfAnAbandonedHistoryAndAcceptsAnOldCopy() {
-    byte[] oldProgress = original.shard.encodeProgress();
+    byte[] oldProgress = original.shard.lifecycle.encodeProgress();
     ScriptedShard abandoned = addHalts(startCopy(2), 1);
     ScriptedShard current = addHalts(startCopy(3), 5);
 
-    assertThat(current.shard.onPeerProgress(abandoned.shard.encodeProgress())).isFalse();
-    assertThat(abandoned.shard.onPeerProgress(current.shard.encodeProgress())).isFalse();
-    assertThat(current.shard.onPeerProgress(oldProgress)).isTrue();
-    assertThat(original.shard.onPeerProgress(current.shard.encodeProgress())).isTrue();
+    assertThat(current.shard.lifecycle.onPeerProgress(abandoned.shard.lifecycle.encodeProgress()))
+        .isFalse();
+    assertThat(abandoned.shard.lifecycle.onPeerProgress(current.shard.lifecycle.encodeProgress()))
+        .isFalse();
+    assertThat(current.shard.lifecycle.onPeerProgress(oldProgress)).isTrue();
+    assertThat(original.shard.lifecycle.onPeerProgress(current.shard.lifecycle.encodeProgress()))
+        .isTrue();
   }
 
   @Test
@@ -45,7 +48,8 @@ class HistoryIdTest {
     ScriptedShard current = addHalts(startCopy(2), 5);
     addHalts(original, 1);
 
-    assertThat(current.shard.onPeerProgress(original.shard.encodeProgress())).isFalse();
+    assertThat(current.shard.lifecycle.onPeerProgress(original.shard.lifecycle.encodeProgress()))
+        .isFalse();
   }
 
   @Test
@@ -138,7 +142,7 @@ class HistoryIdTest {
   private ScriptedShard startCopy(long seed) {
     ScriptedShard copy = new ScriptedShard();
     copy.lane.getRandom().setSeed(seed);
-    original.committedEntries.forEach(copy.shard::apply);
+    original.committedEntries.forEach(copy.shard.lifecycle::apply);
     copy.term = original.term;
     copy.electLeader().commitLog();
     return copy;

@@ -113,7 +113,7 @@ class LargeOutcomeTest {
       applyCommands(decideWideCommit(sequence, 10_000));
     }
 
-    assertThat(script.shard.takeSnapshot().data().length).isLessThan(64 << 20);
+    assertThat(script.shard.lifecycle.takeSnapshot().data().length).isLessThan(64 << 20);
   }
 
   /** Returns the commands of a COMMIT decision whose fills take over 16 bytes each. */
@@ -128,7 +128,7 @@ class LargeOutcomeTest {
   }
 
   private void applyCommands(List<Command> commands) {
-    script.shard.apply(
+    script.shard.lifecycle.apply(
         new Encoder().write(new CommandBatch(0, script.unixTimeMs, commands)).toByteArray());
   }
 

@@ -40,7 +40,7 @@ class LowDiskTransferTest {
     source.submitGroup(ScriptedShard.createGroup(0, "missed"));
     source.commitLog();
     source.electLeader().commitLog();
-    byte[] snapshot = source.shard.takeSnapshot().data();
+    byte[] snapshot = source.shard.lifecycle.takeSnapshot().data();
     ScriptedShard lagging = new ScriptedShard(archive);
     for (int epochDay = FIRST_EPOCH_DAY; epochDay < FIRST_EPOCH_DAY + 40; epochDay++) {
       Group group =
@@ -48,24 +48,25 @@ class LowDiskTransferTest {
       archive.appendIfAbsent(group.id(), 0, new FinalGroup(0, group, Outcome.ofCommit(List.of())));
     }
     faults.setDiskFull(true);
-    assertThat(lagging.shard.prepareSnapshot(snapshot, 1)).isFalse();
+    assertThat(lagging.shard.lifecycle.prepareSnapshot(snapshot, 1)).isFalse();
 
     sourceArchive.dropPartition(DROPPED_EPOCH_DAY);
     exchangeMessages(lagging, source);
 
     assertThat(archive.listDroppedEpochDays()).containsExactly(DROPPED_EPOCH_DAY);
-    assertThat(lagging.shard.prepareSnapshot(snapshot, 1)).isFalse();
-    assertThat(lagging.shard.runMaintenance(false).waitReason()).contains("disk is nearly full");
+    assertThat(lagging.shard.lifecycle.prepareSnapshot(snapshot, 1)).isFalse();
+    assertThat(lagging.shard.lifecycle.runMaintenance(false).waitReason())
+        .contains("disk is nearly full");
     faults.setDiskFull(false);
     exchangeMessages(lagging, source);
-    assertThat(lagging.shard.prepareSnapshot(snapshot, 1)).isTrue();
+    assertThat(lagging.shard.lifecycle.prepareSnapshot(snapshot, 1)).isTrue();
   }
 
   /** Runs for 3 s, in which node 2 answers nothing. */
   private static void exchangeMessages(ScriptedShard lagging, ScriptedShard source) {
     for (int step = 0; step < 30; step++) {
       lagging.advanceTime(100);
-      lagging.shard.runMaintenance(false);
+      lagging.shard.lifecycle.runMaintenance(false);
       lagging
           .takeMessages(PEER)
           .forEach(message -> source.shard.onNodeMessage(PEER, (ShardMessage) message));

@@ -26,8 +26,8 @@ class MissedDropTest {
     script.commitLog();
     script.advanceTime(50);
     script.commitLog();
-    script.shard.runMaintenance(false);
-    script.shard.onLeadershipLost();
+    script.shard.lifecycle.runMaintenance(false);
+    script.shard.lifecycle.onLeadershipLost();
     script.discardMessages();
   }
 

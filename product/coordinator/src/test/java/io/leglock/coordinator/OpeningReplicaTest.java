@@ -42,7 +42,8 @@ class OpeningReplicaTest {
     Membership voters = new Membership(1, List.of(0, 1, 2), List.of());
     new ShardLog(log, 0)
         .writeSnapshot(
-            new SnapshotImage(new LogPosition(5, 5), voters, source.shard.takeSnapshot().data()));
+            new SnapshotImage(
+                new LogPosition(5, 5), voters, source.shard.lifecycle.takeSnapshot().data()));
     startLane(List.of(0, 1, 2), List.of(0, 3, 4));
 
     for (int step = 0; step < 50; step++) {

@@ -81,7 +81,7 @@ class OutcomeOutboxTest {
     script.commitLog();
     assertThat(script.takeMessages(CLIENT)).isEmpty();
 
-    script.shard.onLeadershipLost();
+    script.shard.lifecycle.onLeadershipLost();
     disk.awaitTasks();
     script.advanceTime(1);
 
@@ -114,16 +114,16 @@ class OutcomeOutboxTest {
   void replicaIsUnfitToLeadWhileASyncStalls() {
     abortGroup(GROUP);
     script.advanceTime(400);
-    script.shard.runMaintenance(false);
+    script.shard.lifecycle.runMaintenance(false);
     assertThat(script.isFitToLead).isTrue();
 
     script.advanceTime(200);
-    script.shard.runMaintenance(false);
+    script.shard.lifecycle.runMaintenance(false);
     assertThat(script.isFitToLead).isFalse();
 
     disk.awaitTasks();
     script.advanceTime(1);
-    script.shard.runMaintenance(false);
+    script.shard.lifecycle.runMaintenance(false);
     assertThat(script.isFitToLead).isTrue();
   }
 

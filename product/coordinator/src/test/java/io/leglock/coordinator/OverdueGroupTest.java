@@ -37,6 +37,6 @@ class OverdueGroupTest {
 
   private String readStatusAfter(long delayMs) {
     script.advanceTime(delayMs);
-    return script.shard.runMaintenance(false).overdueGroups();
+    return script.shard.lifecycle.runMaintenance(false).overdueGroups();
   }
 }

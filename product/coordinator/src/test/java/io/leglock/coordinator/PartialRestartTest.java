@@ -25,7 +25,7 @@ class PartialRestartTest {
   void boundOfAnEarlierColdStartStillHolds() {
     ScriptedShard coldStart = electWithoutVenue2(new ScriptedShard(), false);
     ScriptedShard script = new ScriptedShard();
-    script.shard.installSnapshot(coldStart.shard.takeSnapshot().data());
+    script.shard.lifecycle.installSnapshot(coldStart.shard.lifecycle.takeSnapshot().data());
     script.term = coldStart.term;
 
     electWithoutVenue2(script, true).advanceTime(300);
@@ -46,7 +46,7 @@ class PartialRestartTest {
     script.answerLogon(2, script.term, new ShardProgress(1, 0));
     script.commitLog();
 
-    assertThat(script.shard.getStop())
+    assertThat(script.shard.lifecycle.getStop())
         .extracting(ShardStop::cause)
         .isEqualTo(ShardStop.Cause.BEHIND_VENUE);
   }
@@ -54,8 +54,8 @@ class PartialRestartTest {
   @Test
   void replicaIsPastItsColdStartOnceItsTermHasBegun() {
     ScriptedShard script = new ScriptedShard();
-    assertThat(script.shard.isPastColdStart()).isFalse();
-    assertThat(electWithoutVenue2(script, false).shard.isPastColdStart()).isTrue();
+    assertThat(script.shard.lifecycle.isPastColdStart()).isFalse();
+    assertThat(electWithoutVenue2(script, false).shard.lifecycle.isPastColdStart()).isTrue();
   }
 
   private static ScriptedShard electWithoutVenue2(

@@ -15,53 +15,57 @@ class PeerArchivesTest {
 
   @Test
   void newLeaderLogsAStopAndBeginsNoGroup() {
-    script.shard.onPeerProgress(follower.shard.encodeProgress());
+    script.shard.lifecycle.onPeerProgress(follower.shard.lifecycle.encodeProgress());
     abortGroup(script.electLeader(), "new");
 
-    assertThat(script.shard.getStop()).isEqualTo(ShardStop.LOG_BEHIND_ARCHIVE);
+    assertThat(script.shard.lifecycle.getStop()).isEqualTo(ShardStop.LOG_BEHIND_ARCHIVE);
     assertThat(script.takeVenueMessages(0)).isEmpty();
   }
 
   @Test
   void lateReportStopsTheShardOnceTheStopCommits() {
-    script.electLeader().shard.onPeerProgress(follower.shard.encodeProgress());
-    assertThat(script.shard.runMaintenance(false).stop()).isNull();
+    script.electLeader().shard.lifecycle.onPeerProgress(follower.shard.lifecycle.encodeProgress());
+    assertThat(script.shard.lifecycle.runMaintenance(false).stop()).isNull();
 
     script.commitLog();
-    assertThat(script.shard.getStop()).isEqualTo(ShardStop.LOG_BEHIND_ARCHIVE);
+    assertThat(script.shard.lifecycle.getStop()).isEqualTo(ShardStop.LOG_BEHIND_ARCHIVE);
   }
 
   @Test
   void deposedLeaderServesAgainOnceItHasCaughtUp() {
-    script.electLeader().shard.onPeerProgress(follower.shard.encodeProgress());
-    script.shard.runMaintenance(false);
+    script.electLeader().shard.lifecycle.onPeerProgress(follower.shard.lifecycle.encodeProgress());
+    script.shard.lifecycle.runMaintenance(false);
     script.startNextTerm();
-    script.shard.onLeadershipLost();
-    follower.committedEntries.forEach(script.shard::apply);
+    script.shard.lifecycle.onLeadershipLost();
+    follower.committedEntries.forEach(script.shard.lifecycle::apply);
 
     abortGroup(script.electLeader(), "new");
 
-    assertThat(script.shard.runMaintenance(false).stop()).isNull();
+    assertThat(script.shard.lifecycle.runMaintenance(false).stop()).isNull();
     assertThat(script.shard.getOutcomeCount()).isEqualTo(2);
   }
 
   @Test
   void followerStopsWhenANewGroupTakesTheIndexOfItsLastRecord() {
-    follower.shard.onLeadershipLost();
-    follower.shard.installSnapshot(script.shard.takeSnapshot().data());
+    follower.shard.lifecycle.onLeadershipLost();
+    follower.shard.lifecycle.installSnapshot(script.shard.lifecycle.takeSnapshot().data());
 
-    abortGroup(script.electLeader(), "new").committedEntries.forEach(follower.shard::apply);
+    abortGroup(script.electLeader(), "new")
+        .committedEntries
+        .forEach(follower.shard.lifecycle::apply);
 
-    assertThat(follower.shard.runMaintenance(false).stop()).isEqualTo(ShardStop.LOG_BEHIND_ARCHIVE);
+    assertThat(follower.shard.lifecycle.runMaintenance(false).stop())
+        .isEqualTo(ShardStop.LOG_BEHIND_ARCHIVE);
   }
 
   @Test
   void rejectsAPeerWithAnotherOutcomeAndAcceptsAnOldCopy() {
-    byte[] oldProgress = abortGroup(script.electLeader(), "first").shard.encodeProgress();
+    byte[] oldProgress = abortGroup(script.electLeader(), "first").shard.lifecycle.encodeProgress();
     abortGroup(script, "second");
 
-    assertThat(script.shard.onPeerProgress(oldProgress)).isTrue();
-    assertThat(script.shard.onPeerProgress(follower.shard.encodeProgress())).isFalse();
+    assertThat(script.shard.lifecycle.onPeerProgress(oldProgress)).isTrue();
+    assertThat(script.shard.lifecycle.onPeerProgress(follower.shard.lifecycle.encodeProgress()))
+        .isFalse();
   }
 
   @Test
@@ -70,7 +74,9 @@ class PeerArchivesTest {
     abortGroup(new ScriptedShard(staleArchive).electLeader(), "stale");
     abortGroup(abortGroup(script.electLeader(), "first"), "second");
 
-    assertThat(script.shard.onPeerProgress(new ScriptedShard(staleArchive).shard.encodeProgress()))
+    assertThat(
+            script.shard.lifecycle.onPeerProgress(
+                new ScriptedShard(staleArchive).shard.lifecycle.encodeProgress()))
         .isFalse();
   }
 

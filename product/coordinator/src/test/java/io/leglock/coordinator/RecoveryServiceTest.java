@@ -88,7 +88,7 @@ class RecoveryServiceTest {
 
     recoverShard(WHOLE_GROUP);
     recoverShard(PARTIAL_GROUP);
-    script.shard.installSnapshot(script.shard.takeSnapshot().data());
+    script.shard.lifecycle.installSnapshot(script.shard.lifecycle.takeSnapshot().data());
 
     assertThat(resubmitGroup(GROUP)).isEqualTo(WHOLE_GROUP.outcome());
     assertThat(((FeedPage) readFeed(0)).groups()).containsExactly(WHOLE_GROUP);
@@ -197,10 +197,10 @@ class RecoveryServiceTest {
     }
     ScriptedShard follower = new ScriptedShard(archive);
 
-    script.committedEntries.forEach(follower.shard::apply);
-    follower.shard.runMaintenance(false);
+    script.committedEntries.forEach(follower.shard.lifecycle::apply);
+    follower.shard.lifecycle.runMaintenance(false);
 
-    assertThat(follower.shard.getStop()).isEqualTo(ShardStop.LOG_BEHIND_ARCHIVE);
+    assertThat(follower.shard.lifecycle.getStop()).isEqualTo(ShardStop.LOG_BEHIND_ARCHIVE);
   }
 
   @Test
@@ -226,7 +226,7 @@ class RecoveryServiceTest {
   private void applyRecovery(FinalGroup group, List<FinalGroup> unsettledGroups) {
     script.commitLog();
     sendRequest(new RecoveryRequest(1, 0, true, null, Long.MAX_VALUE, List.of()));
-    assertThat(script.shard.getStop()).isEqualTo(ShardStop.RECOVERY);
+    assertThat(script.shard.lifecycle.getStop()).isEqualTo(ShardStop.RECOVERY);
     RecoveryChange change =
         new RecoveryChange(
             ShardControls.NONE, List.of(group), unsettledGroups, List.of(6L, 6L, 6L));

@@ -39,7 +39,7 @@ class ResubmissionTest {
   void deposedLeaderRedirectsInsteadOfRefusing() {
     script.electLeader().diskFaults.setDiskFull(true);
     script.submitGroup(createGroup(0, "begun by the successor"));
-    script.shard.onLeadershipLost();
+    script.shard.lifecycle.onLeadershipLost();
 
     assertThat(script.takeConfirmedReplies()).containsExactly(new Redirect(1, 0, -1));
   }
@@ -58,7 +58,7 @@ class ResubmissionTest {
     script.electLeader().submitGroup(createGroup(0, "aborted"));
     script.commitLog();
     script.electLeader().commitLog();
-    script.shard.onLeadershipLost();
+    script.shard.lifecycle.onLeadershipLost();
     script.discardMessages();
     script.submitGroup(createGroup(0, "aborted"));
     script.submitGroup(createGroup(0, "new"));

@@ -42,7 +42,7 @@ class RingMemoryTest {
 
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
-    new ShardReplica(0, lane, script, archive, notice -> {}).onLeadershipAcquired(1);
+    new ShardReplica(0, lane, script, archive, notice -> {}).lifecycle.onLeadershipAcquired(1);
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
         .isLessThan((1L << 30) / SHARD_COUNT);
   }

@@ -159,12 +159,12 @@ class RollbackTest {
   @Test
   void leaderFromBeforeTheRestartDoesNotEndColdStart() {
     script.electLeader().commitLog();
-    byte[] snapshot = script.shard.takeSnapshot().data();
+    byte[] snapshot = script.shard.lifecycle.takeSnapshot().data();
     script = new ScriptedShard();
-    script.shard.installSnapshot(snapshot);
+    script.shard.lifecycle.installSnapshot(snapshot);
     script.term = 1;
     script.hasLiveLeader = false;
-    script.shard.runMaintenance(false);
+    script.shard.lifecycle.runMaintenance(false);
 
     script.hasLiveLeader = true;
     electLeaderWithoutVenue2();
@@ -199,7 +199,7 @@ class RollbackTest {
 
     script.answerLogon(1, script.term, new ShardProgress(1, 1));
     script.commitLog();
-    assertThat(script.shard.getStop()).isNotNull();
+    assertThat(script.shard.lifecycle.getStop()).isNotNull();
     assertThat(script.shard.getOutcomeCount()).isZero();
   }
 
@@ -221,8 +221,8 @@ class RollbackTest {
     script.commitLog();
     assertThat(script.shard.getOutcomeCount()).isOne();
 
-    byte[] snapshot = script.shard.takeSnapshot().data();
-    script.shard.installSnapshot(snapshot);
+    byte[] snapshot = script.shard.lifecycle.takeSnapshot().data();
+    script.shard.lifecycle.installSnapshot(snapshot);
     script.startNextTerm();
     script.advanceTime(50);
     assertThat(script.lastLogonByVenue.get(0).undecidedSequences()).isEmpty();
@@ -288,7 +288,7 @@ class RollbackTest {
     script.shard.onRecoveryRequest(
         script.createRequester(), new RecoveryRequest(2, 0, false, resumption, 0, List.of()));
     script.commitLog();
-    assertThat(script.shard.getStop()).isNull();
+    assertThat(script.shard.lifecycle.getStop()).isNull();
     script.startNextTerm();
   }
 
@@ -307,7 +307,7 @@ class RollbackTest {
     script.commitLog();
 
     assertThat(script.hasResigned).isTrue();
-    assertThat(script.shard.getStop()).isNull();
+    assertThat(script.shard.lifecycle.getStop()).isNull();
   }
 
   private void electLeaderWithoutVenue2() {
@@ -330,14 +330,14 @@ class RollbackTest {
 
   private static ScriptedShard restartFromSnapshot(ScriptedShard source) {
     ScriptedShard restarted = new ScriptedShard();
-    restarted.shard.installSnapshot(source.shard.takeSnapshot().data());
+    restarted.shard.lifecycle.installSnapshot(source.shard.lifecycle.takeSnapshot().data());
     restarted.term = source.term;
     restarted.startNextTerm();
     return restarted;
   }
 
   private static void assertStopped(ScriptedShard script, String expectedDetail) {
-    assertThat(script.shard.getStop())
+    assertThat(script.shard.lifecycle.getStop())
         .isEqualTo(new ShardStop(ShardStop.Cause.BEHIND_VENUE, expectedDetail));
   }
 }

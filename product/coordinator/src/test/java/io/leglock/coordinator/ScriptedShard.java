@@ -133,11 +133,11 @@ final class ScriptedShard implements ReplicaHost, Replica {
 
   void startNextTerm() {
     if (term > 0) {
-      shard.onLeadershipLost();
+      shard.lifecycle.onLeadershipLost();
     }
     proposedEntries.clear();
     pendingReads.clear();
-    shard.onLeadershipAcquired(++term);
+    shard.lifecycle.onLeadershipAcquired(++term);
   }
 
   void answerLogons() {
@@ -170,10 +170,11 @@ final class ScriptedShard implements ReplicaHost, Replica {
 
   void receiveFrom(int venue, ShardMessage message) {
     shard.onNodeMessage(Address.ofVenue(venue), toReceivedForm(message));
+    shard.handleAnswers();
   }
 
   /** Returns {@code message} as a socket delivers it. */
-  static ShardMessage toReceivedForm(ShardMessage message) {
+  private static ShardMessage toReceivedForm(ShardMessage message) {
     Encoder bytes = new Encoder();
     MessageType.encodeMessage(message, bytes);
     return (ShardMessage) new MessageReader().readMessage(new Decoder(bytes.toByteArray()));
@@ -195,7 +196,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   void commitLog() {
     for (shard.poll(); !proposedEntries.isEmpty(); shard.poll()) {
       committedEntries.add(proposedEntries.element());
-      shard.apply(proposedEntries.remove());
+      shard.lifecycle.apply(proposedEntries.remove());
     }
     confirmLeadership();
   }
@@ -308,7 +309,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
 
   void setReplicaStop(ShardStop stop) {
     replicaStop = stop;
-    shard.runMaintenance(false);
+    shard.lifecycle.runMaintenance(false);
   }
 
   @Override

@@ -45,7 +45,7 @@ class ShardStopTest {
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.UNKNOWN);
     assertThat(script.takeVenueMessages(0)).isEmpty();
     assertThat(script.lastLogonByVenue).isEmpty();
-    assertThat(script.shard.runMaintenance(false).waitReason())
+    assertThat(script.shard.lifecycle.runMaintenance(false).waitReason())
         .isEqualTo("shard 0 is stopped (DATA_LOST): 2 logs are lost");
   }
 
@@ -67,8 +67,8 @@ class ShardStopTest {
     bytes[bytes.length - 10] ^= 1;
     Files.write(root.resolve("shard-0.groups"), bytes, StandardOpenOption.WRITE);
     assertThat(damaged.shard.hasOutcome(new GroupId(0, "damaged"))).isTrue();
-    damaged.shard.runMaintenance(false);
-    assertThat(damaged.shard.canLead()).isFalse();
+    damaged.shard.lifecycle.runMaintenance(false);
+    assertThat(damaged.shard.lifecycle.canLead()).isFalse();
 
     long offset = archive.getOrCreatePartition(TradeDates.NONE).getDamagedOffset();
     for (int node : List.of(1, 2)) {
@@ -76,25 +76,25 @@ class ShardStopTest {
           Address.ofCoordinator(node, 0),
           new ArchivePage(0, TradeDates.NONE, offset, false, List.of()));
     }
-    assertThat(damaged.shard.canLead()).isTrue();
+    assertThat(damaged.shard.lifecycle.canLead()).isTrue();
 
     damaged.lastLogonByVenue.clear();
     damaged.electLeader().commitLog();
     assertThat(damaged.lastLogonByVenue).isEmpty();
-    assertThat(damaged.shard.canLead()).isFalse();
+    assertThat(damaged.shard.lifecycle.canLead()).isFalse();
     damaged.advanceTime(1_000);
-    assertThat(damaged.shard.canLead()).isTrue();
+    assertThat(damaged.shard.lifecycle.canLead()).isTrue();
   }
 
   @Test
   void liftedStopStartsNewTerm() {
     script.electLeader().setReplicaStop(STOP);
-    script.shard.runMaintenance(false);
+    script.shard.lifecycle.runMaintenance(false);
     assertThat(script.hasResigned).isFalse();
 
     script.setReplicaStop(null);
 
-    assertThat(script.shard.runMaintenance(false).stop()).isNull();
+    assertThat(script.shard.lifecycle.runMaintenance(false).stop()).isNull();
     assertThat(script.hasResigned).isTrue();
   }
 }

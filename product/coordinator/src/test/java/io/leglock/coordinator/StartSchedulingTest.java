@@ -125,7 +125,7 @@ class StartSchedulingTest {
   void deposedLeaderRedirectsItsBacklogAndCountsNewGroupsAsNoQuorum() {
     setWindowLimit(1);
     submitGroups(1, 1);
-    script.shard.onLeadershipLost();
+    script.shard.lifecycle.onLeadershipLost();
     assertThat(script.takeMessages(ScriptedShard.CLIENT)).containsExactly(new Redirect(1, 0, -1));
 
     submitGroups(1, 1);

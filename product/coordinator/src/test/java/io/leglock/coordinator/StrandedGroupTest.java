@@ -122,23 +122,24 @@ class StrandedGroupTest {
     strandFirstGroup();
     ScriptedShard restarted = new ScriptedShard();
     restarted.hasLiveLeader = false;
-    script.committedEntries.forEach(restarted.shard::apply);
+    script.committedEntries.forEach(restarted.shard.lifecycle::apply);
     restarted.term = 1;
     restarted.startNextTerm();
 
     ShardProgress progress = new ShardProgress(GROUP_COUNT, 6);
     restarted.answerLogon(0, 1, progress);
     restarted.commitLog();
-    assertThat(restarted.shard.getStop()).isNull();
+    assertThat(restarted.shard.lifecycle.getStop()).isNull();
 
     restarted.answerLogon(0, 2, progress);
     restarted.commitLog();
-    assertThat(restarted.shard.getStop()).isNotNull();
+    assertThat(restarted.shard.lifecycle.getStop()).isNotNull();
   }
 
   private void applyAndElectLeader(List<Command> commands) {
-    script.shard.onLeadershipLost();
-    script.shard.apply(new Encoder().write(new CommandBatch(1, 1, commands)).toByteArray());
+    script.shard.lifecycle.onLeadershipLost();
+    script.shard.lifecycle.apply(
+        new Encoder().write(new CommandBatch(1, 1, commands)).toByteArray());
     script.electLeader().commitLog();
     script.discardMessages();
   }

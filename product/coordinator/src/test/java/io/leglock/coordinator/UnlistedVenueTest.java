@@ -18,7 +18,7 @@ class UnlistedVenueTest {
     Command startTerm =
         new Command.StartTerm(
             Collections.nCopies(ScriptedShard.VENUE_COUNT + 1, ShardProgress.NONE));
-    script.shard.apply(
+    script.shard.lifecycle.apply(
         new Encoder().write(new CommandBatch(0, 1, List.of(startTerm))).toByteArray());
     script.electLeader().commitLog();
     assertThat(script.lastLogonByVenue).containsOnlyKeys(0, 1, 2);

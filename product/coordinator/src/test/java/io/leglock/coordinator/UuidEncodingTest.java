@@ -40,7 +40,8 @@ class UuidEncodingTest {
   @Test
   void returnsTheOutcomeThatAnEarlierReleaseStoredUnderThatEncoding() {
     Command begin = new Command.Begin(Encoded.of(GROUP), Encoded.of(ScriptedShard.SUBMITTER));
-    script.shard.apply(new Encoder().write(new CommandBatch(0, 1, List.of(begin))).toByteArray());
+    script.shard.lifecycle.apply(
+        new Encoder().write(new CommandBatch(0, 1, List.of(begin))).toByteArray());
     script.electLeader().submitGroup(GROUP);
     script.commitLog();
     script.submitGroup(GROUP);
@@ -55,7 +56,8 @@ class UuidEncodingTest {
       withExceptions = AssertionError.class)
   void beginsNoUuidThatAnEarlierReleaseBeganAsText() {
     Command begin = new Command.Begin(Encoded.of(GROUP), Encoded.of(ScriptedShard.SUBMITTER));
-    script.shard.apply(new Encoder().write(new CommandBatch(0, 1, List.of(begin))).toByteArray());
+    script.shard.lifecycle.apply(
+        new Encoder().write(new CommandBatch(0, 1, List.of(begin))).toByteArray());
     script.electLeader().commitLog();
     script.discardMessages();
 

@@ -9,8 +9,18 @@ import io.leglock.protocol.message.replica.ConsensusMessage;
 /** The payload of a {@code ConsensusMessage}. {@link ReplyFence} explains the first two fields. */
 record Envelope(long restartToken, long challenge, Health health, PeerMessage message) {
   byte[] encodePayload() {
-    Encoder out = new Encoder().writeFixedLong(restartToken).writeFixedLong(challenge);
-    return out.writeInt(health.delayMicros()).write(message).toByteArray();
+    return writePayload(new Encoder()).toByteArray();
+  }
+
+  /** Writes the fields of the {@code ConsensusMessage} that {@link #send} would send. */
+  Encoder writeMessageFields(Encoder out, int shard) {
+    int payloadStart = out.writeInt(shard).startLengthPrefix();
+    return writePayload(out).finishLengthPrefix(payloadStart);
+  }
+
+  private Encoder writePayload(Encoder out) {
+    out.writeFixedLong(restartToken).writeFixedLong(challenge);
+    return out.writeInt(health.delayMicros()).write(message);
   }
 
   void send(ConsensusContext context, int shard, int node) {

@@ -272,7 +272,8 @@ public final class SimulatedCluster {
 
   RaftReplicaHost createHost(int node, DurableLog log) {
     Network network =
-        (receiver, message) -> sendMessage(node, receiver.index(), (ConsensusMessage) message);
+        (receiver, message) ->
+            sendMessage(node, receiver.index(), (ConsensusMessage) message.toRecord());
     return new RaftReplicaHost(
         Address.ofCoordinator(node, 0),
         log,

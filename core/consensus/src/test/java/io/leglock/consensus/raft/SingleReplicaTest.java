@@ -52,7 +52,8 @@ class SingleReplicaTest {
             Address.ofCoordinator(0, 0),
             log,
             (receiver, message) ->
-                sentEnvelopes.add(Envelope.decode(((ConsensusMessage) message).payload())),
+                sentEnvelopes.add(
+                    Envelope.decode(((ConsensusMessage) message.toRecord()).payload())),
             random,
             new Metrics(),
             0);

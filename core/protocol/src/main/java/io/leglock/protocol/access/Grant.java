@@ -61,8 +61,8 @@ public record Grant(String name, List<AccountRange> accounts, boolean admin, boo
   }
 
   public boolean allowsAccount(int account) {
-    for (AccountRange range : accounts) {
-      if (range.contains(account)) {
+    for (int index = 0; index < accounts.size(); index++) {
+      if (accounts.get(index).contains(account)) {
         return true;
       }
     }

@@ -39,7 +39,7 @@ public final class ShardArchive {
   private final Map<Integer, Long> sizesAtLastFlush = new HashMap<>();
   private OutcomeArchive undatedPartition;
 
-  /** The partition of the last append, which nearly every lookup and append uses too. */
+  /** The partition of the last append, which nearly every call uses too. It is never dropped. */
   private OutcomeArchive currentPartition;
 
   private int currentEpochDay = TradeDates.NONE;
@@ -160,7 +160,7 @@ public final class ShardArchive {
   }
 
   public boolean isDropped(int epochDay) {
-    return droppedEpochDays.contains(epochDay);
+    return epochDay != currentEpochDay && droppedEpochDays.contains(epochDay);
   }
 
   /** Returns the thread that reads {@link FeedScan}s for all shards of the node. */

@@ -98,8 +98,10 @@ final class ShardIndex {
   private LongArrayList findOffsets(long key) {
     offsets.clear();
     batch.collectOffsets(key, offsets);
-    for (IndexBatch fullBatch : fullBatches) {
-      fullBatch.collectOffsets(key, offsets);
+    if (!fullBatches.isEmpty()) {
+      for (IndexBatch fullBatch : fullBatches) {
+        fullBatch.collectOffsets(key, offsets);
+      }
     }
     runs.collectOffsets(key, offsets);
     return offsets;

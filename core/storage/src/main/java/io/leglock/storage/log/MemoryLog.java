@@ -69,7 +69,7 @@ public final class MemoryLog extends SegmentedLog {
         pendingWriteCount -= syncedCount;
         for (LogWrite write : writes.subList(0, syncedCount)) {
           SegmentFormat.readRecords(
-              write.records(), 0, write.records().length, durableRecordListener);
+              write.records().getBuffer(), 0, write.records().getLength(), durableRecordListener);
         }
       }
     } catch (IOException e) {

@@ -54,8 +54,8 @@ final class SegmentWriter {
     return frame.getLength() - FRAME_HEADER_BYTES;
   }
 
-  void addRecords(byte[] records) {
-    frame.writeRaw(records, 0, records.length);
+  void addRecords(Encoder records) {
+    frame.writeRaw(records.getBuffer(), 0, records.getLength());
   }
 
   /** Writes and syncs the added records as one frame. */

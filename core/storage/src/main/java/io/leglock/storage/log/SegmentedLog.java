@@ -7,7 +7,9 @@ import io.leglock.storage.disk.LockedDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -22,6 +24,8 @@ public abstract class SegmentedLog implements DurableLog {
   /** A write, and a frame, takes no more records once it has this size. */
   private static final int BATCH_BYTES = 1 << 20;
 
+  private static final int SPARE_BUFFER_COUNT = 4;
+
   static final int MAX_RECORD_BYTES = SegmentFormat.MAX_PAYLOAD_BYTES / 2;
   static final long BACKLOG_BYTES = 64L << 20;
   private static final long MAX_QUEUED_BYTES = 512L << 20;
@@ -32,7 +36,8 @@ public abstract class SegmentedLog implements DurableLog {
   private final Queue<LogWrite> writes = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Encoder recordBuffer = new Encoder();
-  private final Encoder writeBuffer = new Encoder();
+  private final Queue<Encoder> spareBuffers = new ArrayBlockingQueue<>(SPARE_BUFFER_COUNT);
+  private Encoder writeBuffer = new Encoder();
   private long firstSegment;
   private long lastSegment;
   private long segmentBytes;
@@ -180,6 +185,9 @@ public abstract class SegmentedLog implements DurableLog {
     do {
       write = writes.remove();
       writer.addRecords(write.records());
+      if (write.records().getLength() < BATCH_BYTES) {
+        spareBuffers.offer(write.records());
+      }
       writeCount++;
     } while (writeCount < maxWriteCount
         && !write.isSegmentEnd()
@@ -207,9 +215,8 @@ public abstract class SegmentedLog implements DurableLog {
       throw new UncheckedIOException(
           new IOException("more than " + MAX_QUEUED_BYTES + " log bytes are waiting for the disk"));
     }
-    writes.add(
-        new LogWrite(writeBuffer.toByteArray(), appendedPosition, isSegmentEnd, firstSegment));
-    writeBuffer.clear();
+    writes.add(new LogWrite(writeBuffer, appendedPosition, isSegmentEnd, firstSegment));
+    writeBuffer = Objects.requireNonNullElseGet(spareBuffers.poll(), Encoder::new).clear();
     onWriteQueued();
   }
 }

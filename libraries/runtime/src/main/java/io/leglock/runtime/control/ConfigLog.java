@@ -75,8 +75,9 @@ final class ConfigLog {
     Network consensusNetwork =
         (receiver, message) -> {
           // The replica of an earlier generation stays open until the process ends.
-          if (((ConsensusMessage) message).shard() == store.getRecord().logGeneration()) {
-            network.send(receiver, new ConfigMessage(ConfigMessage.Kind.CONSENSUS, message));
+          ConsensusMessage record = (ConsensusMessage) message.toRecord();
+          if (record.shard() == store.getRecord().logGeneration()) {
+            network.send(receiver, new ConfigMessage(ConfigMessage.Kind.CONSENSUS, record));
           }
         };
     // The process's Raft metrics count only the shards' events.

@@ -50,7 +50,7 @@ final class Admission {
   private final RefusalSender refusalSender;
   private final FloodDetector floodDetector = new FloodDetector();
   private final StartScheduler scheduler;
-  private final PreTradeLimits limits = new PreTradeLimits();
+  private final PreTradeLimits limits;
 
   /** The submissions that wait in a queue or for a rate permit. */
   private final Map<GroupId, Submission> waitingById = new LinkedHashMap<>();
@@ -70,6 +70,7 @@ final class Admission {
     this.context = context;
     this.lane = context.lane();
     this.log = log;
+    this.limits = new PreTradeLimits(lane);
     this.killSwitches = killSwitches;
     this.tradeDates = tradeDates;
     this.groups = groups;
@@ -329,7 +330,7 @@ final class Admission {
     if (!lane.hasDiskSpace()) {
       return DISK_FULL;
     }
-    Refusal refusal = limits.checkGroup(group, submit.getDetails(), lane.getPolicy());
+    Refusal refusal = limits.checkGroup(group, submit.getDetails());
     return refusal != null ? refusal : scheduler.findOutage(group);
   }
 }

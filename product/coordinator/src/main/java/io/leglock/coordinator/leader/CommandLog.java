@@ -7,7 +7,6 @@ import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.codec.Decoder;
-import io.leglock.protocol.codec.Encoded;
 import io.leglock.protocol.codec.Encoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Batches a leader's commands into Raft entries, which replicate whatever else is in flight.
@@ -28,6 +26,7 @@ final class CommandLog {
   private static final int MAX_BATCH_COMMANDS = 2_048;
   private static final int TARGET_BATCH_BYTES = 256 << 10;
 
+  private static final int MAX_SPARE_BUFFERS = 2;
   private static final int MAX_UNSPACED_COMMANDS = 8;
   private static final long SPACING_NS_PER_COMMAND = 50_000;
   private static final long MAX_SPACING_NS = TimeUnit.MICROSECONDS.toNanos(3_500);
@@ -40,21 +39,22 @@ final class CommandLog {
   private static final class Batch {
     final long createdNs;
     final List<Runnable> callbacks = new ArrayList<>();
+    long proposedNs;
     int commandCount;
     long firstLeaseDeadlineNs = Long.MAX_VALUE;
 
-    /** Null while this is the open batch. */
-    @Nullable Encoded<Command> commands;
+    Encoder commands;
 
-    Batch(long createdNs) {
+    Batch(long createdNs, Encoder commands) {
       this.createdNs = createdNs;
+      this.commands = commands;
     }
   }
 
   private final ShardContext context;
   private final int term;
   private final Encoder entry = new Encoder();
-  private final Encoder openCommands = new Encoder();
+  private final ArrayDeque<Encoder> spareBuffers = new ArrayDeque<>();
   private final ArrayDeque<Batch> waitingBatches = new ArrayDeque<>();
   private final ArrayDeque<Batch> proposedBatches = new ArrayDeque<>();
   private final AtomicLong entryCounter;
@@ -78,8 +78,9 @@ final class CommandLog {
 
   /** Like {@link #append}, for a command that the caller now writes to the result. */
   Encoder startCommand() {
-    getOpenBatch().commandCount++;
-    return openCommands;
+    Batch batch = getOpenBatch();
+    batch.commandCount++;
+    return batch.commands;
   }
 
   void setLeaseChecker(LeaseChecker leaseChecker) {
@@ -134,6 +135,10 @@ final class CommandLog {
         && proposeBatch(waitingBatches.element())) {
       Batch batch = waitingBatches.remove();
       proposedBatches.add(batch);
+      batch.proposedNs = nowNs;
+      if (spareBuffers.size() < MAX_SPARE_BUFFERS) {
+        spareBuffers.add(batch.commands);
+      }
 
       nextProposalNs =
           nowNs
@@ -173,13 +178,12 @@ final class CommandLog {
     }
     CommandBatch.writeHeader(
         entry.clear(), term, context.state().computeEntryTimeMs(unixTimeMs), batch.commandCount);
-    Objects.requireNonNullElse(batch.commands, openCommands.toEncoded()).copyTo(entry);
+    batch.commands.toEncoded().copyTo(entry);
     return context.replica().propose(entry.toByteArray());
   }
 
   private void checkLeases(Batch batch, long proposalNs) {
-    Decoder in =
-        Objects.requireNonNullElse(batch.commands, openCommands.toEncoded()).createDecoder();
+    Decoder in = batch.commands.toEncoded().createDecoder();
     Encoder checked = new Encoder();
     while (in.hasRemaining()) {
       Command command = Command.decode(in);
@@ -188,25 +192,18 @@ final class CommandLog {
               ? leaseChecker.checkLease(commit, proposalNs)
               : command);
     }
-    if (batch.commands == null) {
-      checked.toEncoded().copyTo(openCommands.clear());
-    } else {
-      batch.commands = checked.toEncoded();
-    }
+    checked.toEncoded().copyTo(batch.commands.clear());
   }
 
   private Batch getOpenBatch() {
     Batch batch = waitingBatches.peekLast();
     if (batch != null
         && batch.commandCount < MAX_BATCH_COMMANDS
-        && openCommands.getLength() < TARGET_BATCH_BYTES) {
+        && batch.commands.getLength() < TARGET_BATCH_BYTES) {
       return batch;
     }
-    if (batch != null) {
-      batch.commands = Encoded.copyRemaining(openCommands.toEncoded().createDecoder());
-    }
-    openCommands.clear();
-    waitingBatches.add(new Batch(context.lane().getNowNs()));
+    Encoder commands = Objects.requireNonNullElseGet(spareBuffers.poll(), Encoder::new);
+    waitingBatches.add(new Batch(context.lane().getNowNs(), commands.clear()));
     return waitingBatches.getLast();
   }
 }

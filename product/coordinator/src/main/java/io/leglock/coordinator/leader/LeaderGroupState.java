@@ -143,9 +143,13 @@ final class LeaderGroupState {
     }
   }
 
-  /** Loads the row's cache lines. The misses of consecutive calls overlap. */
+  /** Loads the row's cache lines, of which references are in the last. */
   int prefetchFields() {
-    return (int) (marks + admittedNs) + fillsEnd;
+    return (int) admittedNs + (sample == null ? 0 : 1);
+  }
+
+  int prefetchBytes() {
+    return RowBytes.prefetchArray(bytes);
   }
 
   long getSequence() {

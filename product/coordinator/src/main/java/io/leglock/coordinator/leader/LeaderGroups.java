@@ -48,6 +48,9 @@ final class LeaderGroups {
   private long nextSequence;
   private long limitedFillBytes;
 
+  @SuppressWarnings("unused") // Keeps the JIT compiler from removing the prefetching loads.
+  private int loadedSum;
+
   LeaderGroups(ShardContext context, VenueLinks venueLinks) {
     this.rows = new SequenceTable<>(context.lane().getRingSize(), () -> new LeaderGroupState(this));
     this.openGroups = context.state().getGroups();
@@ -147,9 +150,16 @@ final class LeaderGroups {
     return Objects.requireNonNull(rows.findRow(sequence));
   }
 
-  int prefetchGroup(long sequence) {
-    LeaderGroupState group = rows.findRow(sequence);
-    return group == null ? 0 : group.prefetchFields();
+  /** Loads the rows of {@code sequences}, in loops whose cache misses overlap. */
+  void prefetchGroups(long[] sequences, int count) {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += rows.guessRow(sequences[index]).prefetchFields();
+    }
+    for (int index = 0; index < count; index++) {
+      sum += rows.guessRow(sequences[index]).prefetchBytes();
+    }
+    loadedSum = sum;
   }
 
   /** Passes all groups, in no particular order. {@code consumer} adds and removes none. */

@@ -1,6 +1,6 @@
 package io.leglock.coordinator.leader;
 
-import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.coordinator.LaneContext;
 import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
@@ -28,12 +28,17 @@ final class PreTradeLimits {
           .mapToObj(scale -> BigDecimal.valueOf(1, scale))
           .toArray(BigDecimal[]::new);
 
+  private final LaneContext lane;
   private final DecimalSum sum = new DecimalSum();
   private final Encoder limitFills = new Encoder();
 
+  PreTradeLimits(LaneContext lane) {
+    this.lane = lane;
+  }
+
   /** Checks a new group at its limit prices, and a net-priced leg at its reference price. */
-  @Nullable Refusal checkGroup(GroupView group, OrderDetails details, AccessPolicy policy) {
-    Markets markets = policy.markets();
+  @Nullable Refusal checkGroup(GroupView group, OrderDetails details) {
+    Markets markets = lane.getPolicy().markets();
     int account = group.getAccount();
     TradingStatus accountStatus = markets.getAccountStatus(account);
     if (accountStatus != TradingStatus.ACTIVE) {
@@ -43,7 +48,7 @@ final class PreTradeLimits {
     if (currencyError != null) {
       return new Refusal(ErrorCode.INVALID, currencyError);
     }
-    AccountLimits limits = policy.getLimits(account);
+    AccountLimits limits = lane.getLimits(account);
     for (int index = 0; index < group.getLegCount(); index++) {
       Refusal refusal = checkLeg(group, index, details.isUnpriced(index), markets, limits);
       if (refusal != null) {
@@ -65,18 +70,18 @@ final class PreTradeLimits {
   }
 
   /** Returns false if {@link #checkFills} accepts any fills of {@code group}. */
-  static boolean limitsFills(GroupView group, AccessPolicy policy) {
+  boolean limitsFills(GroupView group) {
     return group.hasMaxNetCost()
-        || !policy.getLimits(group.getAccount()).maxNotionalByCurrency().isEmpty();
+        || !lane.getLimits(group.getAccount()).maxNotionalByCurrency().isEmpty();
   }
 
   /**
    * Checks what would really execute. The limit of a sell or of a net-priced leg does not bound
    * that. {@code fills} holds a {@link FillLayout} for each.
    */
-  @Nullable AbortCode checkFills(GroupView group, Encoder fills, AccessPolicy policy) {
-    Markets markets = policy.markets();
-    AccountLimits limits = policy.getLimits(group.getAccount());
+  @Nullable AbortCode checkFills(GroupView group, Encoder fills) {
+    Markets markets = lane.getPolicy().markets();
+    AccountLimits limits = lane.getLimits(group.getAccount());
     if (!limits.maxNotionalByCurrency().isEmpty()
         && checkNotional(group, fills, markets, limits) != null) {
       return AbortCode.LIMIT_EXCEEDED;

@@ -39,7 +39,7 @@ final class RateCounter {
 
   /** Returns 0 if {@code account} had a permit, and otherwise the time until its next one. */
   private long takePermit(int account) {
-    long rate = lane.getPolicy().getLimits(account).maxGroupsPerSecond();
+    long rate = lane.getLimits(account).maxGroupsPerSecond();
     if (rate == 0) {
       return BURST_NS;
     }

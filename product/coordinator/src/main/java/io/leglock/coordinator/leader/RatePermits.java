@@ -93,6 +93,6 @@ final class RatePermits {
   }
 
   private long getRate(int account) {
-    return lane.getPolicy().getLimits(account).maxGroupsPerSecond();
+    return lane.getLimits(account).maxGroupsPerSecond();
   }
 }

@@ -70,6 +70,7 @@ public final class ShardLeader implements GroupListener {
   private final LeadershipHandover handover;
   private final StatusReader statusReader;
   private final OutcomeReplies replies;
+  private final AnswerBatch answers;
   private long nextTickNs;
   private long nextHeartbeatNs;
   private long pollDeadlineNs = Long.MAX_VALUE;
@@ -117,6 +118,7 @@ public final class ShardLeader implements GroupListener {
     this.replay = new ReplayResponder(context, log, groups);
     this.handover = new LeadershipHandover(context, log, groups, admission, announcer);
     this.statusReader = new StatusReader(context, groups, rollbackDetector);
+    this.answers = new AnswerBatch(context.shard(), groups, this::onVenueAnswer);
     this.replies = new OutcomeReplies(context.outcomeOutbox());
     context.state().getGroups().listOpenGroups().forEach(this::inheritGroup);
     abortInheritedGroups();
@@ -197,8 +199,8 @@ public final class ShardLeader implements GroupListener {
   }
 
   @Override
-  public int prefetchGroup(long sequence) {
-    return groups.prefetchGroup(sequence);
+  public void prefetchGroups(long[] sequences, int count) {
+    groups.prefetchGroups(sequences, count);
   }
 
   public void onBatchApplied() {
@@ -221,11 +223,11 @@ public final class ShardLeader implements GroupListener {
       return;
     }
     GroupMessage answer = message.asGroupMessage();
-    if (message instanceof VoteView vote) {
-      onVenueAnswer(venue, vote);
-    } else if (message instanceof ResolvedView resolved) {
-      onVenueAnswer(venue, resolved);
-    } else if (message instanceof Inquiry inquiry) {
+    if (answer != null && answers.tryAddAnswer(venue, answer)) {
+      return;
+    }
+    answers.handleAnswers();
+    if (message instanceof Inquiry inquiry) {
       recovery.onInquiry(link, route, inquiry.sequence());
     } else if (message instanceof Prepare prepare) {
       recovery.onBallot(link, route, prepare.sequence(), prepare.ballot(), null);
@@ -306,12 +308,19 @@ public final class ShardLeader implements GroupListener {
     tradeDates.applyChange(requester, request);
   }
 
+  /** Handles the answers of venues that wait for the end of their batch. */
+  public void handleAnswers() {
+    answers.handleAnswers();
+  }
+
   public void proposeCommands() {
+    handleAnswers();
     log.proposeBatches();
   }
 
   /** Runs the timers, proposes the batched commands and returns the next deadline. */
   public long poll() {
+    handleAnswers();
     if (lane.getNowNs() >= nextTickNs) {
       long tickDelayNs = Math.max(0, lane.getNowNs() - pollDeadlineNs);
       nextTickNs = lane.getNowNs() + TIMER_TICK_NS;

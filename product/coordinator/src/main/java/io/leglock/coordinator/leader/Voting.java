@@ -31,13 +31,14 @@ final class Voting {
   private final TimeoutQueue leases;
   private final ReserveSender reserves;
   private final FillCollector fillCollector = new FillCollector();
-  private final PreTradeLimits limits = new PreTradeLimits();
+  private final PreTradeLimits limits;
   private final InstructionView release = new InstructionView();
 
   Voting(ShardContext context, CommandLog log, LeaderGroups groups) {
     this.shard = context.shard();
     this.lane = context.lane();
     this.log = log;
+    this.limits = new PreTradeLimits(lane);
     this.groups = groups;
     this.leases = new TimeoutQueue(lane.getSettings().getLeaseNs(), this::onLeaseEnd);
     this.reserves = new ReserveSender(context, groups);
@@ -124,8 +125,8 @@ final class Voting {
 
   private void decideCommit(LeaderGroupState group, GroupView terms) {
     AbortCode exceededLimit =
-        PreTradeLimits.limitsFills(terms, lane.getPolicy())
-            ? limits.checkFills(terms, fillCollector.decodeFills(group), lane.getPolicy())
+        limits.limitsFills(terms)
+            ? limits.checkFills(terms, fillCollector.decodeFills(group))
             : null;
     if (exceededLimit != null) {
       abortIfUndecided(group, AbortReason.of(exceededLimit));

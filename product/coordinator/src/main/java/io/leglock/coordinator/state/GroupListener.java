@@ -8,12 +8,8 @@ public interface GroupListener {
   /** The listener of a follower. */
   GroupListener NONE = new GroupListener() {};
 
-  /**
-   * Hints that the group of {@code sequence} changes next, and returns any bytes that it loaded.
-   */
-  default int prefetchGroup(long sequence) {
-    return 0;
-  }
+  /** Hints that the first {@code count} groups of {@code sequences} change next. */
+  default void prefetchGroups(long[] sequences, int count) {}
 
   default void onBegun(OpenGroup open) {}
 

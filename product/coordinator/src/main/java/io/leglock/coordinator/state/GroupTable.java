@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups of a {@link ShardState}: the open ones, and the way of each into the archive. */
 public final class GroupTable {
+  /** The rows of this many commands stay in the first-level cache until they are applied. */
+  static final int PREFETCH_COUNT = 48;
+
+  private final long[] prefetchedSequences = new long[PREFETCH_COUNT];
   private final ShardState state;
   private final ShardArchive archive;
   private final Metrics metrics;
@@ -69,16 +73,21 @@ public final class GroupTable {
     this.listener = listener;
   }
 
-  /** A loop that only loads lets the cache misses overlap. */
-  void prefetchRows(EntryView entry) {
+  /** Loads the rows of the commands from {@code start}, in loops whose cache misses overlap. */
+  void prefetchRows(EntryView entry, int start) {
+    int count = Math.min(PREFETCH_COUNT, entry.getCommandCount() - start);
+    long beginSequence = nextSequence;
     int sum = 0;
-    for (int index = 0; index < entry.getCommandCount(); index++) {
-      OpenGroup open = openGroups.findRow(entry.getSequence(index));
-      if (open != null) {
-        sum += open.prefetchBytes() + listener.prefetchGroup(entry.getSequence(index));
-      }
+    for (int index = 0; index < count; index++) {
+      sum += openGroups.guessRow(entry.getSequence(start + index)).prefetchFields();
+    }
+    for (int index = 0; index < count; index++) {
+      long sequence = entry.getSequence(start + index);
+      sum += openGroups.guessRow(sequence).prefetchBytes();
+      prefetchedSequences[index] = sequence < 0 ? beginSequence++ : sequence;
     }
     loadedSum = sum;
+    listener.prefetchGroups(prefetchedSequences, count);
   }
 
   void beginGroup(EntryView entry, int index) {

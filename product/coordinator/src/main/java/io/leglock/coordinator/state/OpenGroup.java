@@ -99,9 +99,12 @@ public final class OpenGroup implements Encodable {
     }
   }
 
-  /** Loads the row's cache lines. The misses of consecutive calls overlap. */
+  int prefetchFields() {
+    return groupEnd + (acceptor == null ? 0 : 1);
+  }
+
   int prefetchBytes() {
-    return bytes[0] + bytes[outcomeEnd >> 1] + bytes[outcomeEnd - 1];
+    return RowBytes.prefetchArray(bytes);
   }
 
   public long getSequence() {

@@ -22,6 +22,11 @@ public final class RowBytes {
     return Arrays.copyOf(bytes, (byteCount + ALIGNMENT) & -ALIGNMENT);
   }
 
+  /** Loads the cache lines that a usual group occupies, and returns a sum of their bytes. */
+  public static int prefetchArray(byte[] bytes) {
+    return bytes[0] + bytes[ALIGNMENT] + bytes[2 * ALIGNMENT];
+  }
+
   public static boolean isOversized(byte[] bytes) {
     return bytes.length > MAX_RETAINED_BYTES;
   }

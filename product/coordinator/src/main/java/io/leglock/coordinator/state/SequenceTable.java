@@ -35,6 +35,7 @@ public final class SequenceTable<R> {
     this.ringSequences = new long[ringSize];
     this.ringSlots = new int[ringSize];
     Arrays.fill(ringSequences, NONE);
+    addFreeRow();
   }
 
   /** Returns a row with the content of its last use, which the caller must reset. */
@@ -43,8 +44,7 @@ public final class SequenceTable<R> {
       throw new IllegalArgumentException("sequence " + sequence + " is negative or has a row");
     }
     if (freeSlots.isEmpty()) {
-      freeSlots.pushInt(rowsBySlot.size());
-      rowsBySlot.add(rowFactory.get());
+      addFreeRow();
     }
     int slot = freeSlots.popInt();
     int index = getRingIndex(sequence);
@@ -60,6 +60,14 @@ public final class SequenceTable<R> {
   public @Nullable R findRow(long sequence) {
     int slot = findSlot(sequence);
     return slot == NONE ? null : rowsBySlot.get(slot);
+  }
+
+  /**
+   * Returns the row of {@code sequence} if the ring has it, and otherwise any row. It has no branch
+   * to mispredict, so in a loop that only loads from rows, the cache misses overlap.
+   */
+  public R guessRow(long sequence) {
+    return rowsBySlot.get(ringSlots[getRingIndex(sequence)]);
   }
 
   public void removeRow(long sequence) {
@@ -78,6 +86,8 @@ public final class SequenceTable<R> {
       // Frees the rows of a burst.
       rowsBySlot.clear();
       freeSlots.clear();
+      Arrays.fill(ringSlots, 0);
+      addFreeRow();
     }
   }
 
@@ -102,6 +112,11 @@ public final class SequenceTable<R> {
     List<R> rows = new ArrayList<>(getRowCount());
     forEachRow(rows::add);
     return rows;
+  }
+
+  private void addFreeRow() {
+    freeSlots.pushInt(rowsBySlot.size());
+    rowsBySlot.add(rowFactory.get());
   }
 
   private int findSlot(long sequence) {

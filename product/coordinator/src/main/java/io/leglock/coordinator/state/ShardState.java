@@ -40,8 +40,11 @@ public final class ShardState {
   public void applyEntry(byte[] bytes) {
     entry.wrap(bytes);
     clock.startEntry(entry.getUnixTimeMs());
-    groups.prefetchRows(entry);
+
     for (int index = 0; index < entry.getCommandCount(); index++) {
+      if (index % GroupTable.PREFETCH_COUNT == 0) {
+        groups.prefetchRows(entry, index);
+      }
       EntryView.Kind kind = entry.getKind(index);
       if (stop != null
           && (kind != EntryView.Kind.CHANGE || !entry.getChange(index).appliesWhileStopped())) {
