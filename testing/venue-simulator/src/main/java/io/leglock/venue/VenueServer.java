@@ -1,13 +1,18 @@
 package io.leglock.venue;
 
+import io.leglock.protocol.actor.Actor;
 import io.leglock.sdk.EngineDecorator;
 import io.leglock.sdk.VenueHost;
+import io.leglock.storage.log.FileLog;
 import io.leglock.transport.ActorHost;
 import io.leglock.venue.book.Market;
 import io.leglock.venue.link.LatencyInjector;
 import io.leglock.venue.warmup.VenueWarmUp;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /** Runs a simulated venue on the SDK: a {@link Market} behind a {@link LatencyInjector}. */
 public final class VenueServer {
@@ -35,17 +40,32 @@ public final class VenueServer {
     if (!isBusy) {
       // The venue reads, syncs and writes once per tick, so that dozens can share a machine.
       host.setWaitStrategy(timeoutNs -> sleepUntilTick(timeoutNs, injector));
-      host.setBatchEndTask(
-          target.config().isLoopback()
-              ? new SyncPacer(tickNs, System.nanoTime()).enablePacedSync(target.ledger())
-              : target.ledger().enableCallerSync());
+      host.setBatchEndTask(createSyncTask(target, injector));
     }
     return injector;
   }
 
+  /** Returns the task of {@link FileLog#enableCallerSync}, whose duration selects the tick. */
+  private static LongSupplier createSyncTask(
+      EngineDecorator.Target target, LatencyInjector injector) {
+    LongSupplier sync = target.ledger().enableCallerSync();
+    TickSelector selector = new TickSelector();
+    AtomicLong tickGauge = target.setup().metrics().getGauge("venue_tick_micros");
+    return () -> {
+      if (!target.ledger().needsCallerSync()) {
+        return Actor.NO_DEADLINE;
+      }
+      long startNs = System.nanoTime();
+      long delayNs = sync.getAsLong();
+      injector.setTickNs(selector.recordSync(System.nanoTime() - startNs));
+      tickGauge.lazySet(TimeUnit.NANOSECONDS.toMicros(injector.getTickNs()));
+      return delayNs;
+    };
+  }
+
   /** Input is delayed anyway, so it need not wake the thread; see journal/wake-ups.md. */
   private static boolean sleepUntilTick(long timeoutNs, LatencyInjector injector) {
-    if (timeoutNs > SimulatedVenue.TICK_NS) {
+    if (timeoutNs > injector.getTickNs()) {
       return false;
     }
     LockSupport.parkNanos(timeoutNs);

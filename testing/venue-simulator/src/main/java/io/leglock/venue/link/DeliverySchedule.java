@@ -42,12 +42,12 @@ final class DeliverySchedule {
   long computeDueNs(long sentNs) {
     if (settings.episodeMs() == 0) {
       return roundToTick(
-          sentNs, distribution.sampleNs(random), roundingRandom.nextInt(ticks.tickNs()));
+          sentNs, distribution.sampleNs(random), roundingRandom.nextInt(ticks.getTickNs()));
     }
     if (sentNs >= episodeEndNs) {
       episodeEndNs = sentNs + (long) (settings.episodeMs() * 1e6 * random.nextDouble(0.5, 1.5));
       episodeDelayNs = distribution.sampleNs(random);
-      episodeOffsetNs = roundingRandom.nextInt(ticks.tickNs());
+      episodeOffsetNs = roundingRandom.nextInt(ticks.getTickNs());
     }
     lastDueNs = Math.max(lastDueNs, roundToTick(sentNs, episodeDelayNs, episodeOffsetNs));
     return lastDueNs;
@@ -59,7 +59,7 @@ final class DeliverySchedule {
    */
   private long roundToTick(long sentNs, long delayNs, int offsetNs) {
     long laterTickNs = ticks.roundUp(sentNs + delayNs);
-    long earlierTickNs = laterTickNs - ticks.tickNs();
+    long earlierTickNs = laterTickNs - ticks.getTickNs();
     if (sentNs + delayNs - offsetNs <= earlierTickNs) {
       excessTickCount = Math.min(excessTickCount + 1, MAX_EXCESS_TICKS);
     }

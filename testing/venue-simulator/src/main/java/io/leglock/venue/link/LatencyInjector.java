@@ -47,7 +47,7 @@ public final class LatencyInjector implements EngineDecorator {
     MessageReader reader = new MessageReader();
     this.network = network;
     this.engine = engine;
-    ticks = new TickGrid(tickNs, seeds.nextLong(tickNs));
+    ticks = new TickGrid(tickNs, seeds.nextInt(Integer.MAX_VALUE));
     outbound =
         new DelayLine(
             latency,
@@ -77,9 +77,18 @@ public final class LatencyInjector implements EngineDecorator {
     delayLines = List.of(outbound, inbound, disconnects);
   }
 
+  public int getTickNs() {
+    return ticks.getTickNs();
+  }
+
+  /** A message in flight is delivered on the first of the new ticks that is not too early. */
+  public void setTickNs(int tickNs) {
+    ticks.setTickNs(tickNs);
+  }
+
   /** Stamps the next batch of input with the middle of a sleep that ended at {@code nowNs}. */
   public void recordSleep(long nowNs) {
-    inputAgeNs = Math.min(nowNs - lastReadNs, ticks.tickNs()) / 2;
+    inputAgeNs = Math.min(nowNs - lastReadNs, ticks.getTickNs()) / 2;
   }
 
   /** A delayed message waits as bytes, so it is decoded once, when it is due. */

@@ -2,12 +2,25 @@ package io.leglock.venue.link;
 
 import io.leglock.protocol.actor.Actor;
 
-/**
- * The instants, {@code tickNs} apart, at which a venue delivers messages.
- *
- * @param phaseNs random for each venue, so that the venues of one host are not synchronized
- */
-record TickGrid(int tickNs, long phaseNs) {
+/** The instants, one tick apart, at which a venue delivers messages. */
+final class TickGrid {
+  private final long phaseNs;
+  private int tickNs;
+
+  /** {@code phaseNs} is random for each venue, so that those of one host are not synchronized. */
+  TickGrid(int tickNs, long phaseNs) {
+    this.tickNs = tickNs;
+    this.phaseNs = phaseNs;
+  }
+
+  int getTickNs() {
+    return tickNs;
+  }
+
+  /** A multiple of the previous tick keeps some of its instants, and adds none. */
+  void setTickNs(int newTickNs) {
+    tickNs = newTickNs;
+  }
 
   /** Returns the first tick at or after {@code timeNs}. Preserves {@link Actor#NO_DEADLINE}. */
   long roundUp(long timeNs) {

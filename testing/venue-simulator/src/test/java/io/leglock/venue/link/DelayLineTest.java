@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DelayLineTest {
@@ -24,6 +25,7 @@ class DelayLineTest {
   private static final Address PEER = Address.ofVenue(1);
 
   private final List<Long> delivered = new ArrayList<>();
+  private final TickGrid ticks = new TickGrid(SimulatedVenue.TICK_NS, 0);
   private final Metrics metrics = new Metrics();
 
   @ParameterizedTest
@@ -44,8 +46,9 @@ class DelayLineTest {
   }
 
   @ParameterizedTest
-  @ValueSource(doubles = {2, 4, 8})
-  void roundingToTicksIsUnbiasedAndWithinOneTick(double medianMs) {
+  @CsvSource({"2, 2", "4, 2", "8, 2", "2, 4", "4, 4", "8, 4"})
+  void roundingToTicksIsUnbiasedAndWithinOneTick(double medianMs, int tickMs) {
+    ticks.setTickNs(tickMs * 1_000_000);
     Latency latency = new Latency(1, medianMs, 40);
     double[] sampledMs = sampleDelaysMs(latency);
     DelayLine line = createLine(latency);
@@ -58,8 +61,9 @@ class DelayLineTest {
     Arrays.setAll(errorsMs, index -> delaysMs[index] - sampledMs[index]);
     assertThat(delivered.stream().distinct().count()).isEqualTo(SAMPLE_COUNT);
     assertThat(delivered).isNotEqualTo(delivered.stream().sorted().toList());
-    assertThat(Arrays.stream(errorsMs).average().orElseThrow()).isCloseTo(0, within(0.006));
-    assertThat(Arrays.stream(errorsMs).map(Math::abs).max().orElseThrow()).isLessThan(2);
+    assertThat(Arrays.stream(errorsMs).average().orElseThrow())
+        .isCloseTo(0, within(0.003 * tickMs));
+    assertThat(Arrays.stream(errorsMs).map(Math::abs).max().orElseThrow()).isLessThan(tickMs);
   }
 
   @Test
@@ -119,7 +123,7 @@ class DelayLineTest {
   private DelayLine createLine(Latency latency) {
     return new DelayLine(
         latency,
-        new TickGrid(SimulatedVenue.TICK_NS, 0),
+        ticks,
         new SplittableRandom(1),
         metrics,
         (messages, index) -> messages.readMessage(index, MessageReader.RECORDS),
