@@ -76,11 +76,11 @@ public final class ServerContext implements AutoCloseable {
   public final Metrics metrics = new Metrics();
   public final ProcessMonitor monitor = new ProcessMonitor(metrics);
   public final DiskFaults diskFaults = new DiskFaults();
+  public final @Nullable TlsSettings tls;
 
   private final FileLabel clusterLabel;
   private final LogScrubber logScrubber = new LogScrubber(metrics.getGauge("damaged_log_files"));
   private final @Nullable LinkFaults linkFaults;
-  private final @Nullable TlsSettings tls;
   private final Consumer<Throwable> fatalHandler;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private int clientCount;

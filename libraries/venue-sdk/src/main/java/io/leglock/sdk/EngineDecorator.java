@@ -19,6 +19,7 @@ public interface EngineDecorator extends Actor, Network {
    *
    * @param engine if {@code hasEngineThread}, a proxy that also accepts encoded messages
    * @param ledger belongs to the engine's thread
+   * @param idleWarmUp does nothing unless the decorator enables it
    */
   record Target(
       Actor engine,
@@ -26,7 +27,8 @@ public interface EngineDecorator extends Actor, Network {
       ActorHost socketHost,
       FileLog ledger,
       ClusterConfig config,
-      VenueSetup setup) {}
+      VenueSetup setup,
+      IdleWarmUp idleWarmUp) {}
 
   /** Replaces {@link #send} for output that left the engine's own thread at {@code sentNs}. */
   void forwardMessage(Address receiver, Message message, long sentNs);

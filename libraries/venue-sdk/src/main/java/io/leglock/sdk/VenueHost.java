@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -46,6 +47,7 @@ public final class VenueHost implements Server {
   private final ActorHost socketHost;
   private final ActorHost engineHost;
   private final FileLog ledger;
+  private final IdleWarmUp idleWarmUp;
   private final HostedActor<VenueEngine> engine;
   private VenueConfig configuredSettings;
   private MarketTable configuredInstruments;
@@ -64,7 +66,11 @@ public final class VenueHost implements Server {
     configuredSettings = context.self.getVenueConfig();
     storedInstruments = StoredInstruments.ofDataDirectory(context.dataPath);
     configuredInstruments = storedInstruments.resolveTable(getInstruments());
-    socketHost = context.createHost(Address.ofVenue(context.self.getIndex()));
+    Address self = Address.ofVenue(context.self.getIndex());
+    AtomicLong messageCount = context.metrics.getCounter("session_messages");
+    idleWarmUp =
+        context.addResource(new IdleWarmUp(self, context.tls, () -> messageCount.get() > 0));
+    socketHost = context.createHost(self);
     socketHost.setStandbyPeers(context.listStandbyVenues());
     boolean hasEngineThread =
         configuredSettings.highLoad() && ServerContext.hasCoresForSecondThread();
@@ -82,6 +88,9 @@ public final class VenueHost implements Server {
         context.dataPath.resolve(LockHistory.FILE_NAME),
         context.getLabel(LockHistory.FILE_NAME),
         engine.actor().getOverdueLocks()::drainChanges);
+    AtomicLong openLocks = context.metrics.getGauge("locks_open");
+    idleWarmUp.startIfEnabled(
+        () -> engine.actor().findWaitReason().isEmpty() && openLocks.get() == 0);
   }
 
   private VenueEngine startOnOneThread() {
@@ -119,7 +128,13 @@ public final class VenueHost implements Server {
     decorator =
         decoratorFactory.apply(
             new EngineDecorator.Target(
-                target, hasEngineThread, socketHost, ledger, config, createSetup(nowNs)));
+                target,
+                hasEngineThread,
+                socketHost,
+                ledger,
+                config,
+                createSetup(nowNs),
+                idleWarmUp));
     return decorator;
   }
 
@@ -212,7 +227,11 @@ public final class VenueHost implements Server {
 
   @Override
   public Optional<String> findWaitReason() {
-    return context.configStore.findWaitReason().or(engine.actor()::findWaitReason);
+    return context
+        .configStore
+        .findWaitReason()
+        .or(engine.actor()::findWaitReason)
+        .or(idleWarmUp::findWaitReason);
   }
 
   @Override

@@ -1,12 +1,14 @@
 package io.leglock.venue;
 
 import io.leglock.protocol.actor.Actor;
+import io.leglock.runtime.config.VenueConfig;
 import io.leglock.sdk.EngineDecorator;
 import io.leglock.sdk.VenueHost;
 import io.leglock.storage.log.FileLog;
 import io.leglock.transport.ActorHost;
 import io.leglock.venue.book.Market;
 import io.leglock.venue.link.LatencyInjector;
+import io.leglock.venue.settings.VenueSettings;
 import io.leglock.venue.warmup.VenueWarmUp;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +44,17 @@ public final class VenueServer {
       host.setWaitStrategy(timeoutNs -> sleepUntilTick(timeoutNs, injector));
       host.setBatchEndTask(createSyncTask(target, injector));
     }
+    if (expectsLoad(target.setup().settings())) {
+      target.idleWarmUp().enable(new VenueWarmUp()::runLoadRound);
+    }
     return injector;
+  }
+
+  /** Light traffic gains too little from a warm-up that costs several seconds of CPU time. */
+  private static boolean expectsLoad(VenueConfig config) {
+    return config.highLoad()
+        || VenueSettings.fromConfig(config).books().expectedLegsPerSecond()
+            > VenueSettings.DEFAULT.books().expectedLegsPerSecond();
   }
 
   /** Returns the task of {@link FileLog#enableCallerSync}, whose duration selects the tick. */

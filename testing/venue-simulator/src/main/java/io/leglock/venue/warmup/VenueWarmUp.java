@@ -12,6 +12,7 @@ import io.leglock.protocol.group.Side;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.warmup.ClassPreloader;
 import io.leglock.runtime.warmup.MemoryCluster;
+import io.leglock.sdk.IdleWarmUp;
 import io.leglock.venue.SimulatedVenue;
 import io.leglock.venue.settings.VenueSettings;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ public final class VenueWarmUp {
   private static final int OUTAGE_COUNT = 4;
   private static final int STEPS_PER_TERM = 20;
   private static final int GROUPS_PER_STEP = 8;
+  private static final int LOAD_GROUPS_PER_STEP = 3;
   private static final Address LEADER = Address.ofCoordinator(0, 0);
   private static final List<Integer> NODES = List.of(0);
   private static final Topology TOPOLOGY =
@@ -51,21 +53,46 @@ public final class VenueWarmUp {
   private final Random random = new Random(0);
   private int nextSequence;
 
-  private VenueWarmUp() {}
-
   /** Returns whether every lock ended, some by CONFIRM and some by a ballot. */
   public static boolean warmUpVenue() {
     ClassPreloader.preloadModules(SimulatedVenue.class);
     return new VenueWarmUp().runTerms();
   }
 
-  private boolean runTerms() {
+  /** Runs one round of an {@link IdleWarmUp}: groups like those of the reference workload. */
+  public void runLoadRound() {
+    if (venues.isEmpty()) {
+      startVenues();
+    }
+    for (int step = 0; step < IdleWarmUp.ITERATIONS_PER_ROUND / VENUE_COUNT; step++) {
+      for (int count = 0; count < LOAD_GROUPS_PER_STEP; count++) {
+        Group group = createLoadGroup();
+        shard.sendReserves(group, nextSequence);
+        if (count == 0) {
+          shard.sendReserves(group, nextSequence);
+        }
+        nextSequence++;
+      }
+      cluster.runStep();
+    }
+  }
+
+  int getExecutionCount() {
+    return shard.getExecutionCount();
+  }
+
+  /** Returns whether every venue takes locks. */
+  private boolean startVenues() {
     for (int venue = 0; venue < VENUE_COUNT; venue++) {
       venueMetrics.add(new Metrics());
       venues.add(addVenue(venue, venueMetrics.get(venue)));
     }
     return cluster.runUntil(
-            () -> venues.stream().allMatch(venue -> venue.getEngine().findWaitReason().isEmpty()))
+        () -> venues.stream().allMatch(venue -> venue.getEngine().findWaitReason().isEmpty()));
+  }
+
+  private boolean runTerms() {
+    return startVenues()
         && IntStream.range(0, OUTAGE_COUNT).allMatch(unused -> runTerm())
         && shard.getExecutionCount() > 0
         && shard.getRefusalCount() > 0
@@ -118,6 +145,22 @@ public final class VenueWarmUp {
             new Leg(random.nextInt(VENUE_COUNT), 0, Side.BUY, 1, Prices.MAX_TICKS),
             new Leg(random.nextInt(VENUE_COUNT), 0, Side.SELL, 1, 1),
             new Leg(random.nextInt(VENUE_COUNT), 0, Side.SELL, 1, 1)));
+  }
+
+  /** A few large legs make some groups wait for locked lots. */
+  private Group createLoadGroup() {
+    List<Leg> legs = new ArrayList<>();
+    for (int count = random.nextInt(Group.MIN_LEG_COUNT, 5); count > 0; count--) {
+      boolean isBuy = random.nextBoolean();
+      legs.add(
+          new Leg(
+              random.nextInt(VENUE_COUNT),
+              random.nextInt(2),
+              isBuy ? Side.BUY : Side.SELL,
+              random.nextInt(10, random.nextInt(20) == 0 ? 2_500 : 100),
+              isBuy ? Prices.MAX_TICKS : 1));
+    }
+    return new Group(new GroupId(0, new UUID(1, nextSequence).toString()), legs);
   }
 
   /** On one venue and its own symbol, because the shard confirms each yes vote by itself. */
