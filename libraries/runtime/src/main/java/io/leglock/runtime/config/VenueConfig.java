@@ -68,22 +68,36 @@ public record VenueConfig(
   /**
    * The inbound rate limit.
    *
-   * @param sessionCount the coordinator sessions, which are split evenly over the shards
+   * @param sessionCount the coordinator sessions, which are split evenly over the shards. If there
+   *     are fewer than shards, those of one session get equal shares of its window.
    * @param windowLimit the messages that one session may deliver in any 100 ms
    */
   public record Throttle(int sessionCount, int windowLimit, Overflow overflow) {
+    private static final int MIN_WINDOW_SHARE = 20;
+
     public Throttle {
       requireRange("throttle.sessionCount", sessionCount, 1, 100_000);
       requireRange("throttle.windowLimit", windowLimit, 1, 1_000_000);
       requirePresent("throttle.overflow", overflow);
     }
 
-    /** Throws unless each of {@code shardCount} shards can have a session. */
+    /** Returns how many of {@code shardCount} shards divide the session of {@code shard}. */
+    public int countSharingShards(int shard, int shardCount) {
+      return (shardCount + sessionCount - 1 - shard % sessionCount) / sessionCount;
+    }
+
+    /** Throws unless each of {@code shardCount} shards gets a session or a usable share of one. */
     public void validateShardCount(int shardCount) {
-      if (sessionCount < shardCount) {
+      int sharingCount = countSharingShards(0, shardCount);
+      if (sharingCount > 1 && windowLimit / sharingCount < MIN_WINDOW_SHARE) {
         throw new IllegalArgumentException(
-            "throttle.sessionCount %d is less than the shard count %d: each shard needs a session"
-                .formatted(sessionCount, shardCount));
+            "throttle.sessionCount %d and windowLimit %d leave each of %d shards %d messages in a window: expected at least %d"
+                .formatted(
+                    sessionCount,
+                    windowLimit,
+                    shardCount,
+                    windowLimit / sharingCount,
+                    MIN_WINDOW_SHARE));
       }
     }
   }

@@ -122,7 +122,7 @@ class ClusterConfigTest {
       , nodes: [C1] | , nodes: [null] | /shards/1/nodes/0: the value is missing
       latency: {medianMs: 7} | highLoad: 7 | highLoad: "7" is not true or false
       latency: | throtle: | throtle: unknown field
-      latency: {medianMs: 7} | throttle: {sessionCount: 1} | V00: throttle.sessionCount 1 is less
+      latency: {medianMs: 7} | throttle: {sessionCount: 1, windowLimit: 39} | V00: throttle.sessionCount 1 and windowLimit 39 leave
       A0007 | A3000 | accounts "A3000" is outside A0000 to A2999
       A0007 | A0009-A0007 | accounts "A0009-A0007" is an empty range
       Notional: 5000 | Notional: -1 | limits[0]: maxGroupNotional -1 is not positive

@@ -6,13 +6,19 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** The throttle state of one session: its window usage, and the messages that wait. */
+/**
+ * The throttle state of one session, or of one shard's share of it: its window usage, and the
+ * messages that wait.
+ */
 final class Session {
   /** A message that waits for room in the window. {@code term} is 0 for a peer's message. */
   record QueuedMessage(Address sender, int term, GroupMessage body) {}
 
   /** Only {@link SlidingWindow} uses it. */
   int windowUsage;
+
+  /** How many shards divide the window limit. */
+  int sharingCount = 1;
 
   /** Null until a message waits, which saves most sessions a cache miss per message. */
   private @Nullable Queue<QueuedMessage> backlog;

@@ -25,7 +25,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Answers logons, and passes each arriving group message through the throttle of its session. A
- * shard's sessions belong to the highest term that has logged on. Each peer venue has one session.
+ * shard's sessions belong to the highest term that has logged on. With fewer sessions than shards,
+ * each shard has a fixed share of one, which it sees as a session with a lower limit. Each peer
+ * venue has one session.
  */
 public final class SessionLayer {
   private static final long WINDOWS_PER_SECOND = 1_000_000_000 / LogonReply.WINDOW_NS;
@@ -75,11 +77,13 @@ public final class SessionLayer {
     settings.validateShardCount(shardCount);
     throttle.updateSettings(settings);
     for (int shard = 0; shard < shardCount; shard++) {
-      int sessionCount = (settings.sessionCount() + shardCount - 1 - shard) / shardCount;
+      int sessionCount =
+          Math.max(1, (settings.sessionCount() + shardCount - 1 - shard) / shardCount);
       Session[] sessions = Arrays.copyOf(sessionsByShard[shard], sessionCount);
       for (int index = sessionsByShard[shard].length; index < sessionCount; index++) {
         sessions[index] = new Session();
       }
+      sessions[0].sharingCount = settings.countSharingShards(shard, shardCount);
       sessionsByShard[shard] = sessions;
     }
     metrics
@@ -174,7 +178,7 @@ public final class SessionLayer {
             logon.sentNs(),
             isAccepting.test(shard),
             sessions.length,
-            throttle.getSettings().windowLimit(),
+            throttle.getWindowLimit(sessions[0]),
             windowUsage,
             progressSource.apply(logon)));
   }

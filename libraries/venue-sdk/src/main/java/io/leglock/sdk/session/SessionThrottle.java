@@ -40,8 +40,8 @@ final class SessionThrottle {
     this.peerRejects = metrics.getCounter("throttle_rejects", "sender", "peer");
   }
 
-  VenueConfig.Throttle getSettings() {
-    return settings;
+  int getWindowLimit(Session session) {
+    return settings.windowLimit() / session.sharingCount;
   }
 
   void updateSettings(VenueConfig.Throttle newSettings) {
@@ -56,10 +56,10 @@ final class SessionThrottle {
     int backlogSize = session.getBacklogSize();
     if (session.isClosed(nowNs)) {
       countReject(sender);
-    } else if (backlogSize == 0 && window.tryAcquire(session, settings.windowLimit(), nowNs)) {
+    } else if (backlogSize == 0 && window.tryAcquire(session, getWindowLimit(session), nowNs)) {
       receiver.send(sender, body);
     } else if (settings.overflow() == Overflow.QUEUE
-        && backlogSize < MAX_BACKLOG_WINDOWS * settings.windowLimit()) {
+        && backlogSize < MAX_BACKLOG_WINDOWS * getWindowLimit(session)) {
       session
           .getBacklog()
           .add(new Session.QueuedMessage(sender, term, (GroupMessage) body.toRecord()));
@@ -83,7 +83,7 @@ final class SessionThrottle {
     for (Iterator<Session> sessions = backloggedSessions.iterator(); sessions.hasNext(); ) {
       Session session = sessions.next();
       Queue<Session.QueuedMessage> backlog = session.getBacklog();
-      while (!backlog.isEmpty() && window.tryAcquire(session, settings.windowLimit(), nowNs)) {
+      while (!backlog.isEmpty() && window.tryAcquire(session, getWindowLimit(session), nowNs)) {
         Session.QueuedMessage message = backlog.remove();
         receiver.send(message.sender(), message.body());
       }

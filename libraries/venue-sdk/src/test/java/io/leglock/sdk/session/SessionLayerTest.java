@@ -21,6 +21,7 @@ import io.leglock.protocol.metrics.Metrics;
 import io.leglock.runtime.config.VenueConfig.Overflow;
 import io.leglock.runtime.config.VenueConfig.Throttle;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -78,7 +79,42 @@ class SessionLayerTest {
             new LogonReply(1, 1, 77, false, 1, 2, 0, PROGRESS),
             new Throttled(0, 9));
     assertThatThrownBy(() -> sessions.updateSettings(new Throttle(1, 2, Overflow.REJECT)))
-        .hasMessageContaining("sessionCount 1 is less than the shard count 2");
+        .hasMessageContaining(
+            "leave each of 2 shards 1 messages in a window: expected at least 20");
+  }
+
+  @Test
+  void dividesOneSessionBetweenShardsAndDisconnectsOnlyTheOneOverItsShare() {
+    sessions.updateSettings(new Throttle(1, 41, Overflow.DISCONNECT));
+    sendLogon(0, 1, 0);
+    sendLogon(1, 1, 0);
+
+    for (int shard = 0; shard < 2; shard++) {
+      for (int sequence = 0; sequence < 22; sequence++) {
+        sessions.onArrival(LEADER, new SessionMessage(1, 0, new Confirm(shard, sequence)), 0);
+      }
+    }
+
+    assertThat(admittedSequences).hasSize(40);
+    assertThat(replies)
+        .containsExactly(
+            new LogonReply(0, 1, 77, true, 1, 20, 0, PROGRESS),
+            new LogonReply(1, 1, 77, false, 1, 20, 0, PROGRESS),
+            new Throttled(0, 20),
+            new Throttled(1, 20));
+  }
+
+  @Test
+  void sharesOfEachSessionStayWithinItsLimit() {
+    for (int sessionCount = 1; sessionCount <= 20; sessionCount++) {
+      Throttle settings = new Throttle(sessionCount, 500, Overflow.REJECT);
+      int[] limitsBySession = new int[Math.min(sessionCount, 17)];
+      for (int shard = 0; shard < 17; shard++) {
+        limitsBySession[shard % sessionCount] += 500 / settings.countSharingShards(shard, 17);
+      }
+      assertThat(Arrays.stream(limitsBySession))
+          .allMatch(limit -> limit > 500 - 17 && limit <= 500);
+    }
   }
 
   @Test
