@@ -7,7 +7,6 @@ import io.leglock.participant.link.ShardLink;
 import io.leglock.participant.lock.BallotBudget;
 import io.leglock.participant.lock.Checkpoint;
 import io.leglock.participant.lock.ConfirmBatch;
-import io.leglock.participant.lock.Learner;
 import io.leglock.participant.lock.Lock;
 import io.leglock.participant.lock.LockTable;
 import io.leglock.participant.lock.LockTimers;
@@ -15,15 +14,16 @@ import io.leglock.participant.lock.OpenLocks;
 import io.leglock.participant.lock.OverdueLockQueue;
 import io.leglock.participant.lock.RecentAborts;
 import io.leglock.participant.lock.ReplayScheduler;
-import io.leglock.participant.lock.Shard;
 import io.leglock.participant.lock.SyncDelaySampler;
 import io.leglock.participant.lock.VenueAcceptor;
 import io.leglock.participant.lock.VenueContext;
+import io.leglock.participant.lock.VenueShardState;
+import io.leglock.participant.lock.VerdictHandler;
 import io.leglock.participant.lock.WitnessLink;
 import io.leglock.participant.voting.InputBacklog;
 import io.leglock.participant.voting.PendingReserve;
+import io.leglock.participant.voting.ReserveHandler;
 import io.leglock.participant.voting.ReserveQueue;
-import io.leglock.participant.voting.Voter;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
@@ -68,7 +68,7 @@ public final class Participant implements Actor {
   /** A sync that outlasts the TTL by this much is a stalled disk, with which no vote is in time. */
   private static final long MAX_STALL_AFTER_TTL_MS = 1_000;
 
-  private final List<Shard> shards = new ArrayList<>();
+  private final List<VenueShardState> shards = new ArrayList<>();
   private final ParticipantSettings settings;
   private final Metrics metrics;
   private final LedgerWriter ledger;
@@ -81,7 +81,7 @@ public final class Participant implements Actor {
   private final VenueAcceptor acceptor;
   private final ConfirmBatch confirms;
   private final WitnessLink witnessLink;
-  private final Learner learner;
+  private final VerdictHandler verdictHandler;
   private final InputBacklog backlog = new InputBacklog();
   private int lastTtlMs;
   private final ReplayScheduler replays;
@@ -136,11 +136,11 @@ public final class Participant implements Actor {
             random,
             metrics);
     timers = new LockTimers(context);
-    reserves = new ReserveQueue(context, new Voter(context, backlog), liquidity);
+    reserves = new ReserveQueue(context, new ReserveHandler(context, backlog), liquidity);
     acceptor = new VenueAcceptor(lockTable, witnessLink, metrics);
     confirms = new ConfirmBatch(acceptor, outbox);
     replays = new ReplayScheduler(shards, nowNs);
-    learner = new Learner(lockTable, metrics);
+    verdictHandler = new VerdictHandler(lockTable, metrics);
     restoreShards(
         Checkpoint.readState(log, venue, topology.shards().size(), incarnation),
         topology,
@@ -169,7 +169,7 @@ public final class Participant implements Actor {
    * minWatermark}. The host takes the page, which this participant ignores.
    */
   public void requestRepairPage(ReplayRequest request, long minWatermark, boolean isRetry) {
-    Shard shard = shards.get(request.shard());
+    VenueShardState shard = shards.get(request.shard());
     if (shard.replay.isComplete() && shard.getLowWatermark() >= minWatermark) {
       shard.link.send(request, isRetry);
     }
@@ -202,7 +202,7 @@ public final class Participant implements Actor {
       metrics.countEvent("venue_unexpected_message");
       return;
     }
-    Shard shard = shards.get(shardIndex);
+    VenueShardState shard = shards.get(shardIndex);
     boolean isFromShard = sender.role() == Address.Role.COORDINATOR;
     MessageType type = message.getType();
     if (isFromShard && type == MessageType.CONFIRM) {
@@ -252,19 +252,19 @@ public final class Participant implements Actor {
 
   /** Handles what only a shard may send, and returns the reply if there is one. */
   private @Nullable GroupMessage handleShardMessage(
-      Shard shard, Address sender, Message message, long nowNs) {
+      VenueShardState shard, Address sender, Message message, long nowNs) {
     if (message.getType() == MessageType.RELEASE) {
-      return learner.answerRelease(shard, getSequence(message), nowNs);
+      return verdictHandler.answerRelease(shard, getSequence(message), nowNs);
     } else if (message instanceof Execution execution) {
-      return learner.answerExecution(shard, execution, nowNs);
+      return verdictHandler.answerExecution(shard, execution, nowNs);
     } else if (message instanceof Logon logon) {
       if (shard.link.onLogon(sender, logon)) {
         shard.replay.resetRetryTimer();
       }
-      learner.onWatermark(shard, logon, nowNs);
+      verdictHandler.onWatermark(shard, logon, nowNs);
       return null;
     } else if (message instanceof ReplayPage page) {
-      learner.onReplayPage(shard, sender, page, nowNs);
+      verdictHandler.onReplayPage(shard, sender, page, nowNs);
       return null;
     }
     return handleRecoveryMessage(shard, sender, message.toRecord(), nowNs);
@@ -272,7 +272,7 @@ public final class Participant implements Actor {
 
   /** Handles what a shard or a peer may send, and returns the reply if there is one. */
   private @Nullable GroupMessage handleRecoveryMessage(
-      Shard shard, Address sender, Message message, long nowNs) {
+      VenueShardState shard, Address sender, Message message, long nowNs) {
     if (message instanceof Prepare prepare) {
       return acceptor.answerPrepare(shard, sender, prepare);
     } else if (message instanceof Accept accept) {
@@ -284,9 +284,9 @@ public final class Participant implements Actor {
     } else if (message instanceof IntentReport report) {
       witnessLink.onReport(shard, report, nowNs);
     } else if (message instanceof Resolved resolved) {
-      learner.adoptVerdict(shard, resolved.sequence(), resolved.verdict(), nowNs);
+      verdictHandler.adoptVerdict(shard, resolved.sequence(), resolved.verdict(), nowNs);
     } else if (message instanceof Forgotten forgotten) {
-      learner.onForgotten(shard, forgotten.sequence(), nowNs);
+      verdictHandler.onForgotten(shard, forgotten.sequence(), nowNs);
     } else {
       // A throttled message is a lost one: the ballot's owner retransmits.
       metrics.countEvent(
@@ -310,8 +310,8 @@ public final class Participant implements Actor {
     List<Lock> restoredLocks = new ArrayList<>();
     for (Checkpoint.StoredGroups state : states) {
       int index = shards.size();
-      Shard shard =
-          new Shard(
+      VenueShardState shard =
+          new VenueShardState(
               index,
               new ShardLink(index, topology, outbox),
               new OpenLocks(states.size()),

@@ -65,9 +65,9 @@ class CertifierTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "commit | participant.lock.Shard | link.getEpoch() | 0",
+        "commit | participant.lock.VenueShardState | link.getEpoch() | 0",
         "liquidity | participant.lock.LockTable | nowNs); } liquidity.release(lock.hold, nowNs); | nowNs); }",
-        "reordering | participant.voting.Voter | verdict == Verdict.ABORT | false",
+        "reordering | participant.voting.ReserveHandler | verdict == Verdict.ABORT | false",
         "stale-term | sdk.session.SessionLayer | message.term() < termsByShard[shard] | false",
         "throttle | sdk.session.SessionLayer | message.session() < 0 | unpublishedMessageCount > 0",
         "no-coordinator | participant.lock.Proposal | value = Verdict.ABORT | value = Verdict.COMMIT",

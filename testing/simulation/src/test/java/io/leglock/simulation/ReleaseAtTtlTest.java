@@ -40,7 +40,9 @@ class ReleaseAtTtlTest {
             new SourcePatch(
                 "coordinator.leader.RollbackDetector", "if (evidence != null)", "if (false)"),
             new SourcePatch(
-                "participant.lock.Learner", "recorded != null && recorded != verdict", "false"),
+                "participant.lock.VerdictHandler",
+                "recorded != null && recorded != verdict",
+                "false"),
             new SourcePatch(
                 "coordinator.ShardSettings",
                 "- LOG_MARGIN_NS",

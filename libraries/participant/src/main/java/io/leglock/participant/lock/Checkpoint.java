@@ -72,9 +72,9 @@ public final class Checkpoint implements LedgerVisitor {
    * Returns whether a checkpoint should wait for the next watermarks. A replay onto an empty disk
    * holds a verdict for the whole history until then, and each checkpoint would rewrite them all.
    */
-  public static boolean isOversized(List<Shard> shards) {
+  public static boolean isOversized(List<VenueShardState> shards) {
     long verdictBytes = 0;
-    for (Shard shard : shards) {
+    for (VenueShardState shard : shards) {
       verdictBytes += shard.finishedGroups.getSizeBytes();
     }
     return verdictBytes > MAX_VERDICT_BYTES;
@@ -84,8 +84,9 @@ public final class Checkpoint implements LedgerVisitor {
    * Writes a checkpoint's entries. {@code includesVerdicts} may be false only if the current
    * segment has a checkpoint, and with it every verdict.
    */
-  public static void writeState(List<Shard> shards, LedgerWriter ledger, boolean includesVerdicts) {
-    for (Shard shard : shards) {
+  public static void writeState(
+      List<VenueShardState> shards, LedgerWriter ledger, boolean includesVerdicts) {
+    for (VenueShardState shard : shards) {
       ledger.appendWatermark(
           shard.index, shard.finishedGroups.getMark(), shard.finishedGroups.getExceptions());
       if (includesVerdicts) {

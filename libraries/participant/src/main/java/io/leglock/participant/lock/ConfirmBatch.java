@@ -11,7 +11,7 @@ import io.leglock.protocol.actor.Address;
 public final class ConfirmBatch {
   public static final int CAPACITY = 64;
 
-  private final Shard[] shards = new Shard[CAPACITY];
+  private final VenueShardState[] shards = new VenueShardState[CAPACITY];
   private final Address[] senders = new Address[CAPACITY];
   private final long[] sequences = new long[CAPACITY];
   private final VenueAcceptor acceptor;
@@ -26,7 +26,7 @@ public final class ConfirmBatch {
     this.outbox = outbox;
   }
 
-  public void addConfirm(Shard shard, Address sender, long sequence, long nowNs) {
+  public void addConfirm(VenueShardState shard, Address sender, long sequence, long nowNs) {
     shards[confirmCount] = shard;
     senders[confirmCount] = sender;
     sequences[confirmCount] = sequence;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Lock {
-  public final Shard shard;
+  public final VenueShardState shard;
   public final long sequence;
 
   /** In ledger form: one array is far cheaper for the collector to copy than a dozen objects. */
@@ -47,7 +47,7 @@ public final class Lock {
   @Nullable Proposer proposer;
 
   Lock(
-      Shard shard,
+      VenueShardState shard,
       long sequence,
       byte[] encodedTerms,
       int[] venues,

@@ -75,7 +75,7 @@ public final class LockTable {
 
   /** {@code venues} are those of {@code reserve}, and {@code fills} those of {@code hold}. */
   public void addReservedLock(
-      Shard shard,
+      VenueShardState shard,
       ReserveView reserve,
       int[] venues,
       Liquidity.Hold hold,
@@ -92,7 +92,8 @@ public final class LockTable {
   }
 
   /** Recreates a lock that the ledger already has. */
-  public Lock restoreLock(Shard shard, long sequence, Checkpoint.OpenLock stored, long nowNs) {
+  public Lock restoreLock(
+      VenueShardState shard, long sequence, Checkpoint.OpenLock stored, long nowNs) {
     Liquidity.Hold hold = liquidity.restore(stored.terms.order(), stored.terms.fills(), nowNs);
     int[] venues = stored.terms.venues().stream().mapToInt(Integer::intValue).toArray();
     Lock lock = new Lock(shard, sequence, ledger.encodeTerms(stored.terms), venues, hold, nowNs);
@@ -144,27 +145,27 @@ public final class LockTable {
   }
 
   /** Records a no vote as ABORT, so that a repeated RESERVE cannot get a yes. */
-  public void addRejection(Shard shard, ReserveView reserve, long nowNs) {
+  public void addRejection(VenueShardState shard, ReserveView reserve, long nowNs) {
     ledger.recordTime(nowNs);
     ledger.appendReserve(EntryType.REJECTED, reserve, noFills);
     shard.finishedGroups.addVerdict(reserve.sequence(), Verdict.ABORT);
     recentAborts.addAbort(shard.index, reserve.sequence(), reserve.copyVenues());
   }
 
-  void addTombstone(Shard shard, long sequence) {
+  void addTombstone(VenueShardState shard, long sequence) {
     ledger.appendKey(EntryType.TOMBSTONE, shard.index, sequence);
     shard.finishedGroups.addVerdict(sequence, Verdict.ABORT);
     recentAborts.addAbort(shard.index, sequence, new int[0]);
     metrics.countEvent("tombstone_written");
   }
 
-  void addAbortIntent(Shard shard, long sequence) {
+  void addAbortIntent(VenueShardState shard, long sequence) {
     ledger.appendKey(EntryType.ABORT_INTENT, shard.index, sequence);
     shard.finishedGroups.addAbortIntent(sequence);
   }
 
   /** Records a trade whose lock the ledger has lost. */
-  void restoreExecution(Shard shard, Execution execution, long nowNs) {
+  void restoreExecution(VenueShardState shard, Execution execution, long nowNs) {
     LockTerms terms = new LockTerms(execution.order(), execution.fills(), List.of());
     ledger.recordTime(nowNs);
     ledger.appendTerms(EntryType.RESTORED_EXECUTION, shard.index, execution.sequence(), terms);
@@ -178,7 +179,8 @@ public final class LockTable {
    * group below the watermark has then executed here, so a lock that is still open has aborted,
    * unless it is pending or its trade date is dropped.
    */
-  void advanceWatermark(Shard shard, HistoryMark mark, WatermarkExceptions exceptions, long nowNs) {
+  void advanceWatermark(
+      VenueShardState shard, HistoryMark mark, WatermarkExceptions exceptions, long nowNs) {
     long watermark = mark.watermark();
     if (nowNs < shard.nextWatermarkNs
         || !shard.finishedGroups.isAdvancedBy(watermark, exceptions)) {

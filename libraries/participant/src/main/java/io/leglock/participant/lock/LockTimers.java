@@ -37,12 +37,12 @@ public final class LockTimers {
   }
 
   /** Runs the timers that are due, and returns the next deadline. */
-  public long poll(List<Shard> shards, long nowNs) {
+  public long poll(List<VenueShardState> shards, long nowNs) {
     if (nowNs >= nextScanNs) {
       scanLocksInDoubt(nowNs);
     }
     long deadlineNs = Actor.NO_DEADLINE;
-    for (Shard shard : shards) {
+    for (VenueShardState shard : shards) {
       for (Lock lock; (lock = shard.openLocks.pollExpiredLock(nowNs)) != null; ) {
         startRecovery(lock, nowNs);
       }

@@ -15,12 +15,12 @@ public final class ReplayScheduler {
 
   private static final long NEXT_ANSWER_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private final List<Shard> shards;
+  private final List<VenueShardState> shards;
   private long connectingUntilNs;
   private int answeredShardCount;
   private boolean isComplete;
 
-  public ReplayScheduler(List<Shard> shards, long nowNs) {
+  public ReplayScheduler(List<VenueShardState> shards, long nowNs) {
     this.shards = shards;
     this.connectingUntilNs = nowNs + FIRST_ANSWER_TIMEOUT_NS;
   }
@@ -36,7 +36,7 @@ public final class ReplayScheduler {
       connectingUntilNs = Math.max(connectingUntilNs, nowNs + NEXT_ANSWER_TIMEOUT_NS);
     }
     long deadlineNs = Actor.NO_DEADLINE;
-    for (Shard shard : shards) {
+    for (VenueShardState shard : shards) {
       boolean mayRelay =
           nowNs >= connectingUntilNs
               || shard.replay.hasFirstPage()

@@ -31,7 +31,7 @@ public final class VenueAcceptor {
   }
 
   /** Returns an answer that is valid until the next call. */
-  public GroupMessage answerConfirm(Shard shard, long sequence, long nowNs) {
+  public GroupMessage answerConfirm(VenueShardState shard, long sequence, long nowNs) {
     Lock lock = shard.openLocks.findLock(sequence);
     if (lock == null) {
       return answerConfirmWithoutLock(shard, sequence, nowNs);
@@ -49,7 +49,8 @@ public final class VenueAcceptor {
     return shard.setResolved(acknowledgement, sequence, Verdict.COMMIT);
   }
 
-  public @Nullable GroupMessage answerPrepare(Shard shard, Address sender, Prepare prepare) {
+  public @Nullable GroupMessage answerPrepare(
+      VenueShardState shard, Address sender, Prepare prepare) {
     long sequence = prepare.sequence();
     if (shard.finishedGroups.isForgotten(sequence)
         && lockTable.recentAborts.hasAbort(sender.index(), shard.index, sequence)) {
@@ -63,7 +64,7 @@ public final class VenueAcceptor {
    * Ends the lock if the ballot's owner and this venue are a quorum, which saves the owner's
    * report.
    */
-  public @Nullable GroupMessage answerAccept(Shard shard, Accept accept, long nowNs) {
+  public @Nullable GroupMessage answerAccept(VenueShardState shard, Accept accept, long nowNs) {
     long sequence = accept.sequence();
     Lock lock = shard.openLocks.findLock(sequence);
     if (lock != null
@@ -84,7 +85,7 @@ public final class VenueAcceptor {
    * @return null if the venue cannot answer before its replay is complete
    */
   private @Nullable GroupMessage answerBallot(
-      Shard shard, long sequence, Ballot ballot, @Nullable Verdict value) {
+      VenueShardState shard, long sequence, Ballot ballot, @Nullable Verdict value) {
     Lock lock = shard.openLocks.findLock(sequence);
     if (lock != null) {
       lockTable.updateAcceptor(lock, lock.acceptor.joinBallot(ballot, value));
@@ -110,7 +111,7 @@ public final class VenueAcceptor {
    * Answers as a witness. An intent matters only if its sender lost a disk, so this one is intact.
    */
   public @Nullable IntentReport answerIntentRequest(
-      Shard shard, Address sender, IntentRequest request) {
+      VenueShardState shard, Address sender, IntentRequest request) {
     if (request.hasAbortIntent() && !witnessLink.canWitness(shard, sender)) {
       return null;
     }
@@ -121,12 +122,12 @@ public final class VenueAcceptor {
     return new IntentReport(shard.index, sequence, shard.finishedGroups.hasAbortIntent(sequence));
   }
 
-  private GroupMessage answerConfirmWithoutLock(Shard shard, long sequence, long nowNs) {
+  private GroupMessage answerConfirmWithoutLock(VenueShardState shard, long sequence, long nowNs) {
     GroupMessage outcome = shard.findOutcomeMessage(sequence);
     if (outcome != null) {
       return outcome;
     }
-    Learner.requireLostVote(shard, sequence);
+    VerdictHandler.requireLostVote(shard, sequence);
     metrics.countEvent("confirm_without_lock");
     // The lost lock may have been the only one of its group.
     witnessLink.queryIntent(shard, sequence, nowNs);

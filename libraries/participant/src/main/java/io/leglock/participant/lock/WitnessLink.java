@@ -47,7 +47,7 @@ public final class WitnessLink {
    * Venue 0 can return on a disk whose config has no witness. So a witness that was added later
    * serves it only once {@code shard} has logged that, which it does before any replay page.
    */
-  boolean canWitness(Shard shard, Address sender) {
+  boolean canWitness(VenueShardState shard, Address sender) {
     return !isAddedWitness
         || sender.index() != 0
         || shard.replay.hasFirstPage()
@@ -69,7 +69,7 @@ public final class WitnessLink {
 
   /** Sends the requests whose answers end {@code lock}. The caller repeats it until they do. */
   void requestOutcome(Lock lock, boolean isRetry, long nowNs) {
-    Shard shard = lock.shard;
+    VenueShardState shard = lock.shard;
     if (lock.precedesRestart()) {
       // An earlier process may have executed the group, so this one declares no intent.
       shard.link.send(lock.createInquiry(), isRetry);
@@ -85,7 +85,7 @@ public final class WitnessLink {
   }
 
   /** Finds out for the shard whether an earlier process may have released the group. */
-  void queryIntent(Shard shard, long sequence, long nowNs) {
+  void queryIntent(VenueShardState shard, long sequence, long nowNs) {
     if (witness == null) {
       shard.link.send(
           new IntentReport(shard.index, sequence, false, /* lacksWitness= */ true),
@@ -99,7 +99,7 @@ public final class WitnessLink {
    * Only the process that declared an intent releases on it. A delayed intent can arrive between
    * two queries, so after a restart reports may differ, and the first in the shard's log wins.
    */
-  public void onReport(Shard shard, IntentReport report, long nowNs) {
+  public void onReport(VenueShardState shard, IntentReport report, long nowNs) {
     Lock lock = shard.openLocks.findLock(report.sequence());
     if (lock != null && lock.hasAbortIntent && report.hasAbortIntent()) {
       metrics.countEvent("lock_released_by_witness");

@@ -1,6 +1,6 @@
 package io.leglock.participant.voting;
 
-import io.leglock.participant.lock.Shard;
+import io.leglock.participant.lock.VenueShardState;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.commit.ReserveView;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +13,12 @@ import java.util.concurrent.TimeUnit;
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
 public record PendingReserve(
-    Shard shard, Address sender, ReserveView reserve, int[] venues, long arrivalNs, long ageNs) {
+    VenueShardState shard,
+    Address sender,
+    ReserveView reserve,
+    int[] venues,
+    long arrivalNs,
+    long ageNs) {
   /** The part of the TTL that a wait leaves for the round trip of the RESERVE and its vote. */
   private static final int ROUND_TRIP_PERCENT = 40;
 

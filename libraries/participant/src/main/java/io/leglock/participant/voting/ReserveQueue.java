@@ -31,15 +31,15 @@ public final class ReserveQueue {
   /** Holds only the books with a recent wait. */
   private final Int2ObjectHashMap<BookQueue> queuesByBook = new Int2ObjectHashMap<>();
 
-  private final Voter voter;
+  private final ReserveHandler reserveHandler;
   private final Liquidity liquidity;
   private final Outbox outbox;
   private final AtomicLong waitCounter;
   private int waitingCount;
   private long nextRetryNs;
 
-  public ReserveQueue(VenueContext context, Voter voter, Liquidity liquidity) {
-    this.voter = voter;
+  public ReserveQueue(VenueContext context, ReserveHandler reserveHandler, Liquidity liquidity) {
+    this.reserveHandler = reserveHandler;
     this.liquidity = liquidity;
     this.outbox = context.outbox();
     this.waitCounter = context.metrics().getCounter("reserve_waits");
@@ -106,7 +106,7 @@ public final class ReserveQueue {
   }
 
   private boolean tryAnswerWithoutLocking(PendingReserve pending, long nowNs) {
-    GroupMessage answer = voter.findAnswer(pending, nowNs);
+    GroupMessage answer = reserveHandler.findAnswer(pending, nowNs);
     if (answer != null) {
       outbox.send(pending.sender(), answer);
     }
@@ -153,7 +153,7 @@ public final class ReserveQueue {
   }
 
   private VoteView sendVote(PendingReserve pending, Liquidity.LockResult result, long nowNs) {
-    VoteView vote = voter.castFirstVote(pending, result, nowNs);
+    VoteView vote = reserveHandler.castFirstVote(pending, result, nowNs);
     outbox.send(pending.sender(), vote);
     return vote;
   }

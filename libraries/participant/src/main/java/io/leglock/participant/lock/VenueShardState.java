@@ -18,7 +18,7 @@ import io.leglock.protocol.paxos.Ballot;
 import org.jspecify.annotations.Nullable;
 
 /** What a venue knows about one coordinator shard and its groups. */
-public final class Shard {
+public final class VenueShardState {
   public final int index;
   public final ShardLink link;
   public final Replay replay;
@@ -32,7 +32,7 @@ public final class Shard {
   /** Above the sequence number of every lock that this process has held. */
   long nextLockSequence;
 
-  public Shard(
+  public VenueShardState(
       int index,
       ShardLink link,
       OpenLocks openLocks,

@@ -3,8 +3,8 @@ package io.leglock.participant.voting;
 import io.leglock.participant.Liquidity;
 import io.leglock.participant.lock.Lock;
 import io.leglock.participant.lock.LockTable;
-import io.leglock.participant.lock.Shard;
 import io.leglock.participant.lock.VenueContext;
+import io.leglock.participant.lock.VenueShardState;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A returned vote is valid until the next call.
  */
-public final class Voter {
+public final class ReserveHandler {
   private final VoteView vote = new VoteView();
   private final Encoder fills = new Encoder();
   private final VenueContext context;
@@ -33,7 +33,7 @@ public final class Voter {
   private final AtomicLong lateReserves;
   private final AtomicLong repeatedReserves;
 
-  public Voter(VenueContext context, InputBacklog backlog) {
+  public ReserveHandler(VenueContext context, InputBacklog backlog) {
     this.context = context;
     this.backlog = backlog;
     this.lateReserves = context.metrics().getCounter("late_reserves");
@@ -42,7 +42,7 @@ public final class Voter {
 
   /** Returns the answer that needs no new lock, or null if {@code pending} may lock now. */
   @Nullable GroupMessage findAnswer(PendingReserve pending, long nowNs) {
-    Shard shard = pending.shard();
+    VenueShardState shard = pending.shard();
     ReserveView reserve = pending.reserve();
     long sequence = reserve.sequence();
     if (shard.finishedGroups.isForgotten(sequence)) {

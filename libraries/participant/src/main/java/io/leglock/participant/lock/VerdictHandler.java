@@ -13,17 +13,17 @@ import java.util.Objects;
 /**
  * Adopts the outcomes that other nodes report. Two different outcomes for a group stop the node.
  */
-public final class Learner {
+public final class VerdictHandler {
   private final LockTable lockTable;
   private final Metrics metrics;
 
-  public Learner(LockTable lockTable, Metrics metrics) {
+  public VerdictHandler(LockTable lockTable, Metrics metrics) {
     this.lockTable = lockTable;
     this.metrics = metrics;
   }
 
   /** Checks that a COMMIT for a group with no lock is explained by a yes vote on a lost disk. */
-  static void requireLostVote(Shard shard, long sequence) {
+  static void requireLostVote(VenueShardState shard, long sequence) {
     if (!shard.replay.precedesRestart(sequence)) {
       throw new IllegalStateException(
           "COMMIT for shard "
@@ -34,12 +34,12 @@ public final class Learner {
     }
   }
 
-  public GroupMessage answerRelease(Shard shard, long sequence, long nowNs) {
+  public GroupMessage answerRelease(VenueShardState shard, long sequence, long nowNs) {
     adoptVerdict(shard, sequence, Verdict.ABORT, nowNs);
     return Objects.requireNonNull(shard.findOutcomeMessage(sequence));
   }
 
-  public GroupMessage answerExecution(Shard shard, Execution execution, long nowNs) {
+  public GroupMessage answerExecution(VenueShardState shard, Execution execution, long nowNs) {
     adoptExecution(shard, execution, nowNs);
     return Objects.requireNonNull(shard.findOutcomeMessage(execution.sequence()));
   }
@@ -48,7 +48,7 @@ public final class Learner {
    * Adopts {@code verdict}. COMMIT for a lock that the ledger has lost is ignored: recording it
    * would acknowledge the group, and the shard would never send the fills.
    */
-  public void adoptVerdict(Shard shard, long sequence, Verdict verdict, long nowNs) {
+  public void adoptVerdict(VenueShardState shard, long sequence, Verdict verdict, long nowNs) {
     if (tryApplyToKnownGroup(shard, sequence, verdict, nowNs)) {
       return;
     }
@@ -60,7 +60,7 @@ public final class Learner {
     }
   }
 
-  public void onReplayPage(Shard shard, Address sender, ReplayPage page, long nowNs) {
+  public void onReplayPage(VenueShardState shard, Address sender, ReplayPage page, long nowNs) {
     if (shard.replay.isExpected(page)) {
       shard.recentExecutions.requireSameHistory(page, shard.finishedGroups);
       if (page.isLedgerAbandoned()) {
@@ -93,7 +93,7 @@ public final class Learner {
    * refer to an execution that this venue's disk has lost. The same holds for a dropped trade date,
    * which no replay covers.
    */
-  public void onForgotten(Shard shard, long sequence, long nowNs) {
+  public void onForgotten(VenueShardState shard, long sequence, long nowNs) {
     Lock lock = shard.openLocks.findLock(sequence);
     if (lock == null) {
       return;
@@ -111,14 +111,14 @@ public final class Learner {
   }
 
   /** A watermark is FORGOTTEN for every group below it, but for its exceptions. */
-  public void onWatermark(Shard shard, Logon logon, long nowNs) {
+  public void onWatermark(VenueShardState shard, Logon logon, long nowNs) {
     if (shard.replay.isComplete()) {
       lockTable.advanceWatermark(
           shard, new HistoryMark(logon.historyId(), logon.watermark()), logon.exceptions(), nowNs);
     }
   }
 
-  private void adoptExecution(Shard shard, Execution execution, long nowNs) {
+  private void adoptExecution(VenueShardState shard, Execution execution, long nowNs) {
     if (!tryApplyToKnownGroup(shard, execution.sequence(), Verdict.COMMIT, nowNs)) {
       requireLostVote(shard, execution.sequence());
       lockTable.restoreExecution(shard, execution, nowNs);
@@ -126,7 +126,8 @@ public final class Learner {
   }
 
   /** Returns false if the group is neither open, finished nor forgotten here. */
-  private boolean tryApplyToKnownGroup(Shard shard, long sequence, Verdict verdict, long nowNs) {
+  private boolean tryApplyToKnownGroup(
+      VenueShardState shard, long sequence, Verdict verdict, long nowNs) {
     Lock lock = shard.openLocks.findLock(sequence);
     if (lock != null) {
       finishLock(lock, verdict, nowNs);
