@@ -132,7 +132,11 @@ final class Dispatcher {
                   open.shard == notice.shard()
                       && open.pinnedNode == ClientActor.ANY_NODE
                       && !sender.equals(open.getSentLink()))
-          .forEach(this::enqueueRequest);
+          .forEach(
+              request -> {
+                request.hasOutageEvidence = false;
+                enqueueRequest(request);
+              });
     }
   }
 
@@ -234,8 +238,10 @@ final class Dispatcher {
     }
   }
 
+  /** All nearby links have one timeout, which keeps their timers in the table's ordered list. */
   private void awaitAnswer(Request request, NodeLink link, long nowNs) {
-    requests.setTimer(request, nowNs + ATTEMPT_TIMEOUT_NS + link.roundTripNs);
+    long extensionNs = link.roundTripNs < LINK_WAIT_NS ? 0 : link.roundTripNs;
+    requests.setTimer(request, nowNs + ATTEMPT_TIMEOUT_NS + extensionNs);
   }
 
   private void onRedirect(NodeLink sender, Request request, Redirect redirect, long nowNs) {

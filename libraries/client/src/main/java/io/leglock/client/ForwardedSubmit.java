@@ -8,6 +8,7 @@ import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.client.SubmitView;
+import java.util.Arrays;
 
 /**
  * A trader's submission at a gateway. To the trader it is one attempt, which "started nothing" only
@@ -79,13 +80,19 @@ class ForwardedSubmit extends SubmissionRequest {
     sendReply(RequestForwarder.createRejection(connection, clientRequestId, code, detail, this));
   }
 
+  /** A client other than this library may give different groups one sequence number. */
+  final boolean hasSameGroup(SubmitView other) {
+    return Arrays.equals(submit.getGroup().toByteArray(), other.getGroup().toByteArray());
+  }
+
   final void sendRejection(ErrorCode code, String detail) {
     sendReply(new Rejection(clientRequestId, code, detail));
   }
 
   private void sendReply(ClientReply reply) {
-    if (hasSideEffects()) {
-      connection.submitsBySequence.remove(toSequence(clientRequestId));
+    long callSequence = toSequence(clientRequestId);
+    if (equals(connection.submitsBySequence.get(callSequence))) {
+      connection.submitsBySequence.remove(callSequence);
     }
     forwarder.finishRequest(connection, reply);
   }

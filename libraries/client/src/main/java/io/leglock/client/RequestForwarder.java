@@ -49,14 +49,14 @@ public final class RequestForwarder {
   public void forwardSubmit(ForwardedConnection connection, SubmitView submit, long nowNs) {
     long sequence = Request.toSequence(submit.requestId());
     ForwardedSubmit open = connection.submitsBySequence.get(sequence);
-    if (open != null) {
+    if (open != null && open.hasSameGroup(submit)) {
       deferAttempt(connection, open.clientRequestId);
       open.clientRequestId = submit.requestId();
     } else if (tryOpenRequest(connection, submit)) {
       long startDeadlineNs = clampTime(submit.getStartDeadlineNs(), nowNs);
       ForwardedSubmit request =
           new ForwardedSubmit(this, connection, submit, startDeadlineNs, nowNs);
-      connection.submitsBySequence.put(sequence, request);
+      connection.submitsBySequence.putIfAbsent(sequence, request);
       shardClient.startRequest(request, nowNs);
     }
   }

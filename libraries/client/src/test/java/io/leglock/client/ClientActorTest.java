@@ -82,6 +82,25 @@ class ClientActorTest {
   }
 
   @Test
+  void aResubmissionWaitsForItsLookupWhileTheLeadersLinkIsSlow() {
+    fixture.commitAttempt(submitAndWait());
+    fixture.silentNodes.add(0);
+    fixture.disconnectNode(0);
+    fixture.submitGroup(GROUP);
+    for (int elapsedMs = 0; elapsedMs < 3_000; elapsedMs++) {
+      fixture.advanceTime(1);
+      while (!fixture.attempts.isEmpty()) {
+        fixture.redirectAttempt(fixture.attempts.remove(), 0);
+      }
+    }
+    fixture.silentNodes.clear();
+    fixture.commitAttempt(fixture.waitForAttempt());
+
+    assertThat(fixture.listStatuses())
+        .containsExactly(GroupStatus.COMMITTED, GroupStatus.COMMITTED);
+  }
+
+  @Test
   void marksOnlyTheOutcomeOfAnotherCallAsReplayed() {
     Attempt unanswered = submitAndWait();
     Outcome stored = ClientFixture.createOutcome(unanswered);

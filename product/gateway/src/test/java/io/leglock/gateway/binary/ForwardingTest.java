@@ -12,6 +12,7 @@ import io.leglock.gateway.binary.TierFixture.Client;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Provenance;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.message.client.Redirect;
@@ -134,6 +135,22 @@ class ForwardingTest {
     }
     fixture.advanceTime(10);
     assertThat(client.results).extracting(GroupResult::errorCode).containsExactly(ErrorCode.HALTED);
+  }
+
+  @Test
+  void differentGroupsWithConsecutiveRequestIdsAreNotMerged() {
+    fixture.responder = request -> null;
+    for (int requestId = 1; requestId <= 2; requestId++) {
+      Group group = TierFixture.createGroup("A0001", "basket-" + requestId);
+      client.send(
+          client.getGateway().address,
+          new Submit(requestId, group, Long.MAX_VALUE, false, new Submitter("", 0)));
+    }
+    fixture.advanceTime(10);
+
+    assertThat(List.of(getSubmit(0), getSubmit(1)))
+        .extracting(submit -> submit.group().id().text())
+        .containsExactly("basket-1", "basket-2");
   }
 
   @Test
