@@ -214,7 +214,21 @@ public final class AdminClient {
           && config.getProcess(name).isCoordinator()) {
         onTokenError.accept(error.getDetail());
       }
-      return new ProcessReport(String.valueOf(e.getMessage()), null, isCredentialFailure(e));
+      boolean isUnreadable = isCredentialFailure(e);
+      ProcessConfig process = config.getProcess(name);
+      // A gateway knows no token until it has fetched the config, and /ready says why it has not.
+      String reason = isUnreadable && process.isGateway() ? fetchWaitReason(process) : null;
+      return new ProcessReport(
+          reason == null ? String.valueOf(e.getMessage()) : reason, null, isUnreadable);
+    }
+  }
+
+  private @Nullable String fetchWaitReason(ProcessConfig process) {
+    try {
+      http.sendQuery(process, "/ready");
+      return null;
+    } catch (IOException e) {
+      return e instanceof HttpStatusException error ? error.getDetail() : null;
     }
   }
 

@@ -1,10 +1,22 @@
 package io.leglock.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.leglock.client.GroupStatus;
+import io.leglock.client.LeglockClient;
+import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.GroupId;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Side;
+import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.runtime.config.AtomicFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +62,9 @@ class GatewayEndToEndTest {
     assertThat(submitGroup("C0", serviceToken, "own", "A0007").statusCode()).isEqualTo(403);
     assertThat(cluster.sendRequest("C0", serviceToken, "/v1/kill-switch", null).statusCode())
         .isEqualTo(403);
+    assertThat(cluster.sendRequest("C0", serviceToken, "/v1/config/pull", "").statusCode())
+        .isEqualTo(403);
+    assertLaneChecksTheCaller(serviceToken);
     String adminToken = cluster.directory.readAdminToken();
     assertThat(cluster.sendUntilAnswered("G0", adminToken, "/v1/kill-switch", null).statusCode())
         .isEqualTo(200);
@@ -58,6 +73,16 @@ class GatewayEndToEndTest {
     cluster.runCommand("token revoke desk");
     assertThat(submitGroup("G0", deskToken, "second", "A0007").statusCode()).isEqualTo(401);
     assertThat(fetchProcessStatus("G1").path("state").asText()).isEqualTo("DOWN");
+
+    try (CliCluster gatewayHost = new CliCluster(root.resolve("gateway"))) {
+      gatewayHost.directory.writeConfig(cluster.directory.readConfig().withoutPolicy());
+      AtomicFiles.writeSecret(gatewayHost.directory.getServiceTokenFile("G1"), "unknown");
+      // The data of another process makes this no first start, which would create a class archive.
+      Files.createDirectories(root.resolve("gateway/data/V00"));
+      gatewayHost.runCommand("cluster up --only G1");
+      assertThat(fetchProcessStatus("G1").path("waitReason").asText())
+          .contains("service.token is revoked");
+    }
 
     cluster.runCommand("cluster up");
     assertThat(submitGroup("G1", deskToken, "second", "A0007").statusCode()).isEqualTo(401);
@@ -92,6 +117,24 @@ class GatewayEndToEndTest {
         .containsPattern("G0 +DRAINED")
         .containsPattern("G2 +READY")
         .contains("Cluster version 7. Supported: 7 at C0 G2.", "The cluster is healthy");
+  }
+
+  private void assertLaneChecksTheCaller(String serviceToken) {
+    Group group =
+        new Group(
+            new GroupId(8, "forged"),
+            List.of(new Leg(0, 1, Side.BUY, 1, 10_025), new Leg(1, 1, Side.SELL, 1, 9_975)));
+    try (LeglockClient client =
+        cluster.directory.connectToShards(cluster.directory.readConfig(), serviceToken)) {
+      for (String name : List.of("desk", "service-G0")) {
+        assertThat(client.trySubmitOnBehalfOf(name, group, CliCluster.TIMEOUT).join().errorCode())
+            .isEqualTo(ErrorCode.FORBIDDEN);
+        assertThatThrownBy(client.haltTradingOnBehalfOf(name, 7)::join)
+            .hasMessageContaining("FORBIDDEN");
+      }
+      assertThat(client.trySubmit(group, Duration.ofMillis(200)).join().outcome()).isNull();
+      assertThat(client.getStatus(group.id()).join().status()).isEqualTo(GroupStatus.NOT_FOUND);
+    }
   }
 
   private JsonNode fetchProcessStatus(String name) throws IOException {

@@ -1,6 +1,8 @@
 package io.leglock.runtime.control;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,6 +23,9 @@ final class ConfigDiff {
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .enable(JsonGenerator.Feature.WRITE_BIGDECIMAL_AS_PLAIN)
+          .setVisibility(PropertyAccessor.GETTER, Visibility.NONE)
+          .setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+          .setVisibility(PropertyAccessor.FIELD, Visibility.ANY)
           .setDefaultPropertyInclusion(JsonInclude.Include.NON_EMPTY);
   private static final Map<String, String> KEY_FIELDS_BY_LIST =
       Map.of(

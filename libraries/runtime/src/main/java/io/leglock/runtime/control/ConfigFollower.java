@@ -1,5 +1,6 @@
 package io.leglock.runtime.control;
 
+import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.ShardPlacement;
@@ -13,6 +14,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
@@ -237,10 +239,15 @@ final class ConfigFollower {
         }
       }
       case VENUE -> onVenueReport(sender.index(), version);
-      case CLIENT -> store.addEvidence(new ConfigEvidence("a gateway", version));
+      case CLIENT -> store.addEvidence(new ConfigEvidence(describeGateway(poll.token()), version));
     }
     String text = poll.requestsText() ? getText(sender.role(), version) : "";
     sendReply(sender, poll, /* isDeparted= */ false, text);
+  }
+
+  private String describeGateway(String gatewayToken) {
+    Grant grant = Objects.requireNonNull(store.getPolicy().findGrant(gatewayToken));
+    return "the gateway with the token " + grant.name();
   }
 
   private void sendReply(Address sender, ConfigPoll poll, boolean isDeparted, String text) {

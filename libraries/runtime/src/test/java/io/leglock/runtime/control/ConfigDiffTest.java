@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.runtime.TestConfigs;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.LimitConfig;
+import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.TokenConfig;
 import java.math.BigDecimal;
 import java.util.List;
@@ -29,6 +30,23 @@ class ConfigDiffTest {
             "tokens.new: none -> {\"accounts\":[\"A0001\"],\"admin\":false}",
             "tokens.old: {\"accounts\":[\"A0001\"],\"admin\":false} -> none",
             "Venue CME: added");
+  }
+
+  @Test
+  void describesOnlyTheFieldsOfTheFile() {
+    ClusterConfig current = TestConfigs.parseConfig(TestConfigs.TEXT);
+    ProcessConfig gateway =
+        new ProcessConfig("G0", "localhost", 1, 2, 0, null, false, null, Map.of());
+
+    assertThat(
+            ConfigDiff.describeChanges(
+                    current,
+                    current.withGateways(List.of(gateway)).withClusterVersion(7),
+                    List.of())
+                .split("; "))
+        .containsExactly(
+            "clusterVersion: none -> 7",
+            "gateways.G0: none -> {\"host\":\"localhost\",\"port\":1,\"httpPort\":2}");
   }
 
   private static TokenConfig createToken(String name, String hashDigit) {
