@@ -202,6 +202,7 @@ public final class ClientActor implements Actor {
           case TLS_FAILURE, OTHER -> ErrorCode.NO_QUORUM;
         };
     dispatcher.setConnectionError(new Rejection(0, code, "the connection was refused: " + detail));
+    gatewayListener.onConnectionRefused(detail);
   }
 
   @Override

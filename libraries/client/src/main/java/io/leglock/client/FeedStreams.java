@@ -32,11 +32,15 @@ public final class FeedStreams implements GatewayListener {
   private static final long RETRY_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long NO_REQUEST = 0;
 
+  private static final String NO_ANSWER_REASON =
+      "no gateway answers: check that the cluster runs, the endpoints and TLS";
+
   private final Network network;
   private final Runnable waker;
   private final Queue<Subscription> newSubscriptions = new ConcurrentLinkedQueue<>();
   private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
   private @Nullable Address gateway;
+  private String outageReason = NO_ANSWER_REASON;
   private long nextRequestId = FIRST_REQUEST_ID;
   private volatile @Nullable String closeReason;
 
@@ -66,7 +70,7 @@ public final class FeedStreams implements GatewayListener {
     failSubscriptions(ErrorCode.NO_QUORUM, reason);
   }
 
-  void failSubscriptions(ErrorCode code, String detail) {
+  private void failSubscriptions(ErrorCode code, String detail) {
     adoptSubscriptions();
     subscriptions.forEach(
         subscription -> subscription.failStream(new RequestFailedException(code, detail)));
@@ -80,6 +84,12 @@ public final class FeedStreams implements GatewayListener {
       subscription.timerNs = newGateway == null ? nowNs + RETRY_INTERVAL_NS : nowNs;
     }
     gateway = newGateway;
+    outageReason = NO_ANSWER_REASON;
+  }
+
+  @Override
+  public void onConnectionRefused(String detail) {
+    outageReason = "the connection was refused: " + detail;
   }
 
   @Override
@@ -226,10 +236,7 @@ public final class FeedStreams implements GatewayListener {
     private void runTimer(long nowNs) {
       if (gateway == null) {
         if (timerNs != 0) {
-          reportInterruption(
-              new RequestFailedException(
-                  ErrorCode.NO_QUORUM,
-                  "no gateway answers: check that the cluster runs, the endpoints and TLS"));
+          reportInterruption(new RequestFailedException(ErrorCode.NO_QUORUM, outageReason));
         }
         timerNs = nowNs + RETRY_INTERVAL_NS;
         return;

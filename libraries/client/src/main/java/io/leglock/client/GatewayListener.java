@@ -16,6 +16,9 @@ public interface GatewayListener {
    */
   void onGatewayChange(@Nullable Address gateway, long nowNs);
 
+  /** Reports why a gateway has refused a connection. */
+  default void onConnectionRefused(String detail) {}
+
   /** Returns whether {@code message} belongs to this listener, so that the client ignores it. */
   default boolean tryConsumeMessage(Address sender, Message message, long nowNs) {
     return false;

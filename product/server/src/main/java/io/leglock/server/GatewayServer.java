@@ -164,7 +164,10 @@ public final class GatewayServer implements Server {
   static FeedHub createFeedHub(ServerContext context) {
     ClusterConfig config = context.configStore.getConfig();
     return FeedHub.createForHeap(
-        config.clusterId(), config.shards().size(), context.connectClient()::sendFeedQuery);
+        config.clusterId(),
+        config.shards().size(),
+        context.connectClient()::sendFeedQuery,
+        context.metrics);
   }
 
   /** Starts one thread for each two cores. */

@@ -129,7 +129,7 @@ class FeedScanTest {
     for (int index = 0; index < count; index++) {
       int position = groups.size();
       FinalGroup sample = SampleGroups.createGroup(position);
-      long decidedAtMs = 1 + position + random.nextInt(300);
+      long decidedAtMs = 1L + position + random.nextInt(300);
       maxDecidedAtMs = Math.max(maxDecidedAtMs, decidedAtMs);
       LocalDate tradeDate = FIRST_DATE.plusDays((position + random.nextInt(1_000)) / 6_000);
       FinalGroup group =

@@ -106,6 +106,7 @@ public final class FeedFanOut {
     }
     FeedStream stream = new FeedStream(this, positions, filter, sink);
     streams.add(stream);
+    hub.streamCount.incrementAndGet();
     index.addStream(stream);
     requestStep(stream);
     return stream;
@@ -181,6 +182,7 @@ public final class FeedFanOut {
 
   void removeStream(FeedStream stream) {
     streams.remove(stream);
+    hub.streamCount.decrementAndGet();
     index.removeStream(stream);
   }
 

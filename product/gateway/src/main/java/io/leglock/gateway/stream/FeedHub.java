@@ -7,10 +7,12 @@ import io.leglock.protocol.feed.FeedFilter;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
+import io.leglock.protocol.metrics.Metrics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -27,6 +29,7 @@ public final class FeedHub {
   final String clusterId;
   final List<ShardTail> tails;
   final List<ShardHistory> histories;
+  final AtomicLong streamCount;
 
   private final List<Runnable> changeListeners = new CopyOnWriteArrayList<>();
 
@@ -36,7 +39,9 @@ public final class FeedHub {
       int shardCount,
       ShardClient client,
       long bufferBytes,
-      LongSupplier clockNs) {
+      LongSupplier clockNs,
+      Metrics metrics) {
+    streamCount = metrics.getGauge("feed_streams");
     this.clusterId = clusterId;
     Runnable changeListener = () -> changeListeners.forEach(Runnable::run);
     tails =
@@ -49,12 +54,13 @@ public final class FeedHub {
         IntStream.range(0, shardCount).mapToObj(shard -> new ShardHistory(shard, client)).toList();
   }
 
-  public static FeedHub createForHeap(String clusterId, int shardCount, ShardClient client) {
+  public static FeedHub createForHeap(
+      String clusterId, int shardCount, ShardClient client, Metrics metrics) {
     long bufferBytes =
         Math.min(MAX_BUFFER_BYTES, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUFFER_BYTE);
     long originNs = System.nanoTime() - 1;
     return new FeedHub(
-        clusterId, shardCount, client, bufferBytes, () -> System.nanoTime() - originNs);
+        clusterId, shardCount, client, bufferBytes, () -> System.nanoTime() - originNs, metrics);
   }
 
   /** Merges pages of all shards, as {@code LeglockClient.readFeed} does. */

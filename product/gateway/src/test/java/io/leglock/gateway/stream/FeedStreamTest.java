@@ -35,9 +35,11 @@ class FeedStreamTest extends StreamFixture {
     Reader reader = followAccount(gateway, 1, FIRST_CURSOR);
     runFor(100);
     assertThat(reader.outcomes).hasSize(1);
+    assertThat(metrics.getGauge("feed_streams")).hasValue(1);
     reader.subscription.close();
     runFor(6_000);
 
+    assertThat(metrics.getGauge("feed_streams")).hasValue(0);
     assertThat(shards.openQueries).isEmpty();
   }
 
@@ -160,6 +162,18 @@ class FeedStreamTest extends StreamFixture {
     gateway.hasLease = true;
     runFor(10);
     assertThat(reader.outcomes).hasSize(1);
+  }
+
+  @Test
+  void interruptionNamesWhyTheGatewaysRefuseTheClient() {
+    Reader reader = followAccount(gateway, 1, FIRST_CURSOR);
+    reader.streams.onGatewayChange(null, nowNs);
+    reader.streams.onConnectionRefused("upgrade the client");
+    runFor(2_500);
+
+    assertThat(reader.interruptions)
+        .hasSize(2)
+        .allMatch(text -> text.endsWith("upgrade the client"));
   }
 
   @Test

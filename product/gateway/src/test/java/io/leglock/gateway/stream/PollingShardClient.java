@@ -12,6 +12,7 @@ import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
 import io.leglock.protocol.message.client.FeedTailPage;
 import io.leglock.protocol.message.client.FeedTailQuery;
+import io.leglock.protocol.metrics.Metrics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +29,8 @@ public final class PollingShardClient implements ShardClient {
   }
 
   public static FeedHub createHub(LeglockClient client, int shardCount) {
-    return FeedHub.createForHeap("test-cluster", shardCount, new PollingShardClient(client));
+    return FeedHub.createForHeap(
+        "test-cluster", shardCount, new PollingShardClient(client), new Metrics());
   }
 
   @Override

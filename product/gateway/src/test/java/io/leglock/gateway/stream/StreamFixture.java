@@ -14,6 +14,7 @@ import io.leglock.protocol.feed.FeedFilter;
 import io.leglock.protocol.group.FinalGroup;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientRequest;
+import io.leglock.protocol.metrics.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,7 @@ abstract class StreamFixture {
   static final int SHARD_COUNT = 3;
   static final String CLUSTER_ID = "cluster";
 
+  final Metrics metrics = new Metrics();
   final ModelShards shards = new ModelShards(SHARD_COUNT);
   final List<Gateway> gateways = new ArrayList<>();
   final List<Reader> readers = new ArrayList<>();
@@ -117,7 +119,7 @@ abstract class StreamFixture {
   }
 
   FeedHub createHub(long bufferBytes) {
-    return new FeedHub(CLUSTER_ID, SHARD_COUNT, shards, bufferBytes, () -> nowNs);
+    return new FeedHub(CLUSTER_ID, SHARD_COUNT, shards, bufferBytes, () -> nowNs, metrics);
   }
 
   Reader followAccount(Gateway gateway, int account, String cursor) {

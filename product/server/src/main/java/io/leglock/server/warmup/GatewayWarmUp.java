@@ -110,7 +110,8 @@ public final class GatewayWarmUp implements FeedListener {
             (index, queryFactory) ->
                 feedClient.sendFeedQuery(index, queryFactory, cluster.getNowNs()),
             FEED_BUFFER_BYTES,
-            cluster::getNowNs);
+            cluster::getNowNs,
+            metrics);
     GatewayActor gateway =
         new GatewayActor(TOKEN, TOPOLOGY, POLICY, network, topology -> {}, random, metrics);
     // Each step polls every actor, so nothing needs a wake-up.

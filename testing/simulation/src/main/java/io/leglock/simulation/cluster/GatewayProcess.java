@@ -89,7 +89,8 @@ public final class GatewayProcess extends SimulatedProcess {
             cluster.getShape().shardCount(),
             (shard, queryFactory) -> sendFeedQuery(feedClient, shard, queryFactory),
             context.random().nextLogUniform(500, 100_000),
-            getClock()::getNowNs);
+            getClock()::getNowNs,
+            context.metrics());
     actor.addService(new BinaryFeedService(hub, link, () -> submitTask(0, nowNs -> {})));
     return List.of(
         new EventLoop(this, address, actor, () -> null),
