@@ -77,8 +77,9 @@ final class LoadDriver extends ClientDriver {
     prober.sendDueRequests(nowNs);
     long deadlineNs = Math.min(nowNs + MAX_POLL_INTERVAL_NS, prober.getDeadlineNs());
     if (nextArrival == null) {
-      areStreamsCaughtUp = clients.areStreamsCaughtUp();
-      finished = prober.isFinished() && clients.isIdle();
+      boolean isIdle = prober.isFinished() && clients.isIdle();
+      areStreamsCaughtUp = isIdle && clients.areStreamsCaughtUp();
+      finished = isIdle;
       return deadlineNs;
     }
     long dueNs = clock.originNs() + nextArrival.offsetNs();

@@ -25,9 +25,9 @@ public record LoadPlan(Scenario scenario, @Nullable Trace trace, int shareIndex,
   private static final double GROUP_RATE_PER_THREAD = 80_000;
 
   /** Nearly every group of separate clients costs a write and a read of its own. */
-  private static final double UNBATCHED_GROUP_RATE_PER_THREAD = 25_000;
+  private static final double UNBATCHED_GROUP_RATE_PER_THREAD = 15_000;
 
-  private static final int MAX_THREAD_COUNT = 8;
+  private static final int MAX_THREAD_COUNT = 12;
 
   public LoadPlan {
     requireRange("share count", shareCount, 1, 4_096);

@@ -39,7 +39,7 @@ class LoadPlanTest {
     Scenario scenario = readScenario(Map.of("warmUpSeconds", "0", "workload.clientCount", "299"));
     LoadPlan plan = new LoadPlan(scenario, null, 1, 3);
 
-    assertThat(plan.getThreadCount()).isEqualTo(8);
+    assertThat(plan.getThreadCount()).isEqualTo(12);
     assertThat(listClients(plan))
         .containsExactlyElementsOf(IntStream.range(100, 200).boxed().toList());
     assertThat(listArrivals(plan).size()).isCloseTo(50_000, withinPercentage(2));
@@ -48,7 +48,14 @@ class LoadPlanTest {
   @Test
   void givesEachAccountToOneThreadAndBalancesTheThreads() {
     Scenario scenario =
-        readScenario(Map.of("warmUpSeconds", "0", "workload.clientPerAccount", "true"));
+        readScenario(
+            Map.of(
+                "warmUpSeconds",
+                "0",
+                "workload.clientPerAccount",
+                "true",
+                "workload.threadCount",
+                "3"));
     List<Integer> clients = new ArrayList<>();
     for (int share = 0; share < 2; share++) {
       LoadPlan plan = new LoadPlan(scenario, null, share, 2);
