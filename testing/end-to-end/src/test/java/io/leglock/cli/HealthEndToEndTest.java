@@ -1,5 +1,12 @@
 package io.leglock.cli;
 
+import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.transport.TlsIdentity;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.security.cert.CertificateException;
+import javax.net.ssl.SSLSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,6 +52,8 @@ class HealthEndToEndTest {
       admin.injectFault("V00", FaultRequest.blockLinks(List.of(), List.of()));
       assertThat(operator.runCommand("cluster status --wait")).contains("is healthy");
 
+      checkRenewalWithoutRestart(cluster, operator);
+
       Files.writeString(cluster.getDirectory().getServiceTokenFile("C1"), "revoked");
       cluster.kill("C1");
       cluster.start("C1");
@@ -58,6 +67,37 @@ class HealthEndToEndTest {
       cluster.start("V00");
       assertThatThrownBy(() -> cluster.awaitListening(List.of("V00")))
           .hasMessageContainingAll("NotAfter", "leglock cluster renew");
+    }
+  }
+
+  private static void checkRenewalWithoutRestart(LocalCluster cluster, CliCluster operator)
+      throws IOException {
+    operator.runCommand("cluster renew");
+    for (String name : List.of("C0", "V00")) {
+      Path certificateFile = cluster.getDirectory().getCertificateFile(name);
+      ProcessConfig process = cluster.getConfig().getProcess(name);
+      Polling.waitUntilClear(
+          CliCluster.TIMEOUT,
+          () -> isServed(certificateFile, process) ? null : name + " has its old certificate");
+    }
+  }
+
+  /** Trusts only the certificate in {@code certificateFile}. */
+  private static boolean isServed(Path certificateFile, ProcessConfig process) {
+    try (SSLSocket socket =
+        (SSLSocket)
+            ((JdkSslContext)
+                    SslContextBuilder.forClient()
+                        .sslProvider(SslProvider.JDK)
+                        .trustManager(TlsIdentity.readFirstCertificate(certificateFile))
+                        .build())
+                .context()
+                .getSocketFactory()
+                .createSocket(process.host(), process.httpPort())) {
+      socket.startHandshake();
+      return true;
+    } catch (IOException | CertificateException e) {
+      return false;
     }
   }
 
