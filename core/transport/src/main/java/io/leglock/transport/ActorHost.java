@@ -137,7 +137,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
 
   /**
    * Moves the connections of traders that this lane accepts to {@code gatewayHosts}, each of which
-   * has a thread of its own. Call it before {@link #start}.
+   * has a thread of its own. Otherwise this host serves them itself. Call it before {@link #start}.
    */
   public void setClientHosts(List<ActorHost> gatewayHosts) {
     if (gatewayHosts.isEmpty() || !gatewayHosts.stream().allMatch(host -> host.ownsThread)) {

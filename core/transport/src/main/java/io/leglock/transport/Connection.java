@@ -27,6 +27,7 @@ final class Connection extends ByteToMessageDecoder {
   private final boolean isDialed;
   private final boolean isClient;
   private final boolean isTrader;
+  private final int maxFrameBytes;
   private final int userTimeoutMs;
   private final LinkActivity activity = new LinkActivity();
 
@@ -51,6 +52,9 @@ final class Connection extends ByteToMessageDecoder {
     isTrader = link.peerRole() == LinkRole.CLIENT && isClient;
     usage =
         isClient ? ClientQuotas.PROCESS.addBinaryConnection(channel, router.processMetrics) : null;
+    // A gateway that answers a dial speaks for the coordinators.
+    maxFrameBytes =
+        LinkPolicy.getMaxFrameBytes(isClient ? link.peerRole() : LinkRole.of(peerAddress.role()));
     userTimeoutMs = Sockets.configureForPeer(channel, peerAddress.role());
   }
 
@@ -220,8 +224,7 @@ final class Connection extends ByteToMessageDecoder {
       return true;
     }
     int startIndex = input.readerIndex();
-    Decoder payload =
-        router.frameReader.readFrame(input, LinkPolicy.getMaxFrameBytes(peerAddress.role()));
+    Decoder payload = router.frameReader.readFrame(input, maxFrameBytes);
     if (payload == null) {
       return false;
     }

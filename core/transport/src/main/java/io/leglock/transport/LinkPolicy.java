@@ -46,11 +46,14 @@ final class LinkPolicy {
     };
   }
 
-  static int getMaxFrameBytes(Role sender) {
-    if (sender == Role.CLIENT) {
-      return MAX_REQUEST_FRAME_BYTES;
-    }
-    return sender == Role.COORDINATOR ? 64 * MIB : 16 * MIB;
+  static int getMaxFrameBytes(LinkRole sender) {
+    return switch (sender) {
+      case CLIENT -> MAX_REQUEST_FRAME_BYTES;
+      // A trader's largest request must fit when it is re-encoded and ends a frame of others.
+      case GATEWAY -> 8 * MAX_REQUEST_FRAME_BYTES;
+      case VENUE -> 16 * MIB;
+      case COORDINATOR -> 64 * MIB;
+    };
   }
 
   /** Returns how many bytes may wait behind a full socket before {@code receiver} is cut off. */

@@ -3,6 +3,8 @@ package io.leglock.transport;
 import io.leglock.protocol.group.NameFormat;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -126,6 +128,10 @@ public final class TlsSettings {
       return builder
           .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
           .protocols("TLSv1.3")
+          // Netty's default compresses each handshake's certificate, which is under 1 KB.
+          .option(
+              OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+              OpenSslCertificateCompressionConfig.newBuilder().build())
           .endpointIdentificationAlgorithm(null)
           .trustManager(trusted)
           .build();

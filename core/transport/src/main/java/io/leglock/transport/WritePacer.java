@@ -17,6 +17,9 @@ final class WritePacer {
   /** Bounds what a pause of either end, or a long distance, adds to later messages. */
   static final long MAX_ROUND_TRIP_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** On a fast network, the CPU time of a write and its read limits the rate instead. */
+  static final long MIN_SPACING_NS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private static final int SMOOTHING_DIVISOR = 4;
   private static final long NO_PING = -1;
 
@@ -29,7 +32,7 @@ final class WritePacer {
 
   /** Returns the earliest time for a small write. */
   long getNextWriteNs() {
-    return lastWriteNs + roundTripNs / 2;
+    return lastWriteNs + Math.max(roundTripNs / 2, MIN_SPACING_NS);
   }
 
   /** Records a write of {@code output}, and adds the frames that are due to it. */

@@ -54,8 +54,10 @@ class ListenerTest {
     }
     assertThat(lane.deliveries).isEmpty();
 
-    gateways.get(0).sendMessage(gateways.get(0).host.getSeedAddresses().get(0), HELLO);
-    assertThat(takeNext(lane.deliveries)).isEqualTo(new Delivery(Address.ofClient(1), HELLO));
+    // A gateway's frame may be larger than a trader's.
+    Hello large = new Hello(1, "x".repeat(100_000), 0);
+    gateways.get(0).sendMessage(gateways.get(0).host.getSeedAddresses().get(0), large);
+    assertThat(takeNext(lane.deliveries)).isEqualTo(new Delivery(Address.ofClient(1), large));
   }
 
   @Test

@@ -21,11 +21,12 @@ class WritePacerTest {
   void spacingFollowsHalfOfTheRoundTripAndExcludesThePeersIdleTime() {
     assertThat(sender.getNextWriteNs()).isLessThan(nowNs);
     assertThat(measureSpacingNs(/* oneWayNs= */ 3 * MS)).isCloseTo(3 * MS, within(MS / 100));
-    assertThat(measureSpacingNs(/* oneWayNs= */ MS / 10)).isCloseTo(MS / 10, within(MS / 100));
+    assertThat(measureSpacingNs(/* oneWayNs= */ MS)).isCloseTo(MS, within(MS / 100));
   }
 
   @Test
-  void aDistantPeerGetsABoundedSpacing() {
+  void spacingIsBoundedForANearAndForADistantPeer() {
+    assertThat(measureSpacingNs(/* oneWayNs= */ MS / 10)).isEqualTo(WritePacer.MIN_SPACING_NS);
     assertThat(measureSpacingNs(/* oneWayNs= */ 260 * MS))
         .isCloseTo(WritePacer.MAX_ROUND_TRIP_NS / 2, within(MS / 100));
   }

@@ -1,12 +1,5 @@
 package io.leglock.cli;
 
-import io.leglock.runtime.config.ProcessConfig;
-import io.leglock.transport.TlsIdentity;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import java.security.cert.CertificateException;
-import javax.net.ssl.SSLSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,13 +7,20 @@ import io.leglock.operations.AdminClient;
 import io.leglock.operations.ClusterSpec;
 import io.leglock.operations.LocalCluster;
 import io.leglock.operations.Polling;
+import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.fault.FaultRequest;
+import io.leglock.transport.TlsIdentity;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
