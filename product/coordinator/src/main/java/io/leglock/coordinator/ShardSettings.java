@@ -9,13 +9,13 @@ import java.util.concurrent.TimeUnit;
 /**
  * The settings that every shard of a cluster shares.
  *
- * @param ringSize the most rows for open groups in each of a shard's rings. More groups overflow.
+ * @param ringSize the size of the ring that locates a shard's open groups. More groups overflow.
  */
 public record ShardSettings(int lockTtlMs, int ringSize, ConsensusSettings consensus) {
   /** Holds the groups of 160 ms at 100,000 a second. */
   private static final int DEFAULT_RING_SIZE = 16_384;
 
-  /** A row takes 448 bytes on a leader, so a node's rings take at most 112 MiB. */
+  /** A row takes about 700 bytes on a leader, so an idle node keeps at most 175 MiB of them. */
   private static final int MAX_NODE_ROW_COUNT = 16 * DEFAULT_RING_SIZE;
 
   private static final long MAX_CLOCK_DRIFT_PPM = 1_000;

@@ -47,10 +47,7 @@ public final class Encoded<T extends Encodable> implements Encodable {
     return length;
   }
 
-  public boolean hasSameBytes(Encoded<T> other) {
-    return Arrays.equals(
-        buffer, offset, offset + length, other.buffer, other.offset, other.offset + other.length);
-  }
+
 
   /** Lets a caller read part of the value. */
   public Decoder createDecoder() {

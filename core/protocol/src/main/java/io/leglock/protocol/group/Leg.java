@@ -46,10 +46,6 @@ public record Leg(int venue, int symbol, Side side, long quantity, long limitTic
   }
 
   /** Returns whether {@code priceTicks} is a valid price at the limit or better. */
-  boolean acceptsPrice(long priceTicks) {
-    return acceptsPrice(side, limitTicks, priceTicks);
-  }
-
   static boolean acceptsPrice(Side side, long limitTicks, long priceTicks) {
     return side == Side.BUY
         ? priceTicks <= limitTicks && priceTicks >= -Units.MAX_TICKS

@@ -20,14 +20,7 @@ public record Submit(
     long requestId, Group group, long startDeadlineNs, boolean needsOutcome, Submitter submitter)
     implements ClientRequest {
 
-  public Submit withTokenName(String tokenName) {
-    return new Submit(
-        requestId,
-        group,
-        startDeadlineNs,
-        needsOutcome,
-        new Submitter(tokenName, submitter.callId()));
-  }
+
 
   @Override
   public MessageType getType() {
