@@ -193,7 +193,11 @@ final class ScriptedShard implements ReplicaHost, Replica {
     shard.poll();
   }
 
-  void commitLog() {
+  int getProposedEntryCount() {
+ return proposedEntries.size();
+ }
+
+ void commitLog() {
     for (shard.poll(); !proposedEntries.isEmpty(); shard.poll()) {
       committedEntries.add(proposedEntries.element());
       shard.lifecycle.apply(proposedEntries.remove());

@@ -16,11 +16,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Batches a leader's commands into Raft entries, which replicate whatever else is in flight.
+ * Batches a leader's commands into Raft entries.
  *
  * <p>Each entry costs every replica a sync, several packets and several wake-ups. So the next entry
- * waits in proportion to the last one's size, up to a limit. A lightly loaded leader never waits.
- * See journal/packet-rate.md.
+ * waits until the last one is applied, and a slower network or disk gets fewer and larger entries.
+ * On a fast log, a busy leader also waits in proportion to the last entry's size, which bounds the
+ * CPU time for entries. See journal/log-spacing.md.
  */
 final class CommandLog {
   private static final int MAX_BATCH_COMMANDS = 2_048;
@@ -29,7 +30,10 @@ final class CommandLog {
   private static final int MAX_SPARE_BUFFERS = 2;
   private static final int MAX_UNSPACED_COMMANDS = 8;
   private static final long SPACING_NS_PER_COMMAND = 50_000;
-  private static final long MAX_SPACING_NS = TimeUnit.MICROSECONDS.toNanos(3_500);
+  private static final long MAX_SPACING_NS = TimeUnit.MICROSECONDS.toNanos(1_500);
+
+  /** Waiting longer for the last entry would save few entries, and add to each group's latency. */
+  private static final long MAX_IN_FLIGHT_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(8);
 
   /** Returns {@code commit}, or the command that replaces it for good. */
   interface LeaseChecker {
@@ -157,10 +161,12 @@ final class CommandLog {
 
   /** The spacing ends a margin before a lease does, because a timer can be late. */
   private long getDueNs() {
+    Batch lastProposed = proposedBatches.peekLast();
+    long dueNs = lastProposed == null ? nextProposalNs : lastProposed.proposedNs + MAX_IN_FLIGHT_WAIT_NS;
     Batch openBatch = waitingBatches.peekLast();
     return openBatch == null
-        ? nextProposalNs
-        : Math.min(nextProposalNs, openBatch.firstLeaseDeadlineNs - ShardSettings.LOG_MARGIN_NS);
+        ? dueNs
+        : Math.min(dueNs, openBatch.firstLeaseDeadlineNs - ShardSettings.LOG_MARGIN_NS);
   }
 
   void poll() {
