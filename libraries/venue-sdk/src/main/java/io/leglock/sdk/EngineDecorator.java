@@ -6,6 +6,7 @@ import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.Message;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.VenueConfig;
+import io.leglock.runtime.warmup.IdleWarmUp;
 import io.leglock.storage.log.FileLog;
 import io.leglock.transport.ActorHost;
 

@@ -21,6 +21,7 @@ import io.leglock.runtime.fault.FaultRequest;
 import io.leglock.runtime.http.HttpServer;
 import io.leglock.runtime.monitor.LockHistory;
 import io.leglock.runtime.warmup.ClassPreloader;
+import io.leglock.runtime.warmup.IdleWarmUp;
 import io.leglock.storage.log.DurableLog;
 import io.leglock.storage.log.FileLog;
 import io.leglock.transport.ActorHost;

@@ -194,10 +194,10 @@ final class ScriptedShard implements ReplicaHost, Replica {
   }
 
   int getProposedEntryCount() {
- return proposedEntries.size();
- }
+    return proposedEntries.size();
+  }
 
- void commitLog() {
+  void commitLog() {
     for (shard.poll(); !proposedEntries.isEmpty(); shard.poll()) {
       committedEntries.add(proposedEntries.element());
       shard.lifecycle.apply(proposedEntries.remove());

@@ -18,7 +18,9 @@ import io.leglock.runtime.ServerContext;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ShardConfig;
 import io.leglock.runtime.http.NodeInfo;
+import io.leglock.runtime.warmup.IdleWarmUp;
 import io.leglock.server.warmup.FollowerWarmUp;
+import io.leglock.server.warmup.GatewayWarmUp;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.ShardArchive;
 import io.leglock.storage.log.FileLog;
@@ -63,7 +65,11 @@ final class CoordinatorServer implements Server {
 
   private final FeedHub feedHub;
   private final BinaryGateway gateway;
+  private final IdleWarmUp idleWarmUp;
   private volatile boolean stopping;
+
+  /** How many outcomes the replicas had when all could first serve, or -1 before that. */
+  private volatile long idleOutcomeCount = -1;
 
   private CoordinatorServer(ServerContext context) throws IOException {
     this.context = context;
@@ -72,6 +78,9 @@ final class CoordinatorServer implements Server {
     ClusterConfig config = context.configStore.getConfig();
     initialTopology = config.toTopology();
     maxDrainMs = Math.min(config.lockTtlMs(), MAX_DRAIN_MS);
+    idleWarmUp =
+        context.addResource(
+            new IdleWarmUp(Address.ofCoordinator(node, 0), context.tls, this::hasTraffic));
     context.openRecoveryMarkers();
     ArchiveStore store = context.openArchiveStore();
     store.reportRunCount(context.metrics.getGauge("max_index_runs"));
@@ -146,11 +155,39 @@ final class CoordinatorServer implements Server {
 
     context.addResource(
         FollowerWarmUp.start(server.lanes.stream().map(ServerContext.HostedActor::actor).toList()));
+    server.startIdleWarmUp();
     return server;
+  }
+
+  /** Only a cluster with a busy venue has more load than uncompiled code can serve. */
+  private void startIdleWarmUp() {
+    if (context.configStore.getConfig().venues().stream()
+        .anyMatch(venue -> venue.getVenueConfig().highLoad())) {
+      idleWarmUp.enable(GatewayWarmUp::warmUpGateway);
+    }
+    idleWarmUp.startIfEnabled(
+        () -> {
+          if (findServingError().isEmpty()) {
+            idleOutcomeCount = countOutcomes();
+          }
+          return idleOutcomeCount >= 0;
+        });
+  }
+
+  private boolean hasTraffic() {
+    return stopping || (idleOutcomeCount >= 0 && countOutcomes() > idleOutcomeCount);
+  }
+
+  private long countOutcomes() {
+    return lanes.stream().mapToLong(lane -> lane.actor().getOutcomeCount()).sum();
   }
 
   @Override
   public Optional<String> findWaitReason() {
+    return findServingError().or(idleWarmUp::findWaitReason);
+  }
+
+  private Optional<String> findServingError() {
     if (stopping) {
       return Optional.of("the node is shutting down");
     }

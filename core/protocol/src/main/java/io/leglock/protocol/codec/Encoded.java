@@ -1,9 +1,9 @@
 package io.leglock.protocol.codec;
 
-import java.util.Arrays;
 import java.util.function.Function;
 
 /** A value in its binary form, which can be stored and copied without being parsed. */
+@SuppressWarnings("UnusedTypeParameter") // It says what the bytes hold.
 public final class Encoded<T extends Encodable> implements Encodable {
   private static final ThreadLocal<Encoder> ENCODER = ThreadLocal.withInitial(Encoder::new);
 
@@ -46,8 +46,6 @@ public final class Encoded<T extends Encodable> implements Encodable {
   public int getLength() {
     return length;
   }
-
-
 
   /** Lets a caller read part of the value. */
   public Decoder createDecoder() {

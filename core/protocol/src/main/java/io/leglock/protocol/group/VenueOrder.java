@@ -4,12 +4,9 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One venue's legs of a group, which it locks together or not at all. */
 public record VenueOrder(GroupId id, List<IndexedLeg> legs) implements Encodable {
-
-
 
   @Override
   public void encode(Encoder out) {

@@ -162,7 +162,8 @@ final class CommandLog {
   /** The spacing ends a margin before a lease does, because a timer can be late. */
   private long getDueNs() {
     Batch lastProposed = proposedBatches.peekLast();
-    long dueNs = lastProposed == null ? nextProposalNs : lastProposed.proposedNs + MAX_IN_FLIGHT_WAIT_NS;
+    long dueNs =
+        lastProposed == null ? nextProposalNs : lastProposed.proposedNs + MAX_IN_FLIGHT_WAIT_NS;
     Batch openBatch = waitingBatches.peekLast();
     return openBatch == null
         ? dueNs

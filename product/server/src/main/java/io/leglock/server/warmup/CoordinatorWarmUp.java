@@ -26,6 +26,7 @@ import io.leglock.runtime.warmup.ClassPreloader;
 import io.leglock.runtime.warmup.MemoryCluster;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.log.DurableLog;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -60,6 +61,7 @@ public final class CoordinatorWarmUp {
               AccessPolicy.hashToken(TOKEN),
               new Grant(TOKEN, List.of(AccountRange.ALL), /* admin= */ true)),
           List.of());
+  private static final BigDecimal MAX_NET_COST = new BigDecimal("1000000.5");
   private static final Catalog CATALOG = new Catalog(6, 1_000, 1_000);
   private static final List<Integer> NODES = List.of(0, 1, 2);
   private static final List<Address> ADDRESSES =
@@ -194,7 +196,8 @@ public final class CoordinatorWarmUp {
     // A UUID and other text have different encodings.
     return new Group(
         new GroupId(
-            random.nextInt(CATALOG.accountCount()), random.nextInt(20) == 0 ? id.substring(1) : id),
-        legs);
+            random.nextInt(CATALOG.accountCount()), random.nextInt(4) == 0 ? id.substring(1) : id),
+        legs,
+        random.nextInt(4) == 0 ? MAX_NET_COST : null);
   }
 }

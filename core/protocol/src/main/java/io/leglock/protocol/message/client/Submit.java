@@ -20,8 +20,6 @@ public record Submit(
     long requestId, Group group, long startDeadlineNs, boolean needsOutcome, Submitter submitter)
     implements ClientRequest {
 
-
-
   @Override
   public MessageType getType() {
     return MessageType.SUBMIT;

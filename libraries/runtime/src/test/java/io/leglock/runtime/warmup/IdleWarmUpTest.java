@@ -1,4 +1,4 @@
-package io.leglock.sdk;
+package io.leglock.runtime.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

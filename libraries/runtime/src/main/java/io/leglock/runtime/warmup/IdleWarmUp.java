@@ -1,7 +1,6 @@
-package io.leglock.sdk;
+package io.leglock.runtime.warmup;
 
 import io.leglock.protocol.actor.Address;
-import io.leglock.runtime.warmup.SocketWarmUp;
 import io.leglock.transport.TlsSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,9 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has the JIT compile a venue's normal path while the venue listens but has no groups yet. The
- * venue reports that it is not ready meanwhile, but takes locks, and the first group ends the
- * warm-up. So it does not lengthen the outage of a venue that restarts under load.
+ * Has the JIT compile a server's normal path while it listens but has no groups yet. The server
+ * reports that it is not ready meanwhile, but serves groups, and the first one ends the warm-up. So
+ * it does not lengthen the outage of a server that restarts under load.
  */
 public final class IdleWarmUp implements AutoCloseable {
   /** How often a round runs the code of one poll, and that of one socket write. */
@@ -39,31 +38,31 @@ public final class IdleWarmUp implements AutoCloseable {
   private final Address self;
   private final @Nullable TlsSettings tls;
   private final BooleanSupplier hasTraffic;
-  private volatile @Nullable Runnable engineRound;
+  private volatile @Nullable Runnable protocolRound;
   private volatile boolean isRunning;
   private volatile boolean isClosed;
   private long deadlineNs;
 
-  IdleWarmUp(Address self, @Nullable TlsSettings tls, BooleanSupplier hasTraffic) {
+  public IdleWarmUp(Address self, @Nullable TlsSettings tls, BooleanSupplier hasTraffic) {
     this.self = self;
     this.tls = tls;
     this.hasTraffic = hasTraffic;
   }
 
   /**
-   * Turns the warm-up on. It alternates {@code engineRound} with traffic on throwaway sockets, on
+   * Turns the warm-up on. It alternates {@code protocolRound} with traffic on throwaway sockets, on
    * another thread, for several seconds of CPU time. It is off by default, because light traffic
    * gains little; see journal/batch-venue.md.
    *
-   * @param engineRound must share no state with the real venue
+   * @param protocolRound must share no state with the real server
    */
-  public void enable(Runnable engineRound) {
-    this.engineRound = engineRound;
+  public void enable(Runnable protocolRound) {
+    this.protocolRound = protocolRound;
   }
 
   /** Begins once {@code isIdle} holds, so that it takes no CPU from a cluster's recovery. */
-  void startIfEnabled(BooleanSupplier isIdle) {
-    Runnable round = engineRound;
+  public void startIfEnabled(BooleanSupplier isIdle) {
+    Runnable round = protocolRound;
     if (round != null) {
       isRunning = true;
       Thread thread = new Thread(() -> runWhenIdle(round, isIdle), "idle-warm-up");
@@ -72,7 +71,7 @@ public final class IdleWarmUp implements AutoCloseable {
     }
   }
 
-  Optional<String> findWaitReason() {
+  public Optional<String> findWaitReason() {
     return isRunning ? Optional.of("warms up before its first group") : Optional.empty();
   }
 
