@@ -44,5 +44,5 @@ number of wake-ups is what costs.
 
 ## Later
 
-Both measures were replaced. Pacing moved to the venue's own thread ([wake-ups](wake-ups.md)), and
+Both measures were replaced. Pacing moved to the venue's own thread ([wake-ups](wake-ups.md)) and then gave way to [a longer tick](batch-venue.md), and
 quiet venues keep C2 with less inlining ([jvm-options](jvm-options.md)).

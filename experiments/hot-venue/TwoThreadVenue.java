@@ -63,7 +63,7 @@ final class TwoThreadVenue implements Actor {
             return NO_DEADLINE;
           }
         };
-    injector = new LatencyInjector(setup, TICK_NS, network, mailbox, false);
+    injector = new LatencyInjector(setup, TICK_NS, network, mailbox);
   }
 
   @Override

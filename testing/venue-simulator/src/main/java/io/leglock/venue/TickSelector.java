@@ -8,10 +8,12 @@ package io.leglock.venue;
 final class TickSelector {
   static final int LONG_TICK_NS = 2 * SimulatedVenue.TICK_NS;
 
-  /** The long tick about halves the queueing time, which must not end it. */
-  private static final long START_QUEUEING_NS = SimulatedVenue.TICK_NS / 4;
+  /** The long tick adds about 1 ms to a group, which waits for two syncs. */
+  private static final long START_QUEUEING_NS = 800_000;
 
-  private static final long END_QUEUEING_NS = START_QUEUEING_NS / 3;
+  /** The long tick about halves the queueing time, and an idle machine has up to 0.3 ms. */
+  private static final long END_QUEUEING_NS = START_QUEUEING_NS / 2;
+
   private static final int MEAN_SYNC_COUNT = 64;
 
   /** The minimum rises by one part in this many with each sync, so it follows a slower disk. */

@@ -21,6 +21,9 @@ public final class VenueServer {
   /** A short tick keeps a busy engine's batches short, and each message waits for its batch. */
   private static final int BUSY_TICK_NS = 1_000_000;
 
+  /** From this rate on a venue has work in every tick. */
+  private static final int MIN_WARM_UP_LEGS_PER_SECOND = 1_000;
+
   private VenueServer() {}
 
   /** Takes the config file and the process name. */
@@ -50,11 +53,11 @@ public final class VenueServer {
     return injector;
   }
 
-  /** Light traffic gains too little from a warm-up that costs several seconds of CPU time. */
+  /** A venue with default books, as in a trial, should start quickly instead. */
   private static boolean expectsLoad(VenueConfig config) {
-    return config.highLoad()
-        || VenueSettings.fromConfig(config).books().expectedLegsPerSecond()
-            > VenueSettings.DEFAULT.books().expectedLegsPerSecond();
+    double legsPerSecond = VenueSettings.fromConfig(config).books().expectedLegsPerSecond();
+    boolean isDefault = legsPerSecond == VenueSettings.DEFAULT.books().expectedLegsPerSecond();
+    return config.highLoad() || (!isDefault && legsPerSecond >= MIN_WARM_UP_LEGS_PER_SECOND);
   }
 
   /** Returns the task of {@link FileLog#enableCallerSync}, whose duration selects the tick. */

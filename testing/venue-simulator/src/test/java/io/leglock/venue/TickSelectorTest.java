@@ -27,7 +27,7 @@ class TickSelectorTest {
   void doublesTheTickUntilTheQueueHasGone() {
     recordSyncs(100, IDLE_SYNC_NS);
     assertThat(recordSyncs(100, 1_500_000)).isEqualTo(TickSelector.LONG_TICK_NS);
-    assertThat(recordSyncs(500, 600_000)).isEqualTo(TickSelector.LONG_TICK_NS);
+    assertThat(recordSyncs(500, 750_000)).isEqualTo(TickSelector.LONG_TICK_NS);
     assertThat(recordSyncs(100, IDLE_SYNC_NS)).isEqualTo(SimulatedVenue.TICK_NS);
   }
 
