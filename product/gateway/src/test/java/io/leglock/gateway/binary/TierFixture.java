@@ -62,9 +62,9 @@ final class TierFixture {
 
   private record Event(long timeNs, long sequence, Runnable action) {}
 
-  final List<Process> gateways = new ArrayList<>();
+  final List<Peer> gateways = new ArrayList<>();
   final List<Arrival> arrivals = new ArrayList<>();
-  final Process lane = new Process(Address.ofCoordinator(0, 0));
+  final Peer lane = new Peer(Address.ofCoordinator(0, 0));
 
   /** Returns the lane's reply, or null for none. */
   Function<ClientRequest, ClientReply> responder =
@@ -72,7 +72,7 @@ final class TierFixture {
 
   boolean answersHello = true;
   long nowNs;
-  private final Map<Address, Process> processes = new HashMap<>();
+  private final Map<Address, Peer> processes = new HashMap<>();
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::timeNs).thenComparing(Event::sequence));
   private final WireDelivery wire = new WireDelivery();
@@ -86,7 +86,7 @@ final class TierFixture {
     processes.put(lane.address, lane);
     Topology topology = createTopology(listedGateways);
     for (int index = 0; index < GATEWAY_COUNT; index++) {
-      Process gateway = new Process(toAddress(index));
+      Peer gateway = new Peer(toAddress(index));
       gateway.actor =
           new GatewayActor(
               "service", topology, POLICY, gateway, unused -> {}, new Random(index), new Metrics());
@@ -157,9 +157,9 @@ final class TierFixture {
   }
 
   /** An actor with its connections. A dialer is known to its peer as a client of its own index. */
-  class Process implements Network {
+  class Peer implements Network {
     final Address address;
-    final Set<Process> dialedPeers = new HashSet<>();
+    final Set<Peer> dialedPeers = new HashSet<>();
     Actor actor;
     long oneWayDelayNs = MILLISECOND_NS / 10;
     long pauseEndNs;
@@ -170,7 +170,7 @@ final class TierFixture {
     private boolean isDown;
     private long nextPollNs = Actor.NO_DEADLINE;
 
-    Process(Address address) {
+    Peer(Address address) {
       this.address = address;
     }
 
@@ -199,7 +199,7 @@ final class TierFixture {
     public void send(Address receiver, Message message) {
       sentCount++;
       boolean isReply = receiver.role() == Address.Role.CLIENT;
-      Process peer = processes.get(Address.ofCoordinator(receiver.index(), 0));
+      Peer peer = processes.get(Address.ofCoordinator(receiver.index(), 0));
       if (!isReply && dialedPeers.add(peer)) {
         dialCount++;
       }
@@ -229,7 +229,7 @@ final class TierFixture {
 
     @Override
     public void closeConnection(Address peerAddress) {
-      Process peer = processes.get(peerAddress);
+      Peer peer = processes.get(peerAddress);
       if (dialedPeers.remove(peer)) {
         runTask(nowNs + oneWayDelayNs, () -> actor.onDisconnect(peerAddress, getClockNs()));
         peer.runTask(nowNs, () -> peer.actor.onDisconnect(Address.ofClient(address.index()), 0));
@@ -268,7 +268,7 @@ final class TierFixture {
     }
   }
 
-  final class Client extends Process {
+  final class Client extends Peer {
     final List<GroupResult> results = new ArrayList<>();
     final ClientActor client;
 
@@ -303,7 +303,7 @@ final class TierFixture {
       return dialedPeers.stream().map(gateways::indexOf).sorted().toList();
     }
 
-    Process getGateway() {
+    Peer getGateway() {
       return gateways.get(listGateways().get(0));
     }
   }

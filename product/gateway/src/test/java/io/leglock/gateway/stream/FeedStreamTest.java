@@ -118,7 +118,7 @@ class FeedStreamTest extends StreamFixture {
   void readersThatResumeTogetherShareTheReadsOfTheArchive() {
     IntStream.range(0, 10_000).forEach(index -> commitOutcome(0, index % 100));
     for (int account = 0; account < 100; account++) {
-      followAccount(gateway, account, formatCursor(10 * account, 0, 0));
+      followAccount(gateway, account, formatCursor(10L * account, 0, 0));
     }
     runFor(500);
 

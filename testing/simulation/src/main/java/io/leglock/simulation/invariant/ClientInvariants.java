@@ -43,6 +43,7 @@ public final class ClientInvariants implements MessageObserver {
               group,
               "an ID reused with other legs got an outcome");
     }
+    group.submitCount++;
     group.unrefusedSubmitCount++;
     boolean hadBegun = group.key != null;
     return result -> {
@@ -55,6 +56,11 @@ public final class ClientInvariants implements MessageObserver {
         group.unrefusedSubmitCount--;
         history.checkRefusal(group);
       }
+      history.checkGroup(
+          !result.replayed() || group.submitCount > 1,
+          Invariant.SINGLE_ATTEMPT,
+          group,
+          "the only submission was told that another began the group");
       if (result.outcome() != null && !result.replayed()) {
         history.checkGroup(
             ++group.originalResultCount == 1,

@@ -38,6 +38,7 @@ final class GroupHistory {
   long firstOutcomeReportNs = NEVER;
   long firstPendingReportNs = NEVER;
   long lastStartDeadlineNs;
+  int submitCount;
   int unrefusedSubmitCount;
   int originalResultCount;
   boolean isConfirmSent;
