@@ -57,11 +57,16 @@ public final class JvmOptions {
           "-XX:Tier4CompileThreshold=40000",
           "-XX:Tier4BackEdgeThreshold=120000");
 
+  private static final Set<String> SERVER_COMMANDS = Set.of("coordinator", "gateway", "venue");
+
   private static final Set<String> LATENCY_SENSITIVE_COMMANDS =
       Set.of("coordinator", "gateway", "venue", "run", "load", "benchmark");
 
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final String GC_THREADS = "-XX:ParallelGCThreads=" + Math.min(4, CORE_COUNT);
+
+  /** A restarted node or gateway must take few cores from its neighbors. */
+  private static final String COMPILER_THREADS = "-XX:CICompilerCount=" + (CORE_COUNT >= 8 ? 4 : 2);
 
   /**
    * The metaspace size avoids a full collection when late classes load. With the default tenuring
@@ -119,8 +124,7 @@ public final class JvmOptions {
   /** The default inlining saves a fifth of a leader's time; see journal/leader-cpu.md. */
   private static final List<String> COORDINATOR =
       List.of(
-          // A restarted node must take few cores from its neighbors.
-          "-XX:CICompilerCount=" + (CORE_COUNT >= 8 ? 4 : 2),
+COMPILER_THREADS,
           "-XX:+UseG1GC",
           "-Xms1g",
           "-Xmx3g",
@@ -143,6 +147,7 @@ public final class JvmOptions {
           "-Xms1g",
           "-Xmx3g",
           "-Xmn384m",
+COMPILER_THREADS,
           "-XX:-UseAdaptiveSizePolicy",
           SERVER_LOGGING);
 
@@ -169,7 +174,7 @@ public final class JvmOptions {
     if (LATENCY_SENSITIVE_COMMANDS.contains(command)) {
       options.addAll(0, NO_SPECULATION);
     }
-    if (command.equals("coordinator") || command.equals("venue")) {
+    if (SERVER_COMMANDS.contains(command)) {
       options.addAll(0, SERVER_C2_THRESHOLDS);
     }
     return options;
