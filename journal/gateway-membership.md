@@ -72,3 +72,43 @@ Three nodes and two gateways with TLS, on 19 shared cores under a load average o
 |---|---|
 | Before | 14.2, 15.9, 13.6 |
 | Comparing the two token lists through a set: `List.containsAll` had 72% of the command's samples | 9.1, 9.4 |
+| Also caching each revision's text, and four parsed configs instead of two | 4.3, 4.0, 4.3 |
+
+In the second row, two of three changes cost one node its lease for about 0.1 s, because the thread that renews it parsed and
+formatted 1.3 MB of YAML several times. In the third row no probe of `/ready` failed in four changes. What remains is mostly the command's
+own JVM, with 3.5 s of CPU. A change still sends and stores the whole config. A log of differences would remove that.
+
+## Starting a gateway
+
+Clients prefer one gateway each, by a rendezvous hash, so they return to a restarted one within seconds, at their full rate.
+
+| Option | Verdict |
+|---|---|
+| No warm-up | Every client of a thread waits while its first requests load classes and link call sites. |
+| A scripted lane behind the real gateway actor | A second copy of the lane's protocol, which each change would break. Not built. |
+| The real gateway actor, feed and client in front of the node's in-memory shard, for 1,000 groups | Chosen. |
+| The same until C2 has compiled it, as a busy venue does | Several seconds of CPU beside loaded nodes, and returning clients would cancel it. Not built. |
+
+Three alternating restarts with TLS under a load average of 28, with no class archive, and then 200 groups from one client:
+
+| | Until ready, s | Classes that the 200 groups loaded | CPU of the gateway's threads for them, ms |
+|---|---|---|---|
+| No warm-up | 1.7, 1.6, 1.7 | 44 | 320, 177, 185 |
+| Warm-up | 2.3, 3.2, 2.2 | 19, nearly all for the first TLS handshake | 123, 125, 108 |
+
+The heap had an old generation of 256 MiB, which is the size of the feed buffer. A program that only retains that much in chunks
+of the same size, among 8 GB of garbage, showed the effect in three runs each:
+
+| Young generation | Full collections, ms | Longest young collection, ms |
+|---|---|---|
+| 768 MiB, adaptive | 420, 40, 41 | 19, 15, 14 |
+| 384 MiB, fixed, with a tenuring threshold of 1 | None | 10, 9, 21 |
+
+Neither change, nor the limit on compiler threads, has been timed at peak load on a quiet machine. `experiments/gateway-restart/run`
+is that measurement.
+
+## Inodes
+
+The JDK has no count of free inodes. Creating a probe file each second would warn only at zero, when the next log segment already
+ends the process, and would add a directory change to the journal that every sync waits for. So a process runs `stat -f` every 10 s.
+It still exits when it cannot create a file, which is safe.
