@@ -124,7 +124,7 @@ public final class JvmOptions {
   /** The default inlining saves a fifth of a leader's time; see journal/leader-cpu.md. */
   private static final List<String> COORDINATOR =
       List.of(
-COMPILER_THREADS,
+          COMPILER_THREADS,
           "-XX:+UseG1GC",
           "-Xms1g",
           "-Xmx3g",
@@ -147,7 +147,7 @@ COMPILER_THREADS,
           "-Xms1g",
           "-Xmx3g",
           "-Xmn384m",
-COMPILER_THREADS,
+          COMPILER_THREADS,
           "-XX:-UseAdaptiveSizePolicy",
           SERVER_LOGGING);
 
