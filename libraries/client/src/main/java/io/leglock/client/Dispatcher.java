@@ -241,7 +241,7 @@ final class Dispatcher {
   /** All nearby links have one timeout, which keeps their timers in the table's ordered list. */
   private void awaitAnswer(Request request, NodeLink link, long nowNs) {
     long extensionNs = link.roundTripNs < LINK_WAIT_NS ? 0 : link.roundTripNs;
-    requests.setTimer(request, nowNs + ATTEMPT_TIMEOUT_NS + extensionNs);
+    requests.setTimer(request, nowNs + links.getAttemptTimeoutNs(request) + extensionNs);
   }
 
   private void onRedirect(NodeLink sender, Request request, Redirect redirect, long nowNs) {

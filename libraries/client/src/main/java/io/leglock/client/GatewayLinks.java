@@ -65,6 +65,12 @@ final class GatewayLinks extends Links {
 
   private static final long CLOSE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(500);
 
+  /**
+   * Above the default start timeout. A live gateway answers every attempt and retries by itself, so
+   * an earlier copy would only load a slow one, and make the leader log an abort for a refusal.
+   */
+  private static final long SUBMISSION_TIMEOUT_NS = MILLISECONDS.toNanos(1_500);
+
   private final Owner owner;
   private final GatewayCandidates candidates;
   private final Backoff backoff;
@@ -127,6 +133,11 @@ final class GatewayLinks extends Links {
     return !isReady()
         && ((failureCount >= Math.min(candidates.getCount(), MAX_FAILURE_COUNT) && current == null)
             || nowNs - NodeLink.OUTAGE_SILENCE_NS >= outageStartNs);
+  }
+
+  @Override
+  long getAttemptTimeoutNs(Request request) {
+    return request.needsLookup() ? SUBMISSION_TIMEOUT_NS : super.getAttemptTimeoutNs(request);
   }
 
   /** A gateway redirects only to defer a request, which says nothing about its shard. */

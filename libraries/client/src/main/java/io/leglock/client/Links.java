@@ -83,6 +83,10 @@ abstract class Links {
 
   abstract void onDisconnect(NodeLink link, long nowNs);
 
+  long getAttemptTimeoutNs(Request request) {
+    return Dispatcher.ATTEMPT_TIMEOUT_NS;
+  }
+
   /** Precedes the first {@link #selectLink} of a request with a shard. */
   void onRequestRouted(Request request) {}
 

@@ -48,9 +48,6 @@ final class CoordinatorServer implements Server {
   /** Keeps a stop within the 10 s after which {@code cluster down} kills the process. */
   private static final int MAX_DRAIN_MS = 6_000;
 
-  /** Few, so that traders cannot take the cores of the lanes. */
-  private static final int MAX_GATEWAY_THREAD_COUNT = 2;
-
   private static final long LOOKUP_TIMEOUT_MS = 1_000;
 
   private final ServerContext context;
@@ -89,7 +86,7 @@ final class CoordinatorServer implements Server {
             .mapToObj(lane -> context.createHost(Address.ofCoordinator(node, lane)))
             .toList();
     feedHub = GatewayServer.createFeedHub(context);
-    gateway = GatewayServer.startBinary(context, feedHub, MAX_GATEWAY_THREAD_COUNT);
+    gateway = GatewayServer.startBinary(context, feedHub);
     hosts.forEach(host -> host.setClientHosts(gateway.listHosts()));
     context.addResource(new VenueSockets(hosts, context.listStandbyVenues())).start();
     for (int lane = 0; lane < config.laneCount(); lane++) {

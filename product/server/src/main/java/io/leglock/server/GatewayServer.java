@@ -42,7 +42,8 @@ public final class GatewayServer implements Server {
   private static final String TOKEN_HINT =
       "no node answers a gateway whose service.token is revoked";
 
-  private static final int MAX_THREAD_COUNT = 4;
+  /** More threads write smaller batches to each lane; see journal/gateway-tier.md. */
+  private static final int MAX_THREAD_COUNT = 2;
 
   private final ServerContext context;
   private final ActorHost configHost;
@@ -64,8 +65,7 @@ public final class GatewayServer implements Server {
     configHost =
         context.addResource(new ActorHost(settings, new Metrics(), ServerRunner::haltProcess));
     feedHub = createFeedHub(context);
-    binaryGateway =
-        context.self.isGateway() ? startBinary(context, feedHub, MAX_THREAD_COUNT) : null;
+    binaryGateway = context.self.isGateway() ? startBinary(context, feedHub) : null;
     nodeInfo = context.registerServer(this, Map.of());
     context
         .createConfigService(configHost, configHost)
@@ -171,9 +171,9 @@ public final class GatewayServer implements Server {
   }
 
   /** Starts one thread for each two cores. */
-  static BinaryGateway startBinary(ServerContext context, FeedHub feedHub, int maxThreadCount) {
+  static BinaryGateway startBinary(ServerContext context, FeedHub feedHub) {
     int threadCount =
-        Math.min(maxThreadCount, (Runtime.getRuntime().availableProcessors() + 1) / 2);
+        Math.min(MAX_THREAD_COUNT, (Runtime.getRuntime().availableProcessors() + 1) / 2);
     BinaryGateway gateway =
         new BinaryGateway(
             Stream.generate(context::createGatewayHost).limit(threadCount).toList(),

@@ -126,8 +126,13 @@ class ForwardingTest {
   void aClientsRetriesShareOneRequestWhichCanStillBeRefused() {
     fixture.responder = request -> null;
     client.submitGroup(GROUP);
-    fixture.advanceTime(900);
-    assertThat(fixture.arrivals).as("the gateway's attempt and its own retry").hasSize(2);
+    fixture.advanceTime(1_400);
+    assertThat(client.submitCount).isEqualTo(1);
+    fixture.advanceTime(500);
+    assertThat(client.submitCount).isEqualTo(2);
+    assertThat(fixture.arrivals.stream().map(arrival -> arrival.request().requestId() >>> 16))
+        .as("the sequence numbers of the gateway's attempts")
+        .containsOnly(1L);
 
     for (Arrival arrival : fixture.arrivals) {
       fixture.answerArrival(

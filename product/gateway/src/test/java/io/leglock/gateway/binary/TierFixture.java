@@ -22,6 +22,7 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.Hello;
@@ -164,6 +165,7 @@ final class TierFixture {
     long oneWayDelayNs = MILLISECOND_NS / 10;
     long pauseEndNs;
     int sentCount;
+    int submitCount;
     int dialCount;
     ConnectionRefusal refusal;
     private final long clockOffsetNs = ++processCount * 777_000 * MILLISECOND_NS;
@@ -198,6 +200,7 @@ final class TierFixture {
     @Override
     public void send(Address receiver, Message message) {
       sentCount++;
+      submitCount += message.getType() == MessageType.SUBMIT ? 1 : 0;
       boolean isReply = receiver.role() == Address.Role.CLIENT;
       Peer peer = processes.get(Address.ofCoordinator(receiver.index(), 0));
       if (!isReply && dialedPeers.add(peer)) {
