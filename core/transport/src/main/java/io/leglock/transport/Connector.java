@@ -3,7 +3,6 @@ package io.leglock.transport;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoop;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -65,18 +64,25 @@ final class Connector {
   /** Returns null if no socket can be opened, as at the descriptor limit. */
   private @Nullable Dial openSocket(
       EventLoop loop, Address address, Endpoint endpoint, boolean isUnix) {
-    Channel channel;
+    Channel channel = null;
     try {
       channel = Sockets.createChannel(isUnix);
-    } catch (ChannelException e) {
+      // On the loop's own thread, registration completes at once.
+      return loop.register(channel).isSuccess() ? attachHandlers(channel, address) : null;
+    } catch (RuntimeException e) {
+      // The host would otherwise wait for this dial for ever.
       host.router.metrics.reportError(
-          LinkError.TOO_MANY_CONNECTIONS, endpoint.toString(), e.toString());
+          channel == null ? LinkError.TOO_MANY_CONNECTIONS : LinkError.UNEXPECTED_EXCEPTION,
+          endpoint.toString(),
+          e.toString());
+      if (channel != null) {
+        channel.close();
+      }
       return null;
     }
-    // On the loop's own thread, registration completes at once.
-    if (!loop.register(channel).isSuccess()) {
-      return null;
-    }
+  }
+
+  private Dial attachHandlers(Channel channel, Address address) {
     // Only a program outside the cluster starts without its ID.
     Sockets.configureForHandshake(channel.config(), settings.clusterId().isEmpty());
     TlsSettings tls = settings.tls();

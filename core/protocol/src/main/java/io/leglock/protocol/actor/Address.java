@@ -46,6 +46,15 @@ public record Address(Role role, int index, int lane) {
     return new Address(Role.CLIENT, connectionIndex, 0);
   }
 
+  /** Written out, since a record's own compares through method handles, on every send. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Address address
+        && role == address.role
+        && index == address.index
+        && lane == address.lane;
+  }
+
   /** Avoids the enum's identity hash, so that map iteration order replays from a seed. */
   @Override
   @SuppressWarnings("EnumOrdinal")
