@@ -6,7 +6,10 @@ import static io.leglock.transport.TestHosts.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.message.Message;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.metrics.Metrics;
@@ -106,6 +109,17 @@ class OffloadTest {
     coordinator.sendMessage(V00, new Confirm(0, 1));
 
     assertThat(takeNext(venue.deliveries)).isEqualTo(new Delivery(C0, new Confirm(0, 1)));
+  }
+
+  @Test
+  void aForwardedMessageThatDoesNotDecodeIsDroppedAndStopsNoLane() throws Exception {
+    Encoder truncatedFields = new Encoder().writeInt(0);
+    venue.sendMessage(C0, new EncodedMessage().wrap(MessageType.INQUIRY, 0, truncatedFields));
+    venue.sendMessage(C0, new Inquiry(0, 2));
+
+    assertThat(takeNext(coordinator.deliveries)).isEqualTo(new Delivery(V00, new Inquiry(0, 2)));
+    coordinator.waitForError(LinkError.MALFORMED_FRAME);
+    assertThat(coordinator.failures).isEmpty();
   }
 
   @Test
