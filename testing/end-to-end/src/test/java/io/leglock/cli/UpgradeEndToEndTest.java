@@ -69,7 +69,7 @@ class UpgradeEndToEndTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"8d38d42", "784e637b"})
+  @ValueSource(strings = {"8d38d42", "784e637b", "635c7052"})
   void opensDirectoryWithNamedMarketsAndTradeDates(String commit) throws IOException {
     extractFixture(commit);
     assertOpensWhole();
@@ -83,7 +83,7 @@ class UpgradeEndToEndTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"8d38d42", "784e637b"})
+  @ValueSource(strings = {"8d38d42", "784e637b", "635c7052"})
   void recoversFromBackupAndLedgersOfEarlierBuild(String commit) throws IOException {
     extractFixture(commit);
     String oldLedger = cluster.runCommand("ledger export");
