@@ -66,3 +66,8 @@ the JVMs: the tunnels and their interrupts. A range covers the hosts of that rol
 
 **What follows,** in this order: gateways, so that no lane has work for each client; no self-imposed wait; less work for each group on the
 leader and the hot venue, which twice the peak needs; and a lease that tolerates a slow host.
+
+## With gateways, streams and the batch path
+
+**The question for separate machines.** On one machine, `full-size` runs out of cores: its threads wait as long as they run. With cores to spare,
+what limits it? The hosts are as above, except that the four gateways have 8 cores.
