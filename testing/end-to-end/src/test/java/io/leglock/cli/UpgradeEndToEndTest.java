@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -82,9 +83,18 @@ class UpgradeEndToEndTest {
     assertControlsHold();
   }
 
+  /**
+   * In the fixture of 635c7052, an idle venue has a later watermark than the two that were paused.
+   * That release also calls their ledgers incomplete, which is a known issue.
+   */
   @ParameterizedTest
-  @ValueSource(strings = {"8d38d42", "784e637b", "635c7052"})
-  void recoversFromBackupAndLedgersOfEarlierBuild(String commit) throws IOException {
+  @CsvSource({
+    "8d38d42, recover",
+    "784e637b, recover",
+    "635c7052, 'recover --accept-incomplete V00,V01'"
+  })
+  void recoversFromBackupAndLedgersOfEarlierBuild(String commit, String recoverCommand)
+      throws IOException {
     extractFixture(commit);
     String oldLedger = cluster.runCommand("ledger export");
     for (String node : List.of("C0", "C1", "C2")) {
@@ -99,7 +109,7 @@ class UpgradeEndToEndTest {
           return countEvents(status, "\"STOPPED\"") == 2 ? null : status;
         });
     cluster.runCommand("cluster down --only V00,V01,V02");
-    cluster.runCommand("recover --backup", root.resolve("expected/backup").toString());
+    cluster.runCommand(recoverCommand + " --backup", root.resolve("expected/backup").toString());
     cluster.runCommand("cluster up");
     cluster.runCommand("kill-switch off");
 
