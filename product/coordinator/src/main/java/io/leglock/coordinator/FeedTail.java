@@ -27,9 +27,17 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
   /** Below a client's attempt timeout. */
   private static final long POLL_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** News of a sync alone waits this long for the next outcomes, which can carry it. */
+  private static final long DURABILITY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** The queries that need a linearizable read share one round of heartbeats in this interval. */
+  private static final long CONFIRMATION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private static final int MAX_WAITING_POLLS = 1_024;
 
   private record Poll(Requester requester, FeedTailQuery query, long position, long deadlineNs) {}
+
+  private record UnconfirmedQuery(Requester requester, FeedTailQuery query) {}
 
   /** The gateways usually ask for the same page. */
   private record CachedPage(long position, long nextPosition, FeedEntries entries) {}
@@ -40,6 +48,7 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
   private final OutcomeOutbox outbox;
   private final FeedReader reader;
   private final Queue<Poll> waitingPolls = new ArrayDeque<>();
+  private final Queue<UnconfirmedQuery> unconfirmedQueries = new ArrayDeque<>();
   private final Set<Address> markedPeers = new HashSet<>();
 
   /** The leadership that has passed a linearizable read, and so the checks of a cold start. */
@@ -49,7 +58,9 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
   private @Nullable CachedPage cachedPage;
   private long syncingPosition;
   private long durablePosition;
+  private long durableSinceNs;
   private long markExpiryNs;
+  private long nextConfirmationNs;
 
   FeedTail(
       int shard, LaneContext lane, ShardArchive archive, OutcomeOutbox outbox, FeedReader reader) {
@@ -61,11 +72,33 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
   }
 
   void onQuery(ShardLeader leader, Requester requester, FeedTailQuery query) {
-    if (leader.equals(source) && isValid(query)) {
+    if (waitingPolls.size() + unconfirmedQueries.size() >= MAX_WAITING_POLLS) {
+      requester.sendError(ErrorCode.OVERLOADED, MAX_WAITING_POLLS + " feed polls are waiting");
+    } else if (leader.equals(source) && isValid(query)) {
       addPoll(requester, query);
     } else {
-      leader.readLinearizably(requester, () -> onConfirmedQuery(leader, requester, query));
+      unconfirmedQueries.add(new UnconfirmedQuery(requester, query));
     }
+  }
+
+  /** Returns the deadline. */
+  private long confirmQueries(@Nullable ShardLeader leader) {
+    if (unconfirmedQueries.isEmpty()) {
+      return Actor.NO_DEADLINE;
+    } else if (lane.getNowNs() < nextConfirmationNs) {
+      return nextConfirmationNs;
+    }
+    nextConfirmationNs = lane.getNowNs() + CONFIRMATION_INTERVAL_NS;
+    while (!unconfirmedQueries.isEmpty()) {
+      UnconfirmedQuery next = unconfirmedQueries.remove();
+      if (leader == null) {
+        redirectRequester(next.requester());
+      } else {
+        leader.readLinearizably(
+            next.requester(), () -> onConfirmedQuery(leader, next.requester(), next.query()));
+      }
+    }
+    return Actor.NO_DEADLINE;
   }
 
   private void onConfirmedQuery(ShardLeader leader, Requester requester, FeedTailQuery query) {
@@ -100,10 +133,6 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
   }
 
   private void addPoll(Requester requester, FeedTailQuery query) {
-    if (waitingPolls.size() >= MAX_WAITING_POLLS) {
-      requester.sendError(ErrorCode.OVERLOADED, MAX_WAITING_POLLS + " feed polls are waiting");
-      return;
-    }
     long deadlineNs = lane.getNowNs() + POLL_TIMEOUT_NS;
     markExpiryNs = deadlineNs + POLL_TIMEOUT_NS;
     waitingPolls.add(new Poll(requester, query, selectPosition(query), deadlineNs));
@@ -125,6 +154,7 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
       return;
     }
     durablePosition = syncingPosition;
+    durableSinceNs = lane.getNowNs();
     if (source != null && lane.getNowNs() < markExpiryNs) {
       FeedMark mark = new FeedMark(shard, sourceId, durablePosition);
       for (int index = 0; index < replies.getMessageCount(); index++) {
@@ -142,18 +172,23 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
       source = null;
       redirectPolls();
     }
+    long deadlineNs = confirmQueries(leader);
     for (int count = waitingPolls.size(); count > 0; count--) {
       Poll poll = waitingPolls.remove();
+      long dueNs =
+          poll.query().durablePosition() < Math.min(durablePosition, poll.position())
+              ? Math.min(poll.deadlineNs(), durableSinceNs + DURABILITY_DELAY_NS)
+              : poll.deadlineNs();
       if (poll.position() < syncingPosition) {
         sendOutcomes(poll);
-      } else if (poll.query().durablePosition() < Math.min(durablePosition, poll.position())
-          || lane.getNowNs() >= poll.deadlineNs()) {
+      } else if (lane.getNowNs() >= dueNs) {
         sendPage(poll, poll.position(), FeedEntries.EMPTY);
       } else {
         waitingPolls.add(poll);
+        deadlineNs = Math.min(deadlineNs, dueNs);
       }
     }
-    return waitingPolls.isEmpty() ? Actor.NO_DEADLINE : waitingPolls.element().deadlineNs();
+    return deadlineNs;
   }
 
   private void sendOutcomes(Poll poll) {
@@ -171,7 +206,7 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
             cachedPage = new CachedPage(poll.position(), nextPosition, entries);
             sendPage(poll, nextPosition, entries);
           } else {
-            redirectPoll(poll);
+            redirectRequester(poll.requester());
           }
         });
   }
@@ -194,11 +229,11 @@ final class FeedTail implements OutcomeOutbox.SyncObserver {
   }
 
   private void redirectPolls() {
-    waitingPolls.forEach(this::redirectPoll);
+    waitingPolls.forEach(poll -> redirectRequester(poll.requester()));
     waitingPolls.clear();
   }
 
-  private void redirectPoll(Poll poll) {
-    poll.requester().sendReply(new Redirect(poll.query().requestId(), shard, -1));
+  private void redirectRequester(Requester requester) {
+    requester.sendReply(new Redirect(requester.requestId(), shard, -1));
   }
 }

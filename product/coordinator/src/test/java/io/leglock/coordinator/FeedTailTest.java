@@ -59,10 +59,25 @@ class FeedTailTest {
     assertThat(script.takeMessages(CLIENT)).isEmpty();
 
     finishSync();
-    assertThat(takeAnswer(FeedTailPage.class).durablePosition()).isEqualTo(1);
     List<Message> replies = script.takeMessages(CLIENT);
     assertThat(replies).hasExactlyElementsOfTypes(FeedMark.class, SubmitReply.class);
     assertThat(replies.get(0)).isEqualTo(new FeedMark(0, end.sourceId(), 1));
+    script.advanceTime(4);
+    assertThat(takeAnswer(FeedTailPage.class).durablePosition()).isEqualTo(1);
+  }
+
+  @Test
+  void confirmsItsEndAtMostEveryTenMilliseconds() {
+    script.electLeader();
+    readEnd();
+    sendQuery(0, FeedTailQuery.END, 0);
+    sendQuery(0, FeedTailQuery.END, 0);
+    assertThat(script.takeMessages(GATEWAY)).isEmpty();
+
+    script.advanceTime(10);
+    script.commitLog();
+    assertThat(script.takeMessages(GATEWAY))
+        .hasExactlyElementsOfTypes(FeedTailPage.class, FeedTailPage.class);
   }
 
   @Test
@@ -115,7 +130,9 @@ class FeedTailTest {
   @Test
   void rejectsAPositionBeyondTheEnd() {
     script.electLeader();
-    sendQuery(readEnd().sourceId(), 0, 1);
+    long sourceId = readEnd().sourceId();
+    script.advanceTime(10);
+    sendQuery(sourceId, 0, 1);
     assertThat(takeAnswer(Rejection.class).code()).isEqualTo(ErrorCode.INVALID);
   }
 

@@ -24,6 +24,9 @@ final class ShardHistory {
 
   private static final int MAX_DEFERRAL_COUNT = 64;
 
+  /** Keeps a query far below the size of a request frame. */
+  private static final int MAX_RANGE_COUNT = 1_024;
+
   /** {@code outcomes} can have earlier positions and other accounts than a reader asked for. */
   record Page(OutcomeChunk outcomes, long nextPosition, boolean atEnd) {}
 
@@ -39,11 +42,13 @@ final class ShardHistory {
       this.isShared = isShared;
     }
 
+    /** Position 0 stays valid after a recovery, and its page says nothing about position 1. */
     boolean canJoin(Waiter first, long maxDistance) {
       return isShared
           && first.isShared
           && filter.sinceMs() == first.filter.sinceMs()
           && filter.epochDay() == first.filter.epochDay()
+          && (position == 0) == (first.position == 0)
           && position >= first.position
           && position - first.position < maxDistance;
     }
@@ -93,17 +98,22 @@ final class ShardHistory {
             .filter(
                 waiter -> waiter.equals(first) || waiter.canJoin(first, FeedPage.MAX_SCANNED_COUNT))
             .toList();
-    FeedFilter filter =
-        first.filter.withAccounts(
-            AccountSet.of(
-                members.stream()
-                    .flatMap(member -> member.filter.accounts().listRanges().stream())
-                    .toList()));
+    FeedFilter filter = first.filter.withAccounts(uniteAccounts(members));
     isReading = true;
     var unused =
         client
             .sendQuery(shard, requestId -> new FeedQuery(requestId, shard, first.position, filter))
             .whenComplete((reply, failure) -> onAnswer(first, members, (FeedPage) reply, failure));
+  }
+
+  /** Returns a set with at least the accounts of {@code members}, who each filter the page. */
+  private static AccountSet uniteAccounts(List<Waiter> members) {
+    AccountSet union =
+        AccountSet.of(
+            members.stream()
+                .flatMap(member -> member.filter.accounts().listRanges().stream())
+                .toList());
+    return union.listRanges().size() <= MAX_RANGE_COUNT ? union : AccountSet.ALL;
   }
 
   private Waiter selectWaiter() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.client.FeedBatch;
 import io.leglock.client.FeedCursor;
 import io.leglock.protocol.access.AccountRange;
+import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.feed.AccountSet;
 import io.leglock.protocol.feed.FeedFilter;
 import io.leglock.protocol.group.FinalGroup;
@@ -247,6 +248,42 @@ class FeedStreamTest extends StreamFixture {
     assertThat(resumingReader.failure.getCode()).isEqualTo(ErrorCode.INVALID);
     assertThat(resumingReader.outcomes).isEmpty();
     assertThat(newReader.outcomes).containsExactly(outcome);
+  }
+
+  @Test
+  void rejectsACursorFromBeforeARecoveryThatWaitsWithAFirstPage() {
+    commitOutcome(0, 1);
+    commitOutcome(0, 1);
+    shards.shards.get(0).feedOffset = FeedPage.MIN_RECOVERED_POSITION;
+    // One query is in flight while the other readers wait together.
+    followAccount(gateway, 2, FIRST_CURSOR);
+    followAccount(gateway, 3, FIRST_CURSOR);
+    Reader resumingReader = followAccount(gateway, 1, formatCursor(2, 0, 0));
+    followAccount(gateway, 2, FIRST_CURSOR);
+    followAccount(gateway, 3, FIRST_CURSOR);
+    runFor(500);
+
+    assertThat(resumingReader.outcomes).isEmpty();
+    assertThat(resumingReader.failure.getCode()).isEqualTo(ErrorCode.INVALID);
+  }
+
+  @Test
+  void boundsTheQueryOfAFilterWithManyRanges() {
+    FinalGroup outcome = commitOutcome(0, 2);
+    commitOutcome(0, 3);
+    AccountSet evenAccounts =
+        AccountSet.of(
+            IntStream.range(0, 20_000)
+                .mapToObj(half -> new AccountRange(2 * half, 2 * half))
+                .toList());
+    CompletableFuture<FeedBatch> read =
+        hub.readBatch(FIRST_CURSOR, FeedFilter.ALL.withAccounts(evenAccounts), Runnable::run);
+    assertThat(shards.openQueries)
+        .isNotEmpty()
+        .allMatch(query -> new Encoder().write(query.request()).getLength() < 16 << 10);
+    runFor(5);
+
+    assertThat(read.getNow(null).groups()).containsExactly(outcome);
   }
 
   @Test
