@@ -94,6 +94,8 @@ tests:
     input_series:
       - {series: 'leglock_disk_free_inodes{job="leglock"}', values: 5000x5 500x10 50x10}
       - {series: 'leglock_disk_size_inodes{job="leglock"}', values: 10000x30}
+      - {series: 'leglock_disk_free_inodes{job="leglock",instance="unknown"}', values: 0x30}
+      - {series: 'leglock_disk_size_inodes{job="leglock",instance="unknown"}', values: 0x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 4m, exp_samples: []}
       - {expr: 'count by (severity) (ALERTS)', eval_time: 15m, exp_samples: [{labels: '{severity="warning"}', value: 1}]}

@@ -96,7 +96,8 @@ Three alternating restarts with TLS under a load average of 28, with no class ar
 | No warm-up | 1.7, 1.6, 1.7 | 44 | 320, 177, 185 |
 | Warm-up | 2.3, 3.2, 2.2 | 19, nearly all for the first TLS handshake | 123, 125, 108 |
 
-The heap had an old generation of 256 MiB, which is the size of the feed buffer. A program that only retains that much in chunks
+The heap had an old generation of 256 MiB, which is the size of the feed buffer. In `full-size` on 32 cores with that heap, gateways
+paused for 1,188, 540 and 430 ms in full collections, and for 43 to 47 ms in young ones. A program that only retains that much in chunks
 of the same size, among 8 GB of garbage, showed the effect in three runs each:
 
 | Young generation | Full collections, ms | Longest young collection, ms |
@@ -105,7 +106,7 @@ of the same size, among 8 GB of garbage, showed the effect in three runs each:
 | 384 MiB, fixed, with a tenuring threshold of 1 | None | 10, 9, 21 |
 
 Neither change, nor the limit on compiler threads, has been timed at peak load on a quiet machine. `experiments/gateway-restart/run`
-is that measurement.
+is that measurement. Young collections still copy the feed buffer once as it fills, which allocating it at the start would avoid.
 
 ## Inodes
 

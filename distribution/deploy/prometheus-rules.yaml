@@ -132,7 +132,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of the data disk's inodes are free."}
       - alert: LeglockInodesExhausted
-        expr: leglock_disk_free_inodes < 100
+        expr: leglock_disk_free_inodes < 100 and leglock_disk_size_inodes > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has {{ $value }} free inodes, and exits if it cannot create a file."}
       - alert: LeglockCertificateExpiring

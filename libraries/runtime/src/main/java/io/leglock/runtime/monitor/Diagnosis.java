@@ -124,13 +124,7 @@ public record Diagnosis(
         Alert.Level.ERROR,
         "The disk has under %d free inodes, and the process exits if it cannot create a file"
             .formatted(MIN_FREE_INODE_COUNT),
-        selectNames(
-            statusesByName,
-            markets,
-            status ->
-                status
-                    .streamValues("disk_free_inodes")
-                    .anyMatch(count -> count < MIN_FREE_INODE_COUNT)));
+        selectNames(statusesByName, markets, Diagnosis::hasExhaustedInodes));
     addAlert(
         alerts,
         Alert.Level.WARNING,
@@ -239,6 +233,11 @@ public record Diagnosis(
         });
     locks.sort(LOCK_ORDER);
     return locks;
+  }
+
+  private static boolean hasExhaustedInodes(NodeStatus status) {
+    return status.streamValues("disk_size_inodes").sum() > 0
+        && status.streamValues("disk_free_inodes").sum() < MIN_FREE_INODE_COUNT;
   }
 
   private static boolean isDiskLow(NodeStatus status, String unit) {

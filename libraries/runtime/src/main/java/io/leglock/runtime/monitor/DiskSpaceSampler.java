@@ -33,6 +33,9 @@ final class DiskSpaceSampler {
   DiskSpaceSampler(Path dataDirectory, Metrics metrics) {
     this.dataDirectory = dataDirectory.toFile();
     this.metrics = metrics;
+    // Both stay 0 while the count is unknown.
+    metrics.getGauge("disk_free_inodes");
+    metrics.getGauge("disk_size_inodes");
   }
 
   void sampleSpace() {

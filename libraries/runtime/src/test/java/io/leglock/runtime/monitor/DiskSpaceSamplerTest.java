@@ -19,9 +19,8 @@ class DiskSpaceSamplerTest {
     DiskSpaceSampler sampler = new DiskSpaceSampler(directory, metrics);
 
     sampler.sampleSpace();
-    assertThat(NodeStatus.sampleMetrics(metrics))
-        .map(NodeStatus.Sample::name)
-        .containsExactlyInAnyOrder("disk_free_bytes", "disk_size_bytes");
+    assertThat(metrics.getGauge("disk_size_bytes").get()).isPositive();
+    assertThat(metrics.getGauge("disk_size_inodes").get()).isZero();
 
     // This mount has an inode limit even where the temporary directory has none.
     Files.createSymbolicLink(directory.resolve("log-0"), Path.of("/dev/shm"));
