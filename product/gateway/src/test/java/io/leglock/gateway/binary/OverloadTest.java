@@ -1,4 +1,5 @@
 package io.leglock.gateway.binary;
+import java.util.stream.Stream;
 
 import static io.leglock.gateway.binary.TierFixture.ABORT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 /** A lane that reads less than a gateway's clients send. */
 class OverloadTest {
   private static final int FLOOD_COUNT = 30_000;
+  private static final int MAX_BUSY_OPEN_COUNT = 131_072;
   private static final int WINDOW_SIZE = 8_192;
 
   private final TierFixture fixture = new TierFixture(1);
@@ -60,6 +62,27 @@ class OverloadTest {
     fixture.advanceTime(400);
 
     assertThat(fixture.arrivals).hasSize(FLOOD_COUNT);
+  }
+
+  @Test
+  void aFullGatewayDefersAFloodWithoutRefusingItAndStillTakesAQuietClient() {
+    List<Client> flooders = Stream.generate(() -> fixture.addClient("admin")).limit(5).toList();
+    fixture.advanceTime(1_000);
+    fixture.lane.pauseFor(300);
+    for (int index = 0; index < FLOOD_COUNT * flooders.size(); index++) {
+      flooders.get(index % flooders.size()).submitGroup(TierFixture.createGroup("A0002", "flood-" + index));
+    }
+    fixture.advanceTime(10);
+    trader.submitGroup(TierFixture.createGroup("A0001", "quiet"));
+    fixture.advanceTime(3_000);
+
+    assertThat(flooders.stream().mapToInt(client -> client.submitCount).sum())
+        .as("submissions, and one more for each that was deferred")
+        .isGreaterThanOrEqualTo(2 * FLOOD_COUNT * flooders.size() - MAX_BUSY_OPEN_COUNT);
+    assertThat(trader.submitCount).isEqualTo(1);
+    for (Client client : flooders) {
+      assertThat(client.results).hasSize(FLOOD_COUNT).allMatch(result -> result.outcome() != null);
+    }
   }
 
   private void startFlood(long lanePauseMs) {
