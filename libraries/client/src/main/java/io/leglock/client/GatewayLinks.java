@@ -52,6 +52,11 @@ final class GatewayLinks extends Links {
   private static final long OPTIONAL_DIAL_GAP_NS = SECONDS.toNanos(2);
   private static final long MAX_OPTIONAL_DIAL_GAP_NS = SECONDS.toNanos(15);
 
+  /** In a burst of connections, each further dial would only lengthen the queue of handshakes. */
+  private static final int MAX_RECENT_DIAL_COUNT = 2;
+
+  private static final long RECENT_DIAL_NS = SECONDS.toNanos(3);
+
   /** The delay after a failed dial, which doubles with each round through the candidates. */
   private static final long REDIAL_DELAY_NS = MILLISECONDS.toNanos(10);
 
@@ -332,8 +337,12 @@ final class GatewayLinks extends Links {
   }
 
   private void dialCandidate(long nowNs) {
+    boolean mayOpen = countRecentDials(nowNs) < (isReady() ? 1 : MAX_RECENT_DIAL_COUNT);
     Address address =
-        rejectingLink != null ? rejectingLink.address : candidates.findNext(this::mayBeBetter);
+        rejectingLink != null
+            ? rejectingLink.address
+            : candidates.findNext(
+                candidate -> mayBeBetter(candidate) && (mayOpen || isPending(candidate)));
     if (address != null) {
       NodeLink link = getLink(address);
       if (!otherLinks.contains(link)) {
@@ -343,6 +352,19 @@ final class GatewayLinks extends Links {
     }
     lastFailureNs = NodeLink.NEVER;
     nextDialNs = nowNs + backoff.addJitter(computeDialGapNs(++dialCount));
+  }
+
+  private long countRecentDials(long nowNs) {
+    return otherLinks.stream()
+        .filter(link -> !link.isReady && mayBeBetter(link.address))
+        .filter(
+            link ->
+                link.silentSinceNs != NodeLink.NEVER && nowNs - link.silentSinceNs < RECENT_DIAL_NS)
+        .count();
+  }
+
+  private boolean isPending(Address candidate) {
+    return otherLinks.stream().anyMatch(link -> link.address.equals(candidate));
   }
 
   /** Once a working gateway has been compared with each candidate, the search slows down. */

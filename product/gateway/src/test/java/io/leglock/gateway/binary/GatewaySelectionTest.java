@@ -142,6 +142,16 @@ class GatewaySelectionTest {
   }
 
   @Test
+  void aClientOpensOnlyTwoConnectionsWhileAllGatewaysAreSlowToAccept() {
+    Client client = fixture.addConnectedClients(1).get(0);
+    fixture.gateways.forEach(gateway -> gateway.pauseFor(2_900));
+    client.getGateway().setDown(true);
+    fixture.advanceTime(2_800);
+
+    assertThat(client.listGateways()).hasSize(2);
+  }
+
+  @Test
   void anIdleClientBacksOffWhileEveryGatewayIsDown() {
     Client client = fixture.addConnectedClients(1).get(0);
     fixture.gateways.forEach(gateway -> gateway.setDown(true));

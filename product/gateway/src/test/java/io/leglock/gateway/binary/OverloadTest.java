@@ -1,5 +1,4 @@
 package io.leglock.gateway.binary;
-import java.util.stream.Stream;
 
 import static io.leglock.gateway.binary.TierFixture.ABORT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.leglock.gateway.binary.TierFixture.Client;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -70,7 +70,9 @@ class OverloadTest {
     fixture.advanceTime(1_000);
     fixture.lane.pauseFor(300);
     for (int index = 0; index < FLOOD_COUNT * flooders.size(); index++) {
-      flooders.get(index % flooders.size()).submitGroup(TierFixture.createGroup("A0002", "flood-" + index));
+      flooders
+          .get(index % flooders.size())
+          .submitGroup(TierFixture.createGroup("A0002", "flood-" + index));
     }
     fixture.advanceTime(10);
     trader.submitGroup(TierFixture.createGroup("A0001", "quiet"));
