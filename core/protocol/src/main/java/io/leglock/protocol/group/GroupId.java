@@ -57,6 +57,17 @@ public final class GroupId extends GroupKey implements Comparable<GroupId> {
     this.text = text;
   }
 
+  /** Equals {@code new GroupId(account, uuid.toString())}, without formatting the text. */
+  public static GroupId ofUuid(int account, UUID uuid) {
+    return ofUuid(
+        account, TradeDates.NONE, uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
+  }
+
+  /** Returns the ID's text as a UUID, or null if it is not a lower-case one. */
+  public @Nullable UUID findUuid() {
+    return isUuid ? new UUID(highBits, lowBits) : null;
+  }
+
   static GroupId ofUuid(int account, int epochDay, long highBits, long lowBits) {
     return new GroupId(account, epochDay, true, highBits, lowBits, null);
   }

@@ -1,5 +1,6 @@
 package io.leglock.checker.format;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -38,6 +39,14 @@ public final class ByteWriter {
     return this;
   }
 
+  /** Writes 8 bytes, big-endian. */
+  ByteWriter putFixedLong(long value) {
+    ensureCapacity(Long.BYTES);
+    ByteBuffer.wrap(bytes).putLong(length, value);
+    length += Long.BYTES;
+    return this;
+  }
+
   /** Writes a value of either sign in zigzag encoding. */
   public ByteWriter putSignedVarint(long value) {
     return putVarint((value << 1) ^ (value >> 63));
@@ -58,6 +67,9 @@ public final class ByteWriter {
   }
 
   public ByteWriter putText(String text) {
+    if (text.isEmpty()) {
+      return putVarint(0);
+    }
     byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
     return putSlice(encoded, 0, encoded.length);
   }

@@ -31,6 +31,12 @@ public final class KeyCodec {
     }
   }
 
+  /** Writes the key of a numbered account and no trade date. */
+  static void writeUuidKey(int account, UUID id, ByteWriter out) {
+    out.putVarint(2L * account + 1).putVarint(UUID_BYTE_OFFSETS.length);
+    out.putFixedLong(id.getMostSignificantBits()).putFixedLong(id.getLeastSignificantBits());
+  }
+
   static GroupKey readKey(ByteReader in) {
     int header = in.readInt();
     if (header % 2 == 0) {

@@ -32,11 +32,8 @@ public final class RecordCodec {
   public static void writeRequest(Request request, ByteWriter out) {
     RequestEncoder encoder = new RequestEncoder(out);
     encoder
-        .writeTimes(
-            request.key(),
-            request.scheduledMicros(),
-            request.sentMicros(),
-            request.answeredMicros())
+        .writeKey(request.key())
+        .writeTimes(request.scheduledMicros(), request.sentMicros(), request.answeredMicros())
         .writeHeader(
             request.kind(),
             request.client(),

@@ -4,6 +4,7 @@ import io.leglock.checker.model.GroupKey;
 import io.leglock.checker.model.LegFill;
 import io.leglock.checker.model.OrderLeg;
 import io.leglock.checker.model.Request;
+import java.util.UUID;
 
 /**
  * Writes the binary form of a request, so that a load generator needs no object for a leg or a
@@ -21,9 +22,18 @@ public final class RequestEncoder {
     this.out = out;
   }
 
-  public RequestEncoder writeTimes(
-      GroupKey key, long scheduledMicros, long sentMicros, long answeredMicros) {
+  public RequestEncoder writeKey(GroupKey key) {
     KeyCodec.writeKey(key, out);
+    return this;
+  }
+
+  /** Writes the key of a numbered account and no trade date. */
+  public RequestEncoder writeKey(int account, UUID id) {
+    KeyCodec.writeUuidKey(account, id, out);
+    return this;
+  }
+
+  public RequestEncoder writeTimes(long scheduledMicros, long sentMicros, long answeredMicros) {
     out.putVarint(REQUEST_TAG).putVarint(scheduledMicros);
     out.putSignedVarint(sentMicros - scheduledMicros).putSignedVarint(answeredMicros - sentMicros);
     return this;

@@ -18,6 +18,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -109,10 +110,14 @@ public final class HistoryRecorder implements Closeable {
 
   private RequestEncoder beginRequest(
       GroupId id, long scheduledMicros, long sentMicros, long answeredMicros) {
-    return writer
-        .beginRequest()
-        .writeTimes(
-            Conversions.toGroupKey(id, markets.get()), scheduledMicros, sentMicros, answeredMicros);
+    RequestEncoder encoder = writer.beginRequest();
+    UUID uuid = id.findUuid();
+    if (uuid != null && id.tradeDate() == null && !Catalog.isNamed(id.account())) {
+      encoder.writeKey(id.account(), uuid);
+    } else {
+      encoder.writeKey(Conversions.toGroupKey(id, markets.get()));
+    }
+    return encoder.writeTimes(scheduledMicros, sentMicros, answeredMicros);
   }
 
   private void writeGroup(RequestEncoder encoder, Request.Kind kind, int node, Group group) {

@@ -46,8 +46,8 @@ public final class GroupSampler {
     for (int index = 1; index < legs.length; index++) {
       legs[index] = drawLeg(drawLaterVenue(index), LIMIT_OFFSET_TICKS);
     }
-    String id = new UUID(random.nextLong(), random.nextLong()).toString();
-    return new Group(new GroupId(account, id), Arrays.asList(legs));
+    UUID id = new UUID(random.nextLong(), random.nextLong());
+    return new Group(GroupId.ofUuid(account, id), Arrays.asList(legs));
   }
 
   private int drawLaterVenue(int legIndex) {

@@ -40,7 +40,7 @@ final class LoadThread implements Closeable {
         new ActorHost(
             HostSettings.forClient(seeds),
             new Metrics(),
-            failureHandler::accept,
+            failureHandler,
             threads.getEventThread(0));
   }
 
