@@ -45,7 +45,10 @@ tick a second, on a grid of 20 ms. A gateway thread visits all its connections o
 The 500 ms connect timeout suits servers, where a new attempt replaces TCP's backoff after a partition. A client 520 ms away never connected. Clients and tools now
 wait 2.5 s, and each connection's TCP user timeout grows by six of its round trips.
 
-## Wrong guess
+## Wrong guesses
+
+Near the descriptor limit, ending the oldest open handshake seemed enough to let nodes in. With 1,900 clients against three nodes at `ulimit -n 1024`, it ended
+11,000 handshakes on one node, each the next to be served. A queued handshake now stays, and the newest is closed.
 
 Netty's `ManualIoEventLoop` does not reject a task after it has terminated. A host that was started on a closed thread waited for ever, so `EventThread` checks for itself.
 

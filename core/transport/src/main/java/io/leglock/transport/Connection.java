@@ -40,6 +40,7 @@ final class Connection extends ByteToMessageDecoder {
   private long lastPartialInputNs;
   private boolean isInputDeferred;
   private boolean isUserTimeoutSuspended;
+  private boolean isRefused;
   private boolean isClosed;
 
   Connection(Router router, Link link, Address peerAddress) {
@@ -58,7 +59,7 @@ final class Connection extends ByteToMessageDecoder {
     userTimeoutMs = Sockets.configureForPeer(channel, peerAddress.role());
   }
 
-  /** Returns false, and changes nothing, if the token may have no further connection. */
+  /** Returns false if the token may have no further connection. No message is sent then. */
   boolean trySetTokenName(String tokenName) {
     if (usage == null) {
       return true;
@@ -66,6 +67,7 @@ final class Connection extends ByteToMessageDecoder {
     if (isTrader
         && !usage.hasToken()
         && ClientQuotas.PROCESS.countConnections(tokenName) >= router.limits.maxTokenClientCount) {
+      isRefused = true;
       return false;
     }
     usage.setTokenName(tokenName);
@@ -135,6 +137,10 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void writeMessages(FrameWriter output) {
+    if (isRefused) {
+      output.clear(); // A Welcome would make the client take the refusal for a crash.
+      return;
+    }
     pacer.prepareWrite(output, ActorHost.getNowNs());
     router.metrics.recordWrite(output.getByteCount());
     activity.onMessagesSent();

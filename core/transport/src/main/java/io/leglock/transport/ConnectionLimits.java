@@ -1,6 +1,7 @@
 package io.leglock.transport;
 
 import io.netty.channel.Channel;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,6 +27,7 @@ final class ConnectionLimits {
   private final int maxClientAndHandshakeCount;
   private final AtomicInteger clientCount = new AtomicInteger();
   private final Set<Handshaker> handshakes = new LinkedHashSet<>();
+  private final Set<Handshaker> queuedHandshakes = new HashSet<>();
   private volatile long lastRefusalNs;
 
   /** An eighth of {@code maxSocketCount} is always left to HTTP and FIX. */
@@ -36,13 +38,14 @@ final class ConnectionLimits {
     maxClientAndHandshakeCount = maxSocketCount / 8 * 7;
   }
 
-  /** At the limit, the oldest open handshake is ended, so a node can always connect. */
+  /** At the limit, the oldest handshake that is not queued is ended, so a node can connect. */
   void addHandshake(Handshaker handshake) {
     ClientSocketBudget.PROCESS.countChannel(handshake.channel);
     Handshaker oldest;
     synchronized (this) {
       handshakes.add(handshake);
-      if (clientCount.get() + handshakes.size() <= maxClientAndHandshakeCount) {
+      if (clientCount.get() + queuedHandshakes.size() + handshakes.size()
+          <= maxClientAndHandshakeCount) {
         if (ClientSocketBudget.PROCESS.isExceeded()) {
           ClientQuotas.PROCESS.evictConnection(channel -> true);
         }
@@ -61,7 +64,19 @@ final class ConnectionLimits {
                     "the process has too many open handshakes: raise its ulimit -n"));
   }
 
+  /**
+   * Returns whether a client's handshake may join the queue, where no later one ends it. The last
+   * sockets are kept for connections whose role is still unknown.
+   */
+  synchronized boolean tryQueueHandshake(Handshaker handshake) {
+    return clientCount.get() + queuedHandshakes.size()
+            < (maxClientCount + maxClientAndHandshakeCount + 1) / 2
+        && handshakes.remove(handshake)
+        && queuedHandshakes.add(handshake);
+  }
+
   synchronized void removeHandshake(Handshaker handshake) {
+    queuedHandshakes.remove(handshake);
     handshakes.remove(handshake);
   }
 

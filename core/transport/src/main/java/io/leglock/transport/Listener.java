@@ -105,10 +105,10 @@ public final class Listener implements AutoCloseable {
   private void startHandshake(Channel channel) {
     Sockets.configureForHandshake(channel.config(), /* mayBeDistant= */ true);
     TlsSettings tls = host.settings.tls();
-    if (tls != null) {
-      channel.pipeline().addLast(new TlsAcceptor(tls));
-    }
     Accept accept = new Accept(channel);
+    if (tls != null) {
+      channel.pipeline().addLast(new TlsAcceptor(tls, accept::tryJoinQueue));
+    }
     channel.pipeline().addLast(accept);
     handshakes.add(accept);
     limits.addHandshake(accept);
@@ -131,6 +131,16 @@ public final class Listener implements AutoCloseable {
   private final class Accept extends Handshaker {
     Accept(Channel channel) {
       super(host.router, channel, null);
+    }
+
+    boolean tryJoinQueue() {
+      boolean isQueued = limits.tryQueueHandshake(this);
+      if (!isQueued) {
+        closeWithError(
+            LinkError.TOO_MANY_CONNECTIONS,
+            "the queue of client handshakes is full: add a gateway, or raise its ulimit -n");
+      }
+      return isQueued;
     }
 
     @Override

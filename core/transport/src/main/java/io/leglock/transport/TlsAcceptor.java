@@ -4,6 +4,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.AbstractSniHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,16 +15,22 @@ final class TlsAcceptor extends AbstractSniHandler<Boolean> {
   private static final int MAX_CLIENT_HELLO_BYTES = 16 * 1024;
 
   private final TlsSettings tls;
+  private final BooleanSupplier queueAdmission;
 
-  TlsAcceptor(TlsSettings tls) {
+  /** {@code queueAdmission} closes the channel if it returns false. */
+  TlsAcceptor(TlsSettings tls, BooleanSupplier queueAdmission) {
     super(MAX_CLIENT_HELLO_BYTES, /* handshakeTimeoutMillis= */ 0);
     this.tls = tls;
+    this.queueAdmission = queueAdmission;
   }
 
   @Override
   protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String serverName) {
     if (TlsSettings.PRIORITY_SERVER_NAME.equals(serverName)) {
       return context.executor().newSucceededFuture(true);
+    }
+    if (!queueAdmission.getAsBoolean()) {
+      return context.executor().newSucceededFuture(false);
     }
     context.channel().config().setAutoRead(false);
     Promise<Boolean> turn = context.executor().newPromise();

@@ -18,10 +18,14 @@ import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.transport.RecordingActor.Delivery;
 import io.leglock.transport.RecordingActor.Refusal;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,7 +104,9 @@ class ListenerTest {
       clients.add(startClient("large"));
       takeNext(lane.deliveries);
     }
-    Refusal tokenRefusal = takeNext(startClient("large").refusals);
+    RecordingActor refused = startClient("large");
+    Refusal tokenRefusal = takeNext(refused.refusals);
+    assertThat(refused.deliveries).isEmpty();
     assertThat(tokenRefusal.reason()).isEqualTo(ConnectionRefusal.TOO_MANY_CONNECTIONS);
     assertThat(tokenRefusal.detail()).contains("token \"large\" has its limit of 5 connections");
     takeNext(lane.deliveries);
@@ -116,6 +122,54 @@ class ListenerTest {
     assertThat(processRefusal.detail()).contains("limit of 6 client connections");
     assertThat(takeNext(lane.deliveries).sender()).isEqualTo(V00);
     assertThat(clients).allMatch(client -> client.disconnects.isEmpty());
+  }
+
+  @Test
+  void aFullHandshakeQueueClosesTheNewestClientAndAdmitsAVenue() throws Exception {
+    TestAuthority authority = new TestAuthority(directory);
+    ConnectionLimits limits = new ConnectionLimits(16);
+    RecordingActor lane = new RecordingActor();
+    HostSettings settings =
+        hosts.createSettings(C0).withTls(authority.issueCredentials("C0", authority.caFile));
+    hosts.createHost(settings, LinkTimeouts.DEFAULT, lane).router.limits = limits;
+    lane.host.start(nowNs -> lane);
+    List<Socket> stalledClients = new ArrayList<>();
+    try {
+      for (int index = 0; index < 13; index++) {
+        stalledClients.add(sendClientHello());
+        assertThat(stalledClients.get(index).getInputStream().read()).isNotNegative();
+      }
+
+      try (Socket newest = sendClientHello()) {
+        assertThat(newest.getInputStream().read()).isEqualTo(-1);
+      }
+      hosts
+          .startHost(
+              hosts
+                  .createSettings(V00)
+                  .withTls(authority.issueCredentials("V00", authority.caFile)))
+          .sendMessage(C0, new Inquiry(0, 1));
+
+      assertThat(takeNext(lane.deliveries).sender()).isEqualTo(V00);
+      assertThat(lane.metrics.getCounter("link_errors", "error", "too_many_connections"))
+          .hasValue(1);
+    } finally {
+      for (Socket socket : stalledClients) {
+        socket.close();
+      }
+    }
+  }
+
+  /** Starts a TLS handshake with C0, and never continues it. */
+  private Socket sendClientHello() throws Exception {
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+    engine.setUseClientMode(true);
+    ByteBuffer record = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+    engine.wrap(ByteBuffer.allocate(0), record);
+    Socket socket = new Socket(hosts.getEndpoint(C0).host(), hosts.getEndpoint(C0).port());
+    socket.setSoTimeout(TestHosts.TIMEOUT_MS);
+    socket.getOutputStream().write(record.array(), 0, record.position());
+    return socket;
   }
 
   @Test
@@ -142,6 +196,7 @@ class ListenerTest {
           public void onMessage(Address sender, Message message, long nowNs) {
             if (message instanceof Hello hello) {
               host.identifyClient(sender, hello.token());
+              host.send(sender, REPLY);
             }
             super.onMessage(sender, message, nowNs);
           }

@@ -2,6 +2,7 @@ package io.leglock.client;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.ConnectionRefusal;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.metrics.Metrics;
@@ -85,6 +86,12 @@ final class ClientThread implements Actor, AutoCloseable {
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
     actor.onMessage(sender, message, nowNs);
+  }
+
+  @Override
+  public void onConnectionRefused(
+      Address peer, ConnectionRefusal reason, String detail, long nowNs) {
+    actor.onConnectionRefused(peer, reason, detail, nowNs);
   }
 
   @Override
