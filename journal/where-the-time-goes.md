@@ -71,3 +71,44 @@ leader and the hot venue, which twice the peak needs; and a lease that tolerates
 
 **The question for separate machines.** On one machine, `full-size` runs out of cores: its threads wait as long as they run. With cores to spare,
 what limits it? The hosts are as above, except that the four gateways have 8 cores.
+
+These are all four runs of the first working `full-size` (after `fe91d438`, before the log spacing and the two-thread gateway), in order. The hosts were much slower than for
+the first table: the hot venue and one coordinator each lost about 3 of 8 cores to other tenants. Every audit passed, the streams included.
+
+| Run, 30 s | Committed | Refused | p50 / p99, ms |
+|---|---|---|---|
+| **`full-size`** | **30.1%** | 46% | **141 / 878** |
+| Skeleton, 3,000 clients through gateways | 79.8% | | 117 / 535 |
+| `full-size` with 3 shards | 30.1% | 50% | 122 / 798 |
+| `peak-faults` with 3 shards and two clients | 27.7% | 36% | 106 / 874 |
+
+All 3,000 clients connected in 3.1 and 4.0 s. The idle round trip was 2.2 ms.
+
+| Stage of `full-size`, ms | Limit | Mean | Slowest 1% |
+|---|---|---|---|
+| Late sending in the client | 0 | 0.6 | 6 |
+| Client to gateway and back | 2.2 | 12.9 | 73 |
+| Gateway to leader and back | 2.2 | 21.3 | 192 |
+| Admission queue | 0 | 21.8 | 746 |
+| BEGIN; DECISION; OUTCOME | 2.7 each | 15.7; 14.5; 14.7 | 60; 55; 60 |
+| Votes: network; injected; engine; sync | 2.2; 12.3; 0; 0.5 | 15.6; 12.3; 3.7; 4.0 | 33; 32; 18; 17 |
+| First execution: the same | 2.2; 9.2; 0; 0.5 | 13.2; 9.2; 0.6; 1.0 | 40; 26; 5; 6 |
+| The archive's sync | 0 | 9.6 | 44 |
+| **Sum of the stages; the clients' mean** | **39.6** | **170.8; 170.4** | **878** |
+
+| Cores | Computing | Sending: kernel and interrupts | On disk | Stolen | Waiting |
+|---|---|---|---|---|---|
+| Coordinators | 1.2 to 3.1 | 1.8 to 2.1 | 0.6 to 1.0 | 0.2 to **2.9** | 0.9 to 2.8 |
+| Hot venue | 0.7 | 1.1 | 0.4 | **2.9** | 2.9 |
+| Quiet venues | 0.3 to 1.2 | 0.4 to 1.2 | 1.0 to 1.2 | 0 to 0.5 | 4.1 to 5.5 |
+| Gateways | 1.1 to 1.4 | 1.7 to 2.3 | 0 | 0.4 to 1.5 | 3.4 to 3.8 |
+| Clients, of 4 cores | 0.2 to 0.6 | 0.1 to 1.0 | 0 | 0 to 1.2 | 1.7 to 3.5 |
+
+**The clients are no longer the limit:** 3,000 of them commit as much as two, and no promise breaks. **The last were last because of two slower machines, which
+Leglock amplifies.** No host was full, and the aborts met every host alike (24 to 25% of the groups), since nearly all groups visit the hot venue.
+
+- **The leaders refuse work that they could do.** `SHARD_CONGESTED` refused 1.6 million groups, while the busiest lane ran for 0.44 of a core. `ShardResource` gives its
+  rate limit the lateness of the leader's timer. Steal and slow wake-ups can keep that above the 3 ms target at any load, and the limit then decays toward its minimum of 8,000
+  groups/s a shard. That is read from the code, and not yet shown by a change. The delay should count only while the thread has no idle time.
+- **`VENUE_SLOW` refused 1.0 million,** because votes missed the lease. The lease still starts at the first RESERVE, and the skeleton's at each lock.
+- **A log entry took 15 ms, against the skeleton's 8 to 9.** With three shards it took 10 to 12.
