@@ -39,7 +39,7 @@ public final class RequestForwarder {
     this.shardClient = shardClient;
     this.network = network;
     gatewayStage = new StageHistogram(metrics, Stage.GATEWAY);
-    deferralCount = metrics.getCounter("gateway_requests_deferred_total");
+    deferralCount = metrics.getCounter("gateway_requests_deferred");
   }
 
   /**
