@@ -49,4 +49,5 @@ An envelope's body is its last field, so it needs no length of its own.
 3. A process refuses a config that is newer than itself, so a node of release N never meets the command.
 4. The old command's decoder stays for as long as stored logs of that release must open.
 
-Version 7 is the only one so far, so no test yet runs two releases together.
+Version 7 is the only one so far, so no test yet runs two releases together. Step 3 of a message change will also need `Network` to expose
+`Connection.version`, which no actor reads yet.
