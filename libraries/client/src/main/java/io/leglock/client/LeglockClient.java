@@ -401,7 +401,9 @@ public final class LeglockClient implements AutoCloseable {
       Duration startTimeout,
       boolean mayBlock) {
     // A null must fail on the caller's thread, and a retry must send the same legs.
-    Objects.requireNonNull(group.id().text(), "id");
+    if (!group.id().isUuid()) {
+      Objects.requireNonNull(group.id().text(), "id");
+    }
     Group snapshot = new Group(group.id(), List.copyOf(group.legs()), group.maxNetCost());
     snapshot.legs().forEach(leg -> Objects.requireNonNull(leg.side(), "side"));
     long startTimeoutNs = TimeUnit.NANOSECONDS.convert(startTimeout);

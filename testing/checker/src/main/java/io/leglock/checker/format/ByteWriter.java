@@ -1,6 +1,5 @@
 package io.leglock.checker.format;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -42,8 +41,9 @@ public final class ByteWriter {
   /** Writes 8 bytes, big-endian. */
   ByteWriter putFixedLong(long value) {
     ensureCapacity(Long.BYTES);
-    ByteBuffer.wrap(bytes).putLong(length, value);
-    length += Long.BYTES;
+    for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      bytes[length++] = (byte) (value >>> shift);
+    }
     return this;
   }
 

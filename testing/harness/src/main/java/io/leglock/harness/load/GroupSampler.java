@@ -6,6 +6,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 
@@ -47,7 +48,7 @@ public final class GroupSampler {
       legs[index] = drawLeg(drawLaterVenue(index), LIMIT_OFFSET_TICKS);
     }
     UUID id = new UUID(random.nextLong(), random.nextLong());
-    return new Group(GroupId.ofUuid(account, id), Arrays.asList(legs));
+    return new Group(GroupId.ofUuid(account, id), List.of(legs));
   }
 
   private int drawLaterVenue(int legIndex) {
