@@ -303,8 +303,7 @@ final class ClientConnections {
   }
 
   private static void sendAdminError(Requester requester, Grant grant) {
-    requester.sendError(
-        ErrorCode.FORBIDDEN, "token \"" + grant.name() + "\" is not an admin token");
+    requester.sendError(ErrorCode.FORBIDDEN, grant.describeMissingAdminRight());
   }
 
   private @Nullable ShardReplica findReplicaOrRedirect(Requester requester, int index) {

@@ -55,6 +55,11 @@ public record Grant(String name, List<AccountRange> accounts, boolean admin, boo
     return admin || gateway;
   }
 
+  /** Returns the detail of the error for a request that needs an admin token. */
+  public String describeMissingAdminRight() {
+    return "token \"" + name + "\" is not an admin token";
+  }
+
   /** Returns whether the holder may read the name and the outcomes of {@code account}. */
   public boolean mayRead(int account) {
     return gateway || allowsAccount(account);

@@ -13,6 +13,7 @@ import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.GroupView;
 import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
@@ -23,6 +24,7 @@ import io.leglock.protocol.message.client.MarketTableQuery;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.SubmitView;
+import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.ArrayList;
@@ -184,6 +186,15 @@ public final class GatewayActor implements Actor {
   }
 
   private void onSubmit(TraderSession session, SubmitView submit, long nowNs) {
+    // Open requests are bounded by their count, so none of a trader may be large.
+    int nameLength = submit.getTokenName().length();
+    if (nameLength > Submitter.MAX_NAME_LENGTH) {
+      throw new InvalidGroupException(
+          "the length of tokenName "
+              + nameLength
+              + " is outside 1 to "
+              + Submitter.MAX_NAME_LENGTH);
+    }
     GroupView group = submit.getGroup();
     if (!hasLease(nowNs)) {
       // The grant and the markets may be outdated, so they are no reason for a final error.
@@ -217,8 +228,11 @@ public final class GatewayActor implements Actor {
       if (isAccountAllowed(session, request, query.id())) {
         forwarder.forwardCall(session.connection, request, nowNs);
       }
-    } else {
+    } else if (request instanceof TradeDateRequest || session.grant.mayForward()) {
       forwarder.forwardCall(session.connection, request, nowNs);
+    } else {
+      sendError(
+          session.client, request, ErrorCode.FORBIDDEN, session.grant.describeMissingAdminRight());
     }
   }
 

@@ -9,18 +9,27 @@ import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
 import io.leglock.gateway.binary.TierFixture.Arrival;
 import io.leglock.gateway.binary.TierFixture.Client;
+import io.leglock.gateway.binary.TierFixture.Peer;
 import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.actor.Actor;
+import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.Provenance;
 import io.leglock.protocol.group.Submitter;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.ForwardedRequest;
+import io.leglock.protocol.message.client.Halt;
+import io.leglock.protocol.message.client.HaltRequest;
+import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.StatusQuery;
 import io.leglock.protocol.message.client.StatusReply;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
+import io.leglock.protocol.message.client.WaiverRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -71,6 +80,29 @@ class ForwardingTest {
             "token \"desk\" does not cover account A0002",
             "token \"desk\" does not cover account A0002");
     assertThat(fixture.arrivals).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void retainsNoLargeRequestOfATrader(boolean hasLease) {
+    Peer gateway = client.getGateway();
+    ((GatewayActor) gateway.actor).setPolicyExpiry(hasLease ? Actor.NO_DEADLINE : 0);
+    List<Message> replies = recordReplies();
+    String name = "x".repeat(Submitter.MAX_NAME_LENGTH + 1);
+    List.of(
+            new Submit(1, GROUP, Long.MAX_VALUE, false, new Submitter(name, 0)),
+            new HaltRequest(2, 0, HaltRequest.Action.READ, new Halt(-1, 0), 0, name),
+            new WaiverRequest(3, 0, List.of(0)),
+            new RecoveryRequest(4, 0, false, null, 0, List.of(GROUP.id())))
+        .forEach(request -> client.send(gateway.address, request));
+    fixture.advanceTime(10);
+
+    assertThat(fixture.arrivals).isEmpty();
+    ErrorCode callCode = hasLease ? ErrorCode.FORBIDDEN : ErrorCode.NO_QUORUM;
+    assertThat(replies)
+        .filteredOn(Rejection.class::isInstance)
+        .extracting(reply -> ((Rejection) reply).code())
+        .containsExactly(ErrorCode.INVALID, callCode, callCode, callCode);
   }
 
   @Test
@@ -249,5 +281,26 @@ class ForwardingTest {
 
   private Submit getSubmit(int index) {
     return (Submit) fixture.arrivals.get(index).request();
+  }
+
+  /** Replaces the client's actor, and returns the messages that it receives from now on. */
+  private List<Message> recordReplies() {
+    List<Message> replies = new ArrayList<>();
+    client.actor =
+        new Actor() {
+          @Override
+          public void onMessage(Address sender, Message message, long nowNs) {
+            replies.add(message.toRecord());
+          }
+
+          @Override
+          public void onDisconnect(Address peer, long nowNs) {}
+
+          @Override
+          public long poll(long nowNs) {
+            return NO_DEADLINE;
+          }
+        };
+    return replies;
   }
 }
