@@ -29,6 +29,7 @@ an existing venue needs no change. Passing slots to the books would have broken 
 | Tried | Result |
 |---|---|
 | A young generation of 4 MB, to keep new objects in the cache | 2.5 µs against 2.25 |
+| No interface calls for a forwarded message, a cached page of verdicts, and the books' events once for each batch | 2 to 3% together, which is noise. Not kept. |
 | Letting C2 speculate | 9% faster, but [a failure then deoptimizes everything](jvm-options.md) |
 
 The profiler put 19% into `LittleEndian.putLong` under `VenueTiming.encode`, which runs for one group in 128. That was wrong debug information
@@ -69,6 +70,9 @@ a cluster on loopback. Its first thresholds, 0.5 and 0.17 ms, were inside the no
 ready just after a tick. It adds variance, which a group's slowest leg turns into latency. A message can arrive up to 6 ms before or after its sampled time.
 Messages arrive on ticks, so none waits for a sync to start. A real venue with a disk of its own has no such wait either.
 
+At the long tick a quiet venue on 4 cores spends 26% on syncs, 23% in the engine, 21% on reading, 10% on writing and 6% on sleeping. C2's default
+inlining took its thread from 0.140 to 0.123 cores, but its compiler from 0.010 to 0.035 (one run each), so the options stay.
+
 ## The first seconds
 
 With no warm-up period, `peak` on 32 cores committed 1, 1, 4, 5 and 11% in its first five seconds, and 58% in the twelfth. The venues took 12.4
@@ -81,7 +85,7 @@ cores. Code that runs once in a tick needs 30 s to reach C2's threshold, and the
 | Without, 9,300 groups/s | 27, 51, 50, 76% | 0.24 + 0.18; 0.17 + 0.01 |
 | With, 9,400 groups/s | 64, 103, 100, 102% | 0.14 + 0.07; 0.14 + 0.00 |
 
-The hot venue had it in both runs. It took 6.5 s, and the coordinator was cold in both.
+The hot venue had it in both runs. It took 6.5 s, and the coordinator was cold in both. These are single runs, and the start on 32 cores was not measured again here.
 
 | Option | Decision |
 |---|---|

@@ -4,6 +4,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.codec.LittleEndian;
 import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.IdLayout;
 import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.LegLayout;
@@ -97,8 +98,9 @@ public final class ReserveView implements GroupMessage {
     offset = GroupKeyLayout.skipHeader(in, HEADER_BYTES);
     GroupKeyLayout.requireNonNegative("ttlMs", getTtlMs());
     GroupKeyLayout.requireNonNegative("leaseLeftMs", getLeaseLeftMs());
-    if (getLegMask() == 0) {
-      throw new MalformedDataException("legMask is 0: expected at least one leg");
+    if (getLegMask() == 0 || getLegMask() >> Group.MAX_LEG_COUNT != 0) {
+      throw new MalformedDataException(
+          "legMask is " + getLegMask() + ": expected 1 to " + ((1 << Group.MAX_LEG_COUNT) - 1));
     }
     IdLayout.skipId(in);
     legsOffset = in.skipBytes(getLegCount() * LegLayout.BYTES);

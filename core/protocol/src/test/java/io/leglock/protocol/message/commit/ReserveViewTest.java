@@ -22,7 +22,7 @@ class ReserveViewTest {
 
   @Test
   void keepsNoFieldOfThePreviousMessage() {
-    for (int legCount : List.of(3, 2 * Group.MAX_LEG_COUNT + 1, 1)) {
+    for (int legCount : List.of(3, Group.MAX_LEG_COUNT, 1)) {
       Reserve reserve = createReserve(legCount);
       view.wrap(new Decoder(encodeFields(reserve)));
 
@@ -52,6 +52,16 @@ class ReserveViewTest {
     for (int length = 0; length < bytes.length; length++) {
       Decoder in = new Decoder(bytes, 0, length);
       assertThatThrownBy(() -> view.wrap(in)).isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @Test
+  void rejectsNoLegAndALegIndexThatNoGroupHas() {
+    for (int legCount : List.of(0, Group.MAX_LEG_COUNT + 1)) {
+      Decoder in = new Decoder(encodeFields(createReserve(legCount)));
+      assertThatThrownBy(() -> view.wrap(in))
+          .isInstanceOf(MalformedDataException.class)
+          .hasMessageEndingWith("expected 1 to 63");
     }
   }
 
