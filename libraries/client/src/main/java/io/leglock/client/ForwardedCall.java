@@ -38,7 +38,7 @@ final class ForwardedCall extends PageRequest {
         NO_SHARD,
         attemptId ->
             new ForwardedRequest(
-                connection.tokenName, (ClientRequest) replaceId(request, attemptId).toRecord()),
+                connection.token, (ClientRequest) replaceId(request, attemptId).toRecord()),
         nowNs + RESULT_TIMEOUT_NS);
     this.forwarder = forwarder;
     this.connection = connection;
@@ -81,7 +81,7 @@ final class ForwardedCall extends PageRequest {
       long issuedNs =
           link.clock.toNodeDeadlineNs(RequestForwarder.clampTime(halt.issuedNs(), nowNs));
       return new ForwardedRequest(
-          connection.tokenName,
+          connection.token,
           new HaltRequest(
               attemptId, halt.shard(), halt.action(), halt.halt(), issuedNs, halt.author()));
     }

@@ -6,6 +6,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 /** A trader's authenticated connection to a gateway, and the requests that are open for it. */
 public final class ForwardedConnection {
   final Address client;
+  final String token;
   final String tokenName;
 
   /** By the sequence number that all attempts of one call of the client share. */
@@ -14,7 +15,8 @@ public final class ForwardedConnection {
   int openRequestCount;
   boolean isClosed;
 
-  public ForwardedConnection(Address client, String tokenName) {
+  public ForwardedConnection(Address client, String token, String tokenName) {
+    this.token = token;
     this.client = client;
     this.tokenName = tokenName;
   }

@@ -52,7 +52,7 @@ class ForwardedSubmit extends SubmissionRequest {
         .setRequestId(attemptId)
         .setStartDeadlineNs(convertStartDeadlineNs(link))
         .setNeedsOutcome(hasSideEffects() && (clientNeedsOutcome || needsOutcome(nowNs)));
-    return needsEnvelope ? new ForwardedRequest(connection.tokenName, submit) : submit;
+    return needsEnvelope ? new ForwardedRequest(connection.token, submit) : submit;
   }
 
   @Override

@@ -60,11 +60,11 @@ final class ClientConnections {
     } else if (credential == null) {
       requester.sendError(ErrorCode.UNAUTHENTICATED, "this connection has no valid token");
     } else if (request instanceof ForwardedRequest forwarded) {
-      Grant caller = lane.policy.findGrantByName(forwarded.tokenName());
+      Grant caller = lane.policy.findGrant(forwarded.token());
       if (caller == null) {
         // The gateway may have a new token before this node, so its client tries again.
         requester.sendError(
-            ErrorCode.NO_QUORUM, "the node has no token \"" + forwarded.tokenName() + "\"");
+            ErrorCode.NO_QUORUM, "the node does not know the token");
       } else {
         ClientRequest body = forwarded.body();
         serveRequest(requester, caller, body instanceof Submit ? SubmitView.of(body) : body);

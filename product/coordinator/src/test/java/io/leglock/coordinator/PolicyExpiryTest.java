@@ -54,17 +54,17 @@ class PolicyExpiryTest {
   }
 
   @Test
-  void aForwardedRequestHasOnlyTheGrantOfItsName() {
+  void aForwardedRequestHasOnlyTheGrantOfItsToken() {
     StatusQuery query = new StatusQuery(1, ScriptedShard.createGroup(2, "a").id());
+    clients.onRequest(CLIENT, new ForwardedRequest("trader", query));
+    clients.onRequest(CLIENT, new ForwardedRequest("trader", new WaiverRequest(2, 0, List.of())));
     clients.onRequest(CLIENT, new ForwardedRequest("desk", query));
-    clients.onRequest(CLIENT, new ForwardedRequest("desk", new WaiverRequest(2, 0, List.of())));
-    clients.onRequest(CLIENT, new ForwardedRequest("other", query));
 
     assertThat(script.takeMessages(CLIENT))
         .containsExactly(
             new Rejection(1, ErrorCode.FORBIDDEN, "token \"desk\" does not cover account A0002"),
             new Rejection(2, ErrorCode.FORBIDDEN, "token \"desk\" is not an admin token"),
-            new Rejection(1, ErrorCode.NO_QUORUM, "the node has no token \"other\""));
+            new Rejection(1, ErrorCode.NO_QUORUM, "the node does not know the token"));
   }
 
   @Test

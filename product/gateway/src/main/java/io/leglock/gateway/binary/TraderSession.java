@@ -17,6 +17,6 @@ final class TraderSession {
     this.token = token;
     this.tokenHash = tokenHash;
     this.grant = grant;
-    connection = new ForwardedConnection(client, grant.name());
+    connection = new ForwardedConnection(client, token, grant.name());
   }
 }

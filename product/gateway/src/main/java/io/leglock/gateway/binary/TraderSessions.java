@@ -112,7 +112,7 @@ final class TraderSessions {
   private void replaceGrant(TraderSession session, Grant grant) {
     if (!grant.name().equals(session.grant.name())) {
       session.connection.close();
-      session.connection = new ForwardedConnection(session.client, grant.name());
+      session.connection = new ForwardedConnection(session.client, session.token, grant.name());
       network.identifyClient(session.client, grant.name());
     }
     session.grant = grant;

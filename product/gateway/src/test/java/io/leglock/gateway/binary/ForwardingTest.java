@@ -106,13 +106,13 @@ class ForwardingTest {
   }
 
   @Test
-  void forwardsAPinnedReadUnderTheTokensName() {
+  void forwardsAPinnedReadWithTheCallersToken() {
     fixture.responder = request -> new StatusReply(request.requestId(), GROUP, ABORT);
     client.readStatus(GROUP, 0);
     fixture.advanceTime(10);
 
     ForwardedRequest forwarded = (ForwardedRequest) fixture.arrivals.get(0).request();
-    assertThat(forwarded.tokenName()).isEqualTo("desk");
+    assertThat(forwarded.token()).isEqualTo("trader");
     assertThat(((StatusQuery) forwarded.body()).node()).isZero();
     assertThat(client.results).extracting(GroupResult::outcome).containsExactly(ABORT);
   }

@@ -5,10 +5,10 @@ import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.MessageType;
 
 /**
- * A request that a gateway sends with the grant of {@code tokenName}, whose token it has checked. A
- * trader's {@link Submit} needs no envelope, since it has the name itself.
+ * A request that a gateway sends with its caller's {@code token}, so that the gateway's own token
+ * gives no admin's rights. A trader's {@link Submit} has only the token's name, and no envelope.
  */
-public record ForwardedRequest(String tokenName, ClientRequest body) implements ClientRequest {
+public record ForwardedRequest(String token, ClientRequest body) implements ClientRequest {
   @Override
   public long requestId() {
     return body.requestId();
@@ -21,21 +21,21 @@ public record ForwardedRequest(String tokenName, ClientRequest body) implements 
 
   @Override
   public ForwardedRequest toRecord() {
-    return new ForwardedRequest(tokenName, (ClientRequest) body.toRecord());
+    return new ForwardedRequest(token, (ClientRequest) body.toRecord());
   }
 
   @Override
   public void encode(Encoder out) {
-    MessageType.encodeMessage(body, out.writeString(tokenName));
+    MessageType.encodeMessage(body, out.writeString(token));
   }
 
   public static ForwardedRequest decode(Decoder in) {
-    String tokenName = in.readString();
+    String token = in.readString();
     MessageType type = MessageType.decode(in);
     if (type == MessageType.FORWARDED_REQUEST
         || !(type.decodeRecord(in) instanceof ClientRequest body)) {
       throw MessageType.FORWARDED_REQUEST.createBodyError(type);
     }
-    return new ForwardedRequest(tokenName, body);
+    return new ForwardedRequest(token, body);
   }
 }
