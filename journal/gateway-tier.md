@@ -46,6 +46,41 @@ a second to reconnect.
 
 The cost is that a cluster which goes silent is refused after 5 s, and no longer after the start timeout. One refusal without a lookup remains, as documented: the client's own at `maxInFlight`.
 
+## Overload
+A gateway cannot refuse for load: only the shard knows whether an ID has begun. Three ways to keep a flood off the leader were weighed.
+
+| Option | Verdict |
+|---|---|
+| Leaders grant a rate, and gateways refuse the excess | Refuses known IDs (P2), and groups that avoid the full venue |
+| The excess is looked up at followers, once they have applied a position that the leader reports | Sound, and free for the leader. Not built. It is the next step. |
+| **The excess waits at the gateway, behind a window on each link (`SendWindow`)** | Built. Light accounts and new requests go first. Every refusal still costs the leader a lookup. |
+
+In virtual time, a quiet account's group overtakes 21,808 of a flood of 30,000 (`OverloadTest`). **The window's gain on real processes is not measured.** In
+`experiments/gateway-tier/compare window-SIZE`, four accounts send 480,000 groups/s to one shard, beside 30,000 from 2,996 others, on 32 cores:
+
+| Window | Result, one run each |
+|---|---|
+| None | Audit passed. The others committed 31.8% at a p50 of 157 ms, and 800,000 submissions ended as UNKNOWN. |
+| 8,192 | No result: the run passed its limit of 100 s. The one above took 96 s. |
+
+If a repeat shows no gain, remove the window.
+
+## Measurements
+One run each, with TLS, on 32 cores.
+
+| | Result |
+|---|---|
+| The hop at 1,000 groups/s from 100 clients | Gateway to leader and back: p50 0.44 ms, p99 0.97 ms. Client to gateway and back: 0.42 and 0.98 ms. |
+| 3,000 clients connect, each to a seed and then to its gateway | 2.3 s. Before pending dials were bounded, and with 16 threads, 3.1 to 3.9 s. |
+| Four gateways of four threads at 75,000 groups/s | 5.9 cores, or 79 µs and one write for each group. The skeleton needs 17 µs. |
+
+So gateways now have two threads. That change, and the next, were not measured alone. A client also resent after 500 ms, as it does to a lane. Behind a slow gateway
+that doubled the messages, and each resent group needed an outcome, so the leader logged an abort where it would have refused. It now waits 1.5 s, and leaves liveness to its probes.
+
+5,000 seeds of the simulation passed with gateways, and each of the eight mutants of the second hop fails by seed 61.
+
 ## Failures on the way
+- Merging by request ID alone would have given a client with consecutive IDs another group's outcome. The gateway now compares the groups.
+- The envelope first held a token's name, so a gateway's token could act as any admin. It now holds the token. Submissions, and halts over HTTP, still go by name.
 - A request whose deadline was before the clock's origin got the timer 0, which also meant "no timer", and the gateway looped. The simulation found it in its first seeds.
 - The first `REFUSAL` violation with gateways was the simulation's: it duplicated a client's message, which TCP cannot.

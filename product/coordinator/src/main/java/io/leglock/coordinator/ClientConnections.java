@@ -63,8 +63,7 @@ final class ClientConnections {
       Grant caller = lane.policy.findGrant(forwarded.token());
       if (caller == null) {
         // The gateway may have a new token before this node, so its client tries again.
-        requester.sendError(
-            ErrorCode.NO_QUORUM, "the node does not know the token");
+        requester.sendError(ErrorCode.NO_QUORUM, "the node does not know the token");
       } else {
         ClientRequest body = forwarded.body();
         serveRequest(requester, caller, body instanceof Submit ? SubmitView.of(body) : body);
