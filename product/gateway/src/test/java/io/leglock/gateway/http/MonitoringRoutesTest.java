@@ -90,7 +90,7 @@ class MonitoringRoutesTest extends GatewayFixture {
       }
     }
     assertThat(responses)
-        .hasSize(13)
+        .hasSize(14)
         .noneMatch(body -> body.contains("UNKNOWN_PATH") || body.contains("METHOD_NOT_ALLOWED"));
   }
 }
