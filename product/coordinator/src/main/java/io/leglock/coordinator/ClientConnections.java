@@ -65,16 +65,18 @@ final class ClientConnections {
         // The gateway may have a new token before this node, so its client tries again.
         requester.sendError(ErrorCode.NO_QUORUM, "the node does not know the token");
       } else {
-        ClientRequest body = forwarded.body();
-        serveRequest(requester, caller, body instanceof Submit ? SubmitView.of(body) : body);
+        serveRequest(requester, caller, forwarded.body());
       }
     } else {
       serveRequest(requester, credential.grant(), request);
     }
   }
 
-  private void serveRequest(Requester requester, Grant grant, ClientRequest request) {
+  private void serveRequest(Requester requester, Grant grant, ClientRequest received) {
+    ClientRequest request = received;
     try {
+      // An envelope's body is a record, whose ID can be too long to encode again.
+      request = received instanceof Submit ? SubmitView.of(received) : received;
       routeRequest(requester, grant, request);
     } catch (InvalidGroupException e) {
       requester.sendError(ErrorCode.INVALID, Objects.requireNonNull(e.getMessage()));

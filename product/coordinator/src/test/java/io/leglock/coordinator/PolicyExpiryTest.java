@@ -68,6 +68,22 @@ class PolicyExpiryTest {
   }
 
   @Test
+  void aForwardedSubmissionWhoseIdCannotBeEncodedIsInvalid() {
+    Submit submit =
+        new Submit(
+            1,
+            ScriptedShard.createGroup(1, "\ufffd".repeat(11_000)),
+            0,
+            false,
+            new Submitter("", 1));
+    clients.onRequest(CLIENT, new ForwardedRequest("trader", submit));
+
+    assertThat(script.takeMessages(CLIENT))
+        .extracting(reply -> ((Rejection) reply).code())
+        .containsExactly(ErrorCode.INVALID);
+  }
+
+  @Test
   void neitherAcceptsNorRejectsATokenUnderAnExpiredPolicy() {
     script.lane.policyExpiryNs = script.lane.nowNs;
     Address newClient = Address.ofClient(1);
