@@ -27,18 +27,9 @@ public record Catalog(int venueCount, int symbolCount, int accountCount, Manifes
 
   /** Throws {@link InvalidGroupException} for the first invalid field of {@code group}. */
   public void validateGroup(GroupTerms group) {
-    validateId(group.id());
-    int legCount = group.getLegCount();
-    if (legCount < Group.MIN_LEG_COUNT || legCount > Group.MAX_LEG_COUNT) {
-      throw new InvalidGroupException(
-          "legs has "
-              + legCount
-              + " entries: expected "
-              + Group.MIN_LEG_COUNT
-              + " to "
-              + Group.MAX_LEG_COUNT);
-    }
-    for (int index = 0; index < legCount; index++) {
+    validateIndex(NameFormat.ACCOUNT, group.id().account(), accountCount);
+    validateShape(group);
+    for (int index = 0; index < group.getLegCount(); index++) {
       try {
         validateLeg(
             group.getVenue(index),
@@ -51,8 +42,27 @@ public record Catalog(int venueCount, int symbolCount, int accountCount, Manifes
     }
   }
 
+  /** Validates the ID's text and the leg count, which bound the size and depend on no config. */
+  public static void validateShape(GroupTerms group) {
+    validateIdText(group.id());
+    int legCount = group.getLegCount();
+    if (legCount < Group.MIN_LEG_COUNT || legCount > Group.MAX_LEG_COUNT) {
+      throw new InvalidGroupException(
+          "legs has "
+              + legCount
+              + " entries: expected "
+              + Group.MIN_LEG_COUNT
+              + " to "
+              + Group.MAX_LEG_COUNT);
+    }
+  }
+
   public void validateId(GroupKey id) {
     validateIndex(NameFormat.ACCOUNT, id.account(), accountCount);
+    validateIdText(id);
+  }
+
+  private static void validateIdText(GroupKey id) {
     if (id.isUuid()) {
       return;
     }

@@ -10,6 +10,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.ConnectionRefusal;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.GroupView;
 import io.leglock.protocol.group.InvalidGroupException;
@@ -197,6 +198,7 @@ public final class GatewayActor implements Actor {
     }
     GroupView group = submit.getGroup();
     if (!hasLease(nowNs)) {
+      Catalog.validateShape(group);
       // The grant and the markets may be outdated, so they are no reason for a final error.
       if (session.grant.allowsAccount(group.id().account())) {
         forwarder.forwardLookup(session.connection, submit, nowNs);
