@@ -145,7 +145,7 @@ function createTimeTables() {
   const listTimes = (times) => [times.computing, times.kernel, times.cpuWait, times.diskWait];
   const roles = Object.entries(report.resources ?? {});
   return [
-    createTable('Where the time goes, in ms', ['Stage', 'Mean', 'Limit', 'p50', 'p99'], [...stages, ...totals]),
+    createTable('Where the time goes, in ms', ['Stage', 'Mean', 'Limit', 'p50', 'p99'], [...totals, ...stages]),
     createTable('Cores of each host', ['Host', 'Computing', 'System calls', 'Network interrupts', 'Disk wait', 'Idle', 'Steal'],
         (report.hosts ?? []).map((host) => [`${host.name} ${host.processes.slice(0, 3).join(' ')}`, host.computingCores,
           host.kernelCores, host.networkCores, host.diskWaitCores, host.idleCores, host.stealCores])),
@@ -173,7 +173,7 @@ function createTables() {
           results.map(([label, count]) => [label, count, formatPercent(count / Math.max(1, report.offered))])),
       createTable('Durations in ms', ['', 'Count', 'p50', 'p99', 'p99.9', 'Max'], [
         ['Commit latency', report.committed, ...listPercentiles(report.commitLatencyMs)],
-        ...(report.streamDelayMs ? [['From reply to stream event', audited.streamEvents, ...listPercentiles(report.streamDelayMs)]] : []),
+        ...(report.streamDelayMs ? [['From reply to stream event', null, ...listPercentiles(report.streamDelayMs)]] : []),
         ['Lock held', locks.count - locks.open, ...listPercentiles(locks.heldMs)],
         ['Lock past TTL', locks.outlivedTtl, ...listPercentiles(locks.pastTtlMs)]]),
       createBreakdown('By leg count', 'Legs', report.byLegCount, (tally) => tally.legCount),
