@@ -108,6 +108,6 @@ Cells are the mean and p99 of the committed groups, in ms. The limit is the inje
   for a core. Gateways, the load generator and the quiet venues took 16 of the cores.
 - **Leaders then refuse.** 94% of run 9's losses are OVERLOADED, nearly all for SHARD_CONGESTED, while the admission queue is empty and 2% of the groups miss their lease.
   The limit follows the lateness of a lane's timer, which waiting for a core causes at any rate.
-- **A gateway's crash costs seconds.** Run 10 committed 89 to 100% in each second before it, and 23 to 40% in the next eight. Runs 5 and 7 also fell. The likely cause is that
+- **A gateway's crash costs seconds.** Run 10 committed 89 to 100% in each second before it, and 23 to 40% in the next eight, of which the last three also met a leader's pause. Runs 5 and 7 also fell. The likely cause is that
   the displaced clients' handshakes run on the load threads, which then send late. That has not been measured apart from the gateway's restart.
 - **No host explains the slowest 1%.** The venues with the longest injected delay, V37 to V39, lead `lossesByHost`, with at most 1.2% of their commits above the p99.
