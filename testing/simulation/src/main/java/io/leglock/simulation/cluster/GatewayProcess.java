@@ -9,10 +9,13 @@ import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Endpoint;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
+import io.leglock.protocol.message.client.FeedPush;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.SimulatedProcess;
+import io.leglock.simulation.runtime.Violation;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +35,9 @@ public final class GatewayProcess extends SimulatedProcess {
   private final Address address;
   private @Nullable GatewayActor actor;
   private boolean hasLease;
+
+  /** Follows {@link #hasLease} once the actor has run the task that changes it. */
+  private boolean isActorLeased;
 
   GatewayProcess(Cluster cluster, int index) {
     super(cluster.getContext(), "G" + index);
@@ -59,7 +65,11 @@ public final class GatewayProcess extends SimulatedProcess {
   public void setLeased(boolean isLeased) {
     hasLease = isLeased;
     reloadConfig();
-    runOnActor(running -> running.setPolicyExpiry(isLeased ? Actor.NO_DEADLINE : 0));
+    runOnActor(
+        running -> {
+          running.setPolicyExpiry(isLeased ? Actor.NO_DEADLINE : 0);
+          isActorLeased = isLeased;
+        });
   }
 
   void reloadConfig() {
@@ -72,6 +82,7 @@ public final class GatewayProcess extends SimulatedProcess {
   @Override
   protected List<EventLoop> createLoops() {
     hasLease = true;
+    isActorLeased = true;
     Network link = cluster.getNetwork().createLink(address, GatewayProcess::toAddress);
     actor =
         new GatewayActor(
@@ -91,10 +102,22 @@ public final class GatewayProcess extends SimulatedProcess {
             context.random().nextLogUniform(500, 100_000),
             getClock()::getNowNs,
             context.metrics());
-    actor.addService(new BinaryFeedService(hub, link, () -> submitTask(0, nowNs -> {})));
+    Network feedLink =
+        (client, message) -> {
+          checkFeedMessage(message);
+          link.send(client, message);
+        };
+    actor.addService(new BinaryFeedService(hub, feedLink, () -> submitTask(0, nowNs -> {})));
     return List.of(
         new EventLoop(this, address, actor, () -> null),
         new EventLoop(this, getFeedAddress(), feedClient, () -> null));
+  }
+
+  private void checkFeedMessage(Message message) {
+    if (!isActorLeased && message instanceof FeedPush push && push.entries().getByteCount() > 0) {
+      throw new Violation(
+          Violation.Invariant.REVOCATION, this + " pushed outcomes without a config lease");
+    }
   }
 
   private ClientActor createFeedClient() {
