@@ -112,3 +112,28 @@ Leglock amplifies.** No host was full, and the aborts met every host alike (24 t
   groups/s a shard. That is read from the code, and not yet shown by a change. The delay should count only while the thread has no idle time.
 - **`VENUE_SLOW` refused 1.0 million,** because votes missed the lease. The lease still starts at the first RESERVE, and the skeleton's at each lock.
 - **A log entry took 15 ms, against the skeleton's 8 to 9.** With three shards it took 10 to 12.
+
+## 222ed182 on one machine
+
+[Running at full size](full-size.md) has the table of `full-size` with its faults. Two more comparisons ran alternately on quiet machines of 32 AMD EPYC cores, without the skeleton.
+Every audit passed. A cell is percent committed; p50 / p99 in ms; cores of steal.
+
+| `peak`, 12 s, default settings | First pair | Second | Third |
+|---|---|---|---|
+| 635c7052 | 74.0; 99 / 749; 1.5 | 66.3; 108 / 786; 3.0 | 89.9; 77 / 301; 0.2 |
+| 222ed182 | 84.4; 91 / 220; 3.0 | 97.1; 76 / 107; 0.2 | 99.2; 61 / 87; 0 |
+
+The quiet venues fell from 10 to 11.5 cores to 6.7 to 7.6. The coordinators rose from 7.8 to 8.6 cores to 9.5 to 10.2, since they now also run the clients' gateways. In the third pair the
+exchanges with venues fell from 13.0 to 5.7 ms, but a log entry rose from 4.2 to 5.3 ms, and the archive's sync still took 5 ms. That disk needed over 3 ms for a venue's sync.
+About 3 ms of the gain at p99 is the simulated venues' ([batch venue](batch-venue.md)).
+
+**Are the leaders' refusals false?** The table of separate machines suggested so. A variant gave `StartRateLimit` a delay of 0 for the leader's own thread.
+
+| `full-size`, 3 shards, no faults, 15 s | First pair | Second | Third |
+|---|---|---|---|
+| 222ed182 | 55.3; 114 / 204; 3.3 | 82.2; 79 / 150; 0.1 | 79.9; 84 / 154; 0.5 |
+| No limit for the leader's thread | 62.7; 252 / 1,374; 0.7 | 83.9; 133 / 530; 0.1 | 82.5; 138 / 946; 0.1 |
+
+**On one machine that guess was wrong.** The refusals became expired leases, and p99 grew from 150 ms to over 500. The busiest lane ran for 0.82 of a core and waited for one for 0.16, so it was full, at about
+41,000 commits a second. That is 20 µs a group, against 8 in the in-process benchmark. The 24 busy cores were 7 for the quiet venues, 6 for the coordinators, 5 for the gateways, 5 for the load and 1 for the hot venue.
+So on one machine the leader's CPU comes first, and needs a profile under this load. Whether the limit refuses needlessly under steal remains to be tested on its own.

@@ -85,10 +85,12 @@ class StreamEndToEndTest {
       String id = "group-" + expectedIds.size();
       expectedIds.add(id);
       for (String account : List.of("A0007", "A0008")) {
-        GroupResult result;
-        while ((result = client.submit(Group.of(account, id, LEGS)).join()).outcome() == null) {
+        Group group = Group.of(account, id, LEGS);
+        GroupResult result = client.submit(group).join();
+        while (result.outcome() == null) {
           System.err.println("repeating " + result);
           Thread.sleep(100);
+          result = client.submit(group).join();
         }
       }
     }
