@@ -137,3 +137,18 @@ About 3 ms of the gain at p99 is the simulated venues' ([batch venue](batch-venu
 **On one machine that guess was wrong.** The refusals became expired leases, and p99 grew from 150 ms to over 500. The busiest lane ran for 0.82 of a core and waited for one for 0.16, so it was full, at about
 41,000 commits a second. That is 20 µs a group, against 8 in the in-process benchmark. The 24 busy cores were 7 for the quiet venues, 6 for the coordinators, 5 for the gateways, 5 for the load and 1 for the hot venue.
 So on one machine the leader's CPU comes first, and needs a profile under this load. Whether the limit refuses needlessly under steal remains to be tested on its own.
+
+### The main job and overload at ea209f87
+
+`full-size` with default settings for 30 s, each run after the skeleton with 3,000 clients and four gateways. Every audit passed. Cells are as above.
+
+| | First pair | Second | Third |
+|---|---|---|---|
+| Skeleton | 99.8; 42 / 71; 0 | 99.8; 42 / 73; 0 | 60.0; 119 / 214; 11.6 |
+| **`full-size`** | **50.1; 132 / 923; 0.3** | 11.9; 260 / 1,142; 6.5 | 21.8; 207 / 1,059; 5.2 |
+| Its stream delay at p99, ms | 30 | 5,210 | 300 |
+
+In the first run the machine was full: 16.7 cores computed, 7.8 sent, 4.6 waited for the disk and 1.4 were idle, while threads waited 28 core-seconds a second for a core. The stages' limit
+was 25 ms and their sum 182. The coordinators took 8.4 cores, the quiet venues 6.4, the gateways 4.8, the load 4.2 and the hot venue 0.8. The skeleton's whole run used about a fifth of the CPU time, in half the duration.
+
+`overload` offers 600,000 groups/s. In three alternating pairs of 6 s, with 2.3 to 4.4 cores of steal, 635c7052 committed 15,800, 20,400 and 24,700 a second, and ea209f87 75,000, 69,200 and 80,200. Every audit passed.
