@@ -1,11 +1,14 @@
 package io.leglock.coordinator;
 
+import io.leglock.consensus.Replica;
 import io.leglock.consensus.ReplicaHost;
 import io.leglock.consensus.raft.RaftReplicaHost;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.cluster.ConfigRead;
+import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.Topology;
@@ -22,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -80,6 +84,34 @@ public final class CoordinatorLane implements Actor {
   /** Has the lane redirect clients from {@code expiryNs} on. Without a call it never does. */
   public void setPolicyExpiry(long expiryNs) {
     context.policyExpiryNs = expiryNs;
+  }
+
+  /** Has each leader on this lane read its shard's config revision for {@code listener}. */
+  public void setConfigReadListener(Consumer<ConfigRead> listener) {
+    context.configReadListener = listener;
+  }
+
+  /** Logs {@code config} in {@code shard}, if this lane leads it. */
+  public void proposeConfig(int shard, LoggedConfig config) {
+    ShardReplica replica = shards.get(shard);
+    if (replica != null) {
+      replica.lifecycle.proposeConfig(config);
+    }
+  }
+
+  /** Lets a sole voter lead before the node has a config lease, which needs a leader. */
+  public void confirmPlacement() {
+    context.isPlacementConfirmed = true;
+  }
+
+  /** Calls {@link Replica#bootstrapOnDesiredNodes} on each open replica. */
+  public void bootstrapEmptyShards() {
+    for (ShardReplica shard : shards.values()) {
+      Replica replica = shard.lifecycle.getReplica();
+      if (replica != null) {
+        replica.bootstrapOnDesiredNodes();
+      }
+    }
   }
 
   /** Sets the source of each shard's former nodes, of which one may lead during a move. */

@@ -5,6 +5,7 @@ import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.cluster.ConfigRead;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.message.ShardMessage;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -52,6 +54,8 @@ public final class LaneContext {
   IntFunction<List<Integer>> formerNodes = shard -> List.of();
   long nowNs;
   boolean shuttingDown;
+  boolean isPlacementConfirmed;
+  @Nullable Consumer<ConfigRead> configReadListener;
 
   /** The monotonic clock. A host on which no time passes within an event keeps this default. */
   LongSupplier clockNs = () -> nowNs;

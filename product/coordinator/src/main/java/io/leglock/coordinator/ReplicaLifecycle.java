@@ -8,6 +8,7 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.coordinator.state.SnapshotCodec;
+import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.codec.Encoder;
@@ -42,8 +43,8 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   private static final long OPENING_STEP_NS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long DAMAGED_TERM_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-  /** After this a sole voter leads without a config lease, so that the venues' locks end. */
-  private static final long CONFIG_LEASE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+  /** After this a sole voter leads with an unconfirmed placement, so that the venues' locks end. */
+  private static final long PLACEMENT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
   private final int index;
   private final LaneContext lane;
@@ -52,6 +53,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   final ArchiveTransfer archiveTransfer;
 
   private final OverdueGroups overdueGroups;
+  private final ConfigReader configReader;
   final OutcomeOutbox outcomeOutbox;
   private final PeerArchives peerArchives = new PeerArchives();
   private final Consumer<LeaderNotice> noticeBroadcaster;
@@ -84,6 +86,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
     this.archiveTransfer = new ArchiveTransfer(index, lane, archive);
     this.overdueGroups = new OverdueGroups(index, lane, state);
     this.outcomeOutbox = new OutcomeOutbox(lane, archive);
+    this.configReader = new ConfigReader(index, lane, state);
 
     this.noticeBroadcaster = noticeBroadcaster;
     this.host = host;
@@ -190,6 +193,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
 
   ShardStatus runMaintenance(boolean isWarmingUp) {
     state.getControls().timestampLastHalt(lane.getNowNs());
+    configReader.publishRevision();
     updateColdStart();
     ShardStatus status =
         replica == null ? ShardStatus.ofOpening(index, lane.getNode()) : replica.getStatus();
@@ -239,15 +243,28 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
         && (state.isArchiveAhead() || peerArchives.isAnyAheadOf(state))) {
       onLeadershipLost();
       leadership = Leadership.BEHIND_ARCHIVE;
-      CommandBatch batch =
-          new CommandBatch(
-              openReplica.getStatus().term(),
-              lane.getUnixTimeMs(),
-              List.of(new Command.SetStop(ShardStop.LOG_BEHIND_ARCHIVE)));
-      if (!openReplica.propose(new Encoder().write(batch).toByteArray())) {
+      if (!tryProposeAlone(openReplica, new Command.SetStop(ShardStop.LOG_BEHIND_ARCHIVE))) {
         openReplica.resignLeadership();
       }
     }
+  }
+
+  /**
+   * Does nothing unless this replica leads. The caller repeats it until a read has the revision.
+   */
+  void proposeConfig(LoggedConfig config) {
+    if (leader != null) {
+      leader.proposeConfig(config);
+    } else if (replica != null && leadership != Leadership.NONE) {
+      tryProposeAlone(replica, new Command.SetConfigVersion(config));
+    }
+  }
+
+  /** Only for a term without a {@link ShardLeader}, which takes each applied entry as its own. */
+  private boolean tryProposeAlone(Replica openReplica, Command command) {
+    CommandBatch batch =
+        new CommandBatch(openReplica.getStatus().term(), lane.getUnixTimeMs(), List.of(command));
+    return openReplica.propose(new Encoder().write(batch).toByteArray());
   }
 
   private List<Integer> listUnverifiedVenues() {
@@ -267,6 +284,9 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
     openReplica.setFitToLead(
         !isWarmingUp && isIntact && lane.hasDiskSpace() && !outcomeOutbox.isStalled());
     proposeStopIfBehindArchive(openReplica);
+    if (leadership != Leadership.NONE) {
+      configReader.startReadIfDue(openReplica);
+    }
     if (leader != null) {
       leader.runMaintenance();
     } else if (leadership == Leadership.LEADING && (stop == null || !isIntact)) {
@@ -317,7 +337,9 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
 
   @Override
   public boolean hasCurrentPlacement() {
-    return lane.nowNs < lane.policyExpiryNs || lane.nowNs - createdNs >= CONFIG_LEASE_TIMEOUT_NS;
+    return lane.isPlacementConfirmed
+        || lane.nowNs < lane.policyExpiryNs
+        || lane.nowNs - createdNs >= PLACEMENT_TIMEOUT_NS;
   }
 
   @Override
@@ -353,6 +375,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   @Override
   public void onLeadershipAcquired(int term) {
     leadership = Leadership.LEADING;
+    configReader.startRead(Objects.requireNonNull(replica));
     if (!archive.isIntact()) {
       nextDamagedTermNs = lane.nowNs + DAMAGED_TERM_INTERVAL_NS;
       return;

@@ -215,7 +215,11 @@ class FileFixtureTest {
     Fixtures.assertBytes("shard-snapshot", state.encodeSnapshot());
     Fixtures.assertBytes("shard-snapshot", restored.encodeSnapshot());
     for (String fileName :
-        List.of("shard-snapshot-3.txt", "shard-snapshot-4.txt", "shard-snapshot-5.txt")) {
+        List.of(
+            "shard-snapshot-3.txt",
+            "shard-snapshot-4.txt",
+            "shard-snapshot-5.txt",
+            "shard-snapshot-6.txt")) {
       restored.restoreSnapshot(HexFormat.of().parseHex(Fixtures.readText(fileName).strip()));
       Fixtures.assertBytes("shard-snapshot", restored.encodeSnapshot());
     }

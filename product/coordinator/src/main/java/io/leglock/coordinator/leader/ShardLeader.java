@@ -12,6 +12,7 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.GroupListener;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.GroupId;
@@ -361,6 +362,10 @@ public final class ShardLeader implements GroupListener {
   /** Admits no more groups, decides those that have begun, and ends this leadership. */
   public void retire() {
     handover.retire();
+  }
+
+  public void proposeConfig(LoggedConfig config) {
+    log.append(new Command.SetConfigVersion(config));
   }
 
   public boolean isRetiring() {

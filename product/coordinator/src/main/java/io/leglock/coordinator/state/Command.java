@@ -1,5 +1,6 @@
 package io.leglock.coordinator.state;
 
+import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.cluster.TradeDateChange;
 import io.leglock.protocol.codec.Decoder;
@@ -73,6 +74,7 @@ public sealed interface Command extends Encodable {
       case RecordHaltChange.CODE ->
           new RecordHaltChange(in.readOptionalIndex(), in.readBoolean(), in.readString());
       case RecordHaltCall.CODE -> new RecordHaltCall(Halt.decode(in));
+      case SetConfigVersion.CODE -> new SetConfigVersion(LoggedConfig.decode(in));
       default -> throw new MalformedDataException("unknown shard command code " + code);
     };
   }
@@ -443,6 +445,28 @@ public sealed interface Command extends Encodable {
     @Override
     public void encode(Encoder out) {
       out.writeInt(CODE).writeOptionalIndex(account).writeBoolean(halted).writeString(author);
+    }
+  }
+
+  /** Raises the shard's config revision, so that it grants no lease on an earlier one. */
+  record SetConfigVersion(LoggedConfig config) implements Change {
+    private static final int CODE = 40;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      if (config.revision() > state.loggedConfig.revision()) {
+        state.loggedConfig = config;
+      }
+    }
+
+    @Override
+    public boolean appliesWhileStopped() {
+      return true;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).write(config);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.leglock.coordinator.state;
 
+import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.storage.archive.ShardArchive;
@@ -28,6 +29,7 @@ public final class ShardState {
   ShardHistory history = new ShardHistory();
   long feedOffset;
   boolean hasAddedWitness;
+  LoggedConfig loggedConfig = LoggedConfig.NONE;
   Consumer<Command> recoveryListener = applied -> {};
 
   public ShardState(ShardArchive archive, int ringSize, Metrics metrics) {
@@ -115,6 +117,14 @@ public final class ShardState {
 
   public boolean hasAddedWitness() {
     return hasAddedWitness;
+  }
+
+  /**
+   * A command whose effect differs between releases must follow this {@code clusterVersion}, and
+   * never that of the binary or of the node's config, so that all replicas archive the same bytes.
+   */
+  public LoggedConfig getLoggedConfig() {
+    return loggedConfig;
   }
 
   public VenueBounds getVenueBounds() {

@@ -1,5 +1,6 @@
 package io.leglock.coordinator.state;
 
+import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
@@ -10,7 +11,7 @@ import java.util.SortedMap;
 
 /** The snapshot of a {@link ShardState}. Of the archive it stores only the sizes. */
 public final class SnapshotCodec {
-  private static final FormatVersion FORMAT = new FormatVersion("shard snapshot", 2, 6);
+  private static final FormatVersion FORMAT = new FormatVersion("shard snapshot", 2, 7);
 
   private SnapshotCodec() {}
 
@@ -28,7 +29,7 @@ public final class SnapshotCodec {
     out.write(controls.haltHistory).writeLong(state.feedOffset).write(groups.completedGroups);
     out.write(controls.haltCalls).write(state.history);
     out.write(controls.haltEntries).write(controls.closeEntries);
-    return out.writeBoolean(state.hasAddedWitness).toByteArray();
+    return out.writeBoolean(state.hasAddedWitness).write(state.loggedConfig).toByteArray();
   }
 
   /** Returns the size that each partition needs before {@code snapshot} is restored. */
@@ -83,5 +84,6 @@ public final class SnapshotCodec {
     controls.haltEntries = version >= 6 ? ControlEntries.decode(in) : new ControlEntries();
     controls.closeEntries = version >= 6 ? ControlEntries.decode(in) : new ControlEntries();
     state.hasAddedWitness = version >= 6 && in.readBoolean();
+    state.loggedConfig = version >= 7 ? LoggedConfig.decode(in) : LoggedConfig.NONE;
   }
 }
