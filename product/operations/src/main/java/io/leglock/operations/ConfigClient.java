@@ -414,12 +414,15 @@ public final class ConfigClient {
     }
   }
 
-  /** Skips the {@link #silentNames}, unless no other process answers. */
+  /**
+   * Skips the {@link #silentNames}. If no process answers, it asks all again: on a busy host, this
+   * JVM's first TLS handshakes can take longer than a query's timeout.
+   */
   private Map<String, Long> fetchRevisions(AdminClient admin, List<ProcessConfig> processes) {
     List<ProcessConfig> targets =
         processes.stream().filter(process -> !silentNames.contains(process.name())).toList();
     Map<String, Long> revisions = admin.fetchRevisions(targets);
-    if (revisions.isEmpty() && targets.size() < processes.size()) {
+    if (revisions.isEmpty()) {
       revisions = admin.fetchRevisions(processes);
     }
     processes.forEach(process -> silentNames.add(process.name()));
