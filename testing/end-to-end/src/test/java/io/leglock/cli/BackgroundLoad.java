@@ -13,8 +13,11 @@ import io.leglock.protocol.group.Side;
 import io.leglock.runtime.config.ClusterDirectory;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -32,6 +35,8 @@ final class BackgroundLoad implements AutoCloseable {
   private final List<CompletableFuture<Void>> workers = new ArrayList<>();
   private final AtomicInteger nextIndex = new AtomicInteger();
   private final Map<Group, Outcome> outcomes = new ConcurrentHashMap<>();
+  private final Set<Group> openGroups = ConcurrentHashMap.newKeySet();
+  private final Set<Group> interruptedGroups = new HashSet<>();
   private volatile boolean stopping;
   private volatile Leg addedLeg;
 
@@ -77,10 +82,27 @@ final class BackgroundLoad implements AutoCloseable {
     workers.forEach(CompletableFuture::join);
   }
 
-  /** Stops the load, and asserts that nearly all of it committed. */
+  /**
+   * Records the open groups, at most one for each thread. Call it while every node is stopped: a
+   * new leader must abort a group that the last one left undecided.
+   */
+  void recordInterruptedGroups() {
+    interruptedGroups.addAll(openGroups);
+  }
+
+  /**
+   * Stops the load, and asserts that nearly all of it committed. If groups were interrupted, they
+   * do not count, and the others have half of the tolerance.
+   */
   void stopLoad() {
     stopWorkers();
-    assertThat((double) countCommits() / outcomes.size()).isGreaterThanOrEqualTo(0.99);
+    Map<Group, Outcome> counted = new HashMap<>(outcomes);
+    counted.keySet().removeAll(interruptedGroups);
+    List<Outcome> aborts =
+        counted.values().stream().filter(outcome -> !outcome.isCommitted()).toList();
+    assertThat(1 - (double) aborts.size() / counted.size())
+        .as("the commit ratio of %d groups, with the aborts %s", counted.size(), aborts)
+        .isGreaterThanOrEqualTo(interruptedGroups.isEmpty() ? 0.99 : 0.995);
   }
 
   /** Asserts that a new client reads every reported outcome back from each of {@code nodes}. */
@@ -131,7 +153,9 @@ final class BackgroundLoad implements AutoCloseable {
                   addedLeg != null && index % 2 == 0
                       ? addedLeg
                       : new Leg(1, index % 1_000, Side.SELL, 1, 9_975)));
+      openGroups.add(group);
       Polling.waitUntilClear(CliCluster.TIMEOUT, () -> submitGroup(group));
+      openGroups.remove(group);
     }
   }
 

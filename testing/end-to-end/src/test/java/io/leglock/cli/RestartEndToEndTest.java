@@ -25,6 +25,7 @@ class RestartEndToEndTest {
 
         cluster.killProcesses("C0", "C1", "C2", "V00");
         JsonNode status = cluster.fetchStatus();
+        load.recordInterruptedGroups();
         assertThat(status.at("/shards/0/state").asText()).isEqualTo("WAITING");
         assertThat(status.at("/shards/0/problems").toString()).contains("C1 is down", "cluster up");
         assertThat(status.at("/processes/0/pid").isNull()).isTrue();
@@ -36,6 +37,7 @@ class RestartEndToEndTest {
 
         cluster.runCommand("cluster down");
         assertThat(cluster.fetchStatus().findValues("pid")).hasSize(5).allMatch(JsonNode::isNull);
+        load.recordInterruptedGroups();
         corruptFirstSegment(root.resolve("data/C1/log-0"));
         corruptFirstSegment(root.resolve("data/V01/ledger"));
         cluster.runCommand("cluster up");
