@@ -23,6 +23,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The parallelism of the slow test suites. ./test derives it from the core count. -->
     <test.jobCount>1</test.jobCount>
+    <test.threadCount>${test.jobCount}</test.threadCount>
+    <test.simulationJobCount>${test.jobCount}</test.simulationJobCount>
   </properties>
 
   <dependencyManagement>
@@ -171,8 +173,8 @@
               jqwik.reporting.onlyfailures = true
               junit.jupiter.execution.parallel.enabled = true
               junit.jupiter.execution.parallel.config.strategy = fixed
-              junit.jupiter.execution.parallel.config.fixed.parallelism = ${test.jobCount}
-              junit.jupiter.execution.parallel.config.fixed.max-pool-size = ${test.jobCount}
+              junit.jupiter.execution.parallel.config.fixed.parallelism = ${test.threadCount}
+              junit.jupiter.execution.parallel.config.fixed.max-pool-size = ${test.threadCount}
             </configurationParameters>
           </properties>
         </configuration>

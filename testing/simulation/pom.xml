@@ -11,7 +11,8 @@
 
   <properties>
     <!-- A seed's objects die together, so a large young generation copies almost none. -->
-    <argLine>-XX:+UseParallelGC -Xmn768m -Xmx2g</argLine>
+    <argLine>-XX:+UseParallelGC -Xmn1536m -Xmx4g -XX:ReservedCodeCacheSize=1g</argLine>
+    <test.threadCount>${test.simulationJobCount}</test.threadCount>
   </properties>
 
   <dependencies>
