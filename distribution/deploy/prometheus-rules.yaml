@@ -15,7 +15,7 @@ groups:
       # Omits what a group's terms or an operator's controls cause, as `cluster status` does.
       - record: leglock:cluster_failures:increase1m
         expr: sum by (job) (increase(leglock_groups_aborted_total{reason!~"NO_LIQUIDITY|NET_LIMIT_EXCEEDED|LIMIT_EXCEEDED"}[1m]))
-          + sum by (job) (increase(leglock_groups_refused_total{reason!~"LIMIT_EXCEEDED|INVALID|HALTED|NOT_TRADABLE|TRADE_DATE_.*"}[1m]))
+          + sum by (job) (increase(leglock_groups_refused_total{reason!~"LIMIT_EXCEEDED|INVALID|HALTED|NOT_TRADABLE|VENUE_CLOSED|TRADE_DATE_.*"}[1m]))
       - alert: LeglockCommitRatioLow
         expr: leglock:commit_ratio:rate1m < 0.9 and on (job) leglock:group_failures:increase1m >= 5
         for: 1m

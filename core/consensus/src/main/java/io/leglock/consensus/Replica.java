@@ -40,6 +40,14 @@ public interface Replica {
     return false;
   }
 
+  /**
+   * Returns whether a majority of the voters gave this leader their vote while {@link
+   * ReplicatedStateMachine#isPastColdStart}. Otherwise old disks may have elected it.
+   */
+  default boolean hasContinuousMajority() {
+    return false;
+  }
+
   /** Returns whether this replica leads, and {@code node} is a responsive, caught-up voter. */
   boolean canTransferLeadership(int node);
 

@@ -37,6 +37,7 @@ public final class LaneContext {
   private final Random random;
   private final Metrics metrics;
   private final LongSupplier unixTimeMs;
+  private final VenueHours venueHours;
 
   /**
    * Each token that this lane has known at a change of the policy. A revoked one has no account.
@@ -87,6 +88,7 @@ public final class LaneContext {
     this.random = random;
     this.metrics = metrics;
     this.unixTimeMs = unixTimeMs;
+    this.venueHours = new VenueHours(this, policy);
   }
 
   /** Returns the desired and the former nodes of {@code shard}. */
@@ -189,6 +191,10 @@ public final class LaneContext {
     return grant != null && !grant.allowsAccount(account);
   }
 
+  public VenueHours getVenueHours() {
+    return venueHours;
+  }
+
   public long getNowNs() {
     return nowNs;
   }
@@ -198,7 +204,10 @@ public final class LaneContext {
     return clockNs.getAsLong();
   }
 
-  /** Returns the wall-clock time, which only timestamps outcomes. No decision depends on it. */
+  /**
+   * Returns the wall-clock time, for timestamps and for the schedules of venues. No outcome depends
+   * on it.
+   */
   public long getUnixTimeMs() {
     return unixTimeMs.getAsLong();
   }

@@ -121,6 +121,7 @@ public final class ConfigClient {
     boolean needsCompletion =
         !new HashSet<>(next.tokens()).containsAll(current.tokens())
             || !next.limits().equals(current.limits())
+            || !next.schedules().equals(current.schedules())
             || !Objects.equals(next.markets(), current.markets())
             || next.withRevision(current.revision()).equals(current);
     awaitDistribution(next, needsCompletion);

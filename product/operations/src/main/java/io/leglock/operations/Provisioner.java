@@ -89,6 +89,7 @@ public final class Provisioner {
             shards,
             tokens,
             List.of(),
+            List.of(),
             spec.markets == null ? null : spec.markets.getCatalog().manifest());
     if (spec.markets != null) {
       spec.markets.getTablesByHash().values().forEach(directory.getMarketDirectory()::writeTable);

@@ -121,6 +121,7 @@ class PlacementPlannerTest {
         PlacementPlanner.planNewCluster(nodes, 2, shardCount, 3),
         List.of(),
         List.of(),
+        List.of(),
         null);
   }
 

@@ -37,6 +37,10 @@ final class Election {
   private final ReplicatedStateMachine machine;
   private final ShardLog log;
   private final IntHashSet preVotes = new IntHashSet();
+
+  /** The voters of this replica's last election that were past their cold start. */
+  private final IntHashSet continuousVoters = new IntHashSet();
+
   private long leaderContactRunningNs;
   private long campaignDeadlineNs;
   private int preVoteCount;
@@ -167,7 +171,8 @@ final class Election {
       isPreVoting &= last.equals(request.last()) && context.getNode() < candidate;
     }
     if (request.isPreVote() || core.grantVote(candidate, request)) {
-      sender.send(candidate, new VoteReply(request.term(), request.isPreVote()));
+      sender.send(
+          candidate, new VoteReply(request.term(), request.isPreVote(), machine.isPastColdStart()));
     }
   }
 
@@ -175,6 +180,9 @@ final class Election {
     if (reply.isPreVote() && isPreVoting && reply.term() == core.getTerm() + 1) {
       countPreVote(voter);
     } else if (!reply.isPreVote() && isCurrentChallenge) {
+      if (reply.isPastColdStart() && reply.term() == core.getTerm()) {
+        continuousVoters.add(voter);
+      }
       core.countVote(voter, reply.term());
     }
   }
@@ -196,6 +204,10 @@ final class Election {
     }
   }
 
+  boolean hasContinuousMajority() {
+    return core.hasQuorum(continuousVoters::contains);
+  }
+
   private void countPreVote(int voter) {
     preVotes.add(voter);
     if (core.hasQuorum(preVotes::contains)) {
@@ -204,6 +216,10 @@ final class Election {
   }
 
   private void startElection() {
+    continuousVoters.clear();
+    if (machine.isPastColdStart()) {
+      continuousVoters.add(context.getNode());
+    }
     core.becomeCandidate();
     int term = core.getTerm();
     requestVotes(term, /* isPreVote= */ false);

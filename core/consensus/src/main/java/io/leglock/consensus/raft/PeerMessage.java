@@ -79,10 +79,11 @@ sealed interface PeerMessage extends Encodable {
   }
 
   /** Grants the request for {@code term}. A refusal has no reply. */
-  record VoteReply(int term, boolean isPreVote) implements PeerMessage {
+  record VoteReply(int term, boolean isPreVote, boolean isPastColdStart) implements PeerMessage {
     @Override
     public void encode(Encoder out) {
       out.writeEnum(Type.VOTE_REPLY).writeInt(term).writeBoolean(isPreVote);
+      out.writeBoolean(isPastColdStart);
     }
   }
 
@@ -160,7 +161,7 @@ sealed interface PeerMessage extends Encodable {
       case HEARTBEAT -> new Heartbeat(in.readInt(), LogPosition.decode(in), in.readLong());
       case HEARTBEAT_REPLY -> new HeartbeatReply(in.readInt(), in.readLong(), in.readBoolean());
       case VOTE_REQUEST -> new VoteRequest(in.readInt(), LogPosition.decode(in), in.readBoolean());
-      case VOTE_REPLY -> new VoteReply(in.readInt(), in.readBoolean());
+      case VOTE_REPLY -> new VoteReply(in.readInt(), in.readBoolean(), in.readBoolean());
       case TIMEOUT_NOW -> new TimeoutNow(in.readInt(), LogPosition.decode(in));
       case SNAPSHOT_TRANSFER -> new SnapshotTransfer(in.readInt(), SnapshotImage.decode(in));
 

@@ -123,6 +123,11 @@ final class RaftReplica implements Replica {
   }
 
   @Override
+  public boolean hasContinuousMajority() {
+    return election.hasContinuousMajority();
+  }
+
+  @Override
   public boolean canTransferLeadership(int node) {
     Leadership current = getLeadership();
     return current != null && current.canTransfer(node);
@@ -475,6 +480,11 @@ final class RaftReplica implements Replica {
     probe.evaluateReplies(exchange.summarizeLog(), desiredNodes);
     if (wasProbing && !probe.isProbing()) {
       core.becomeFollower(Math.max(core.getTerm(), probe.getSeenTerm()));
+      if (probe.hasLeaderOfRestartedMajority(exchange.summarizeLog())) {
+        // It would continue without the checks of a cold start, so end its term.
+        context.metrics().countEvent("raft_leader_of_restarted_majority");
+        core.becomeFollower(core.getTerm() + 1);
+      }
       LogSummary tombstone = exchange.getTombstone();
       if (tombstone != null && probe.getLatestReplyPosition().isBefore(tombstone.position())) {
         // The log has restarted in a recovery, so only an entry of a later term reaches the floor.

@@ -79,6 +79,19 @@ final class RestartProbe {
   }
 
   /**
+   * Returns whether a leader has served since before a majority of the voters restarted, as after a
+   * pause. A later leader may have committed entries that those voters have lost.
+   */
+  boolean hasLeaderOfRestartedMajority(LogSummary own) {
+    return replies.values().stream()
+            .anyMatch(reply -> reply.leaderCommit() != null && reply.isPastColdStart())
+        && findLatest(own)
+            .committed()
+            .hasMajority(
+                voter -> voter == node || matchesReply(voter, reply -> !reply.isPastColdStart()));
+  }
+
+  /**
    * Returns whether a majority of the voters have no log although another has served. That voter
    * may lag, and would lead without the checks of a cold start, so no floor is set or lowered.
    */

@@ -210,6 +210,49 @@ class RestartTest {
         .noneMatch(node -> node.getMember(0).replica().hasContinuousVoter());
   }
 
+  @Test
+  void leaderThatTwoContinuousVotersElectHasAContinuousMajority() {
+    SimulatedCluster cluster = startShardPastColdStart();
+    cluster.getNode(cluster.listNodesLeaderFirst().get(0)).kill();
+    cluster.awaitNewLeader();
+
+    assertThat(hasContinuousLeader(cluster)).isTrue();
+  }
+
+  /** A paused leader still has its term when the restarted voters probe it. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 20, 500})
+  void leaderOfTwoRestartedVotersHasANewTermAndNoContinuousMajority(long pauseMs) {
+    SimulatedCluster cluster = startShardPastColdStart();
+    List<Integer> nodes = cluster.listNodesLeaderFirst();
+    int oldTerm = cluster.getStatus(nodes.get(0)).term();
+    cluster.getNode(nodes.get(0)).pause(pauseMs);
+    for (int follower : nodes.subList(1, 3)) {
+      cluster.getNode(follower).losePower();
+      cluster.getNode(follower).start();
+    }
+    cluster.awaitConvergence();
+
+    assertThat(cluster.getStatus(nodes.get(0)).term()).isGreaterThan(oldTerm);
+    assertThat(hasContinuousLeader(cluster)).isFalse();
+  }
+
+  private static SimulatedCluster startShardPastColdStart() {
+    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
+    cluster.getNodes().forEach(node -> node.getMember(0).machine().finishColdStart());
+    return cluster;
+  }
+
+  private static boolean hasContinuousLeader(SimulatedCluster cluster) {
+    return cluster.getNodes().stream()
+        .filter(SimulatedNode::isRunning)
+        .map(node -> node.getMember(0).replica())
+        .filter(replica -> replica.getLeaderNode() == replica.getStatus().node())
+        .findFirst()
+        .orElseThrow()
+        .hasContinuousMajority();
+  }
+
   private static void restartWithLostLog(SimulatedNode node) {
     node.kill();
     node.eraseDisk();

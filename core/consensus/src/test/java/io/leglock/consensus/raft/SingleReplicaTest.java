@@ -109,16 +109,16 @@ class SingleReplicaTest {
     long earlierChallenge = getLastChallenge();
     receiveMessage(1, 0, new Probe(7, new byte[0]));
 
-    receiveMessage(1, earlierChallenge, new VoteReply(1, false));
+    receiveMessage(1, earlierChallenge, new VoteReply(1, false, false));
     assertThat(replica.getLeaderNode()).isNegative();
-    receiveMessage(2, getLastChallenge(), new VoteReply(1, false));
+    receiveMessage(2, getLastChallenge(), new VoteReply(1, false, false));
     assertThat(replica.getLeaderNode()).isZero();
   }
 
   @Test
   void acknowledgementThatArrivesAfterItsSendersRestartDoesNotCount() {
     startElection();
-    receiveMessage(1, getLastChallenge(), new VoteReply(1, false));
+    receiveMessage(1, getLastChallenge(), new VoteReply(1, false, false));
     long earlierChallenge = getLastChallenge();
     AppendReply earlierReply = acknowledgeLastAppend();
     receiveMessage(2, 0, new Probe(7, new byte[0]));
@@ -161,7 +161,7 @@ class SingleReplicaTest {
 
   private void startElection() {
     answerProbe(nonce, 0);
-    receiveMessage(1, 0, new VoteReply(1, /* isPreVote= */ true));
+    receiveMessage(1, 0, new VoteReply(1, /* isPreVote= */ true, false));
   }
 
   private void answerProbe(long probeNonce, int term) {

@@ -2,6 +2,8 @@ package io.leglock.protocol.access;
 
 import io.leglock.protocol.codec.Sha256;
 import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.market.TradingStatus;
+import io.leglock.protocol.market.VenueSchedule;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,8 +12,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tokens, pre-trade limits and markets of a cluster. It holds only the SHA-256 hash of each
- * token.
+ * The tokens, pre-trade limits, markets and schedules of a cluster. It holds only the SHA-256 hash
+ * of each token.
  *
  * @param grantsByName an index of {@code grantsByTokenHash}, which the other constructors build
  */
@@ -19,10 +21,19 @@ public record AccessPolicy(
     Map<String, Grant> grantsByTokenHash,
     Map<String, Grant> grantsByName,
     List<AccountLimits> limits,
-    Markets markets) {
+    Markets markets,
+    Map<Integer, VenueSchedule> schedulesByVenue) {
   public AccessPolicy(
       Map<String, Grant> grantsByTokenHash, List<AccountLimits> limits, Markets markets) {
-    this(grantsByTokenHash, indexByName(grantsByTokenHash), limits, markets);
+    this(grantsByTokenHash, limits, markets, Map.of());
+  }
+
+  public AccessPolicy(
+      Map<String, Grant> grantsByTokenHash,
+      List<AccountLimits> limits,
+      Markets markets,
+      Map<Integer, VenueSchedule> schedulesByVenue) {
+    this(grantsByTokenHash, indexByName(grantsByTokenHash), limits, markets, schedulesByVenue);
   }
 
   public AccessPolicy(Map<String, Grant> grantsByTokenHash, List<AccountLimits> limits) {
@@ -63,6 +74,13 @@ public record AccessPolicy(
       }
     }
     return AccountLimits.UNLIMITED;
+  }
+
+  /** A retired venue counts as closed for good. */
+  public VenueSchedule getSchedule(int venue) {
+    return markets.getVenueStatus(venue) == TradingStatus.RETIRED
+        ? VenueSchedule.ALWAYS_CLOSED
+        : schedulesByVenue.getOrDefault(venue, VenueSchedule.ALWAYS_OPEN);
   }
 
   public static String hashToken(String token) {

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision grows with each change, so that an old copy never replaces a newer one
  * @param faultControl whether processes accept injected faults from the holder of an admin token
  * @param tls whether every link uses TLS; if absent, it does unless all hosts are loopback
+ * @param schedules one entry for each venue that is not always open
  * @param markets absent while the cluster has only numbered names
  */
 public record ClusterConfig(
@@ -56,6 +57,7 @@ public record ClusterConfig(
     List<ShardConfig> shards,
     List<TokenConfig> tokens,
     List<LimitConfig> limits,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ScheduleConfig> schedules,
     @Nullable Manifest markets) {
   public static final int FORMAT_VERSION = 1;
   public static final long FIRST_REVISION = 1;
@@ -78,6 +80,7 @@ public record ClusterConfig(
     requirePresent("tokens", tokens);
     gateways = Objects.requireNonNullElse(gateways, List.of());
     limits = Objects.requireNonNullElse(limits, List.of());
+    schedules = Objects.requireNonNullElse(schedules, List.of());
     requireRange("revision", revision, FIRST_REVISION, Long.MAX_VALUE);
     requireRange("laneCount", laneCount, 1, MAX_LANE_COUNT);
     requireRange("lockTtlMs", lockTtlMs, Reserve.MIN_TTL_MS, Reserve.MAX_TTL_MS);
@@ -88,6 +91,7 @@ public record ClusterConfig(
     validateNames("gateways", gateways, NameFormat.GATEWAY, 0);
     validatePorts(concatenate(concatenate(coordinators, venues), gateways), laneCount);
     validateShards(shards, coordinators);
+    validateSchedules(schedules, venues.size());
     venues.forEach(venue -> validateSessionCount(venue, shards.size()));
     if (markets == null) {
       validateAccounts(
@@ -217,7 +221,11 @@ public record ClusterConfig(
                 Collectors.toUnmodifiableMap(
                     TokenConfig::sha256, token -> token.toGrant(knownMarkets))),
         LimitConfig.resolveLimits(limits, knownMarkets),
-        knownMarkets);
+        knownMarkets,
+        schedules.stream()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    entry -> NameFormat.VENUE.parse(entry.venue()), ScheduleConfig::toSchedule)));
   }
 
   /** Returns the next revision, with other coordinator nodes and placement. */
@@ -250,6 +258,10 @@ public record ClusterConfig(
     return createSuccessor(next -> next.limits = newLimits);
   }
 
+  public ClusterConfig withSchedules(List<ScheduleConfig> newSchedules) {
+    return createSuccessor(next -> next.schedules = newSchedules);
+  }
+
   public ClusterConfig withClusterVersion(@Nullable Integer newVersion) {
     return createSuccessor(next -> next.clusterVersion = newVersion);
   }
@@ -277,6 +289,7 @@ public record ClusterConfig(
           copy.clusterVersion = null;
           copy.tokens = List.of();
           copy.limits = List.of();
+          copy.schedules = List.of();
         });
   }
 
@@ -294,6 +307,7 @@ public record ClusterConfig(
           copy.shards = source.shards;
           copy.tokens = source.tokens;
           copy.limits = source.limits;
+          copy.schedules = source.schedules;
           copy.markets = source.markets;
         });
   }
@@ -354,6 +368,17 @@ public record ClusterConfig(
         throw new IllegalArgumentException(
             "%s[%d].name is \"%s\": expected %s, because names follow the list order"
                 .formatted(field, index, name, format.format(index)));
+      }
+    }
+  }
+
+  private static void validateSchedules(List<ScheduleConfig> schedules, int venueCount) {
+    requireDistinct("schedules.venue", schedules.stream().map(ScheduleConfig::venue).toList());
+    for (ScheduleConfig entry : schedules) {
+      if (NameFormat.VENUE.parse(entry.venue()) >= venueCount) {
+        throw new IllegalArgumentException(
+            "schedules.venue \"%s\" is unknown: expected V00 to %s"
+                .formatted(entry.venue(), NameFormat.VENUE.format(venueCount - 1)));
       }
     }
   }

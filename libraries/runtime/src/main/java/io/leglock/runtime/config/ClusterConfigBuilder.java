@@ -17,6 +17,7 @@ final class ClusterConfigBuilder {
   List<ShardConfig> shards;
   List<TokenConfig> tokens;
   List<LimitConfig> limits;
+  List<ScheduleConfig> schedules;
   @Nullable Manifest markets;
 
   ClusterConfigBuilder(ClusterConfig source) {
@@ -31,6 +32,7 @@ final class ClusterConfigBuilder {
     shards = source.shards();
     tokens = source.tokens();
     limits = source.limits();
+    schedules = source.schedules();
     markets = source.markets();
   }
 
@@ -52,6 +54,7 @@ final class ClusterConfigBuilder {
         shards,
         tokens,
         limits,
+        schedules,
         markets);
   }
 }

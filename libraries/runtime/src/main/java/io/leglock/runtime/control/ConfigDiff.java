@@ -38,7 +38,9 @@ final class ConfigDiff {
           "tokens",
           "name",
           "limits",
-          "accounts");
+          "accounts",
+          "schedules",
+          "venue");
 
   private ConfigDiff() {}
 

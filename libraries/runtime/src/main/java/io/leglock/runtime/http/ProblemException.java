@@ -123,7 +123,14 @@ public final class ProblemException extends RuntimeException {
       case TRADE_DATE_DROPPED -> 410;
       case CONFLICT -> 422;
       case OVERLOADED, RATE_LIMITED -> 429;
-      case NO_QUORUM, VENUE_UNAVAILABLE, START_TIMEOUT, DISK_FULL, HALTED, NOT_TRADABLE -> 503;
+      case NO_QUORUM,
+          VENUE_UNAVAILABLE,
+          START_TIMEOUT,
+          DISK_FULL,
+          HALTED,
+          NOT_TRADABLE,
+          VENUE_CLOSED ->
+          503;
       case UNKNOWN, SHARD_STOPPED -> 504;
     };
   }

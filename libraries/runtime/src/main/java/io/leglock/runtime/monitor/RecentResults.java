@@ -22,6 +22,7 @@ record RecentResults(List<NodeStatus.Sample> counts) {
           "NET_LIMIT_EXCEEDED",
           "LIMIT_EXCEEDED",
           "NOT_TRADABLE",
+          "VENUE_CLOSED",
           "HALTED",
           "INVALID",
           "TRADE_DATE_CLOSED",

@@ -17,6 +17,7 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.market.TradingStatus;
 import io.leglock.protocol.message.client.ErrorCode;
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,10 @@ final class PreTradeLimits {
     if (currencyError != null) {
       return new Refusal(ErrorCode.INVALID, currencyError);
     }
+    Refusal closure = findClosedVenueRefusal(group, markets);
+    if (closure != null) {
+      return closure;
+    }
     AccountLimits limits = lane.getLimits(account);
     for (int index = 0; index < group.getLegCount(); index++) {
       Refusal refusal = checkLeg(group, index, details.isUnpriced(index), markets, limits);
@@ -67,6 +72,20 @@ final class PreTradeLimits {
       FillLayout.writeFill(limitFills, index, group.getQuantity(index), ticks);
     }
     return checkNotional(group, limitFills, markets, limits);
+  }
+
+  /** A retired venue counts as closed, but {@link #checkLeg} rejects its legs as invalid. */
+  private @Nullable Refusal findClosedVenueRefusal(GroupView group, Markets markets) {
+    BitSet closedVenues = lane.getVenueHours().getClosedVenues();
+    for (int index = 0; !closedVenues.isEmpty() && index < group.getLegCount(); index++) {
+      int venue = group.getVenue(index);
+      if (closedVenues.get(venue) && markets.getVenueStatus(venue) != TradingStatus.RETIRED) {
+        return new Refusal(
+            ErrorCode.VENUE_CLOSED,
+            "legs[" + index + "]." + lane.getVenueHours().describeClosure(venue));
+      }
+    }
+    return null;
   }
 
   /** Returns false if {@link #checkFills} accepts any fills of {@code group}. */

@@ -138,7 +138,8 @@ final class ExecutionReports {
     report.addNumber(
         OrdRejReason.FIELD,
         switch (code) {
-          case VENUE_UNAVAILABLE, HALTED, NOT_TRADABLE -> OrdRejReason.EXCHANGE_CLOSED;
+          case VENUE_UNAVAILABLE, HALTED, NOT_TRADABLE, VENUE_CLOSED ->
+              OrdRejReason.EXCHANGE_CLOSED;
           case LIMIT_EXCEEDED, RATE_LIMITED -> OrdRejReason.ORDER_EXCEEDS_LIMIT;
           case START_TIMEOUT -> OrdRejReason.TOO_LATE_TO_ENTER;
           case CONFLICT -> OrdRejReason.DUPLICATE_ORDER;

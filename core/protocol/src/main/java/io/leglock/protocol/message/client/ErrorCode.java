@@ -41,7 +41,9 @@ public enum ErrorCode implements Encodable {
   /** The outcomes of the trade date are deleted. A group with this ID may have traded. */
   TRADE_DATE_DROPPED,
   /** Refused: a venue, an instrument or the account is suspended, or a definition has changed. */
-  NOT_TRADABLE;
+  NOT_TRADABLE,
+  /** Refused: a venue of the group is closed, by an operator or by its schedule. */
+  VENUE_CLOSED;
 
   private static final ErrorCode[] VALUES = values();
 
