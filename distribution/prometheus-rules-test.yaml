@@ -111,3 +111,15 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 19m, exp_samples: []}
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 39m, exp_samples: [{labels: "{}", value: 1}]}
+  - name: a disk and a path become slow
+    interval: 15s
+    input_series:
+      - {series: 'leglock_lock_ttl_ms{job="leglock",instance="node"}', values: 50x40}
+      - {series: 'leglock_probes_total{job="leglock",instance="node",kind="disk",target="log-0"}', values: 0+75x40}
+      - {series: 'leglock_probe_delay_micros_total{job="leglock",instance="node",kind="disk",target="log-0"}', values: 0+675000x20 14400000+900000x19}
+      - {series: 'leglock_probes_total{job="leglock",instance="node",kind="network",target="V01"}', values: 0+75x40}
+      - {series: 'leglock_probe_delay_micros_total{job="leglock",instance="node",kind="network",target="V01"}', values: 0+1500000x30 47250000+2250000x9}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - {expr: 'count by (alertname) (ALERTS)', eval_time: 7m, exp_samples: [{labels: '{alertname="LeglockProcessSlow"}', value: 1}]}
+      - {expr: 'count by (target) (ALERTS{alertname="LeglockVenuePathSlow"})', eval_time: 10m, exp_samples: [{labels: '{target="V01"}', value: 1}]}

@@ -34,6 +34,16 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.venue }} fails {{ $value | humanizePercentage }} of all groups."}
+      - record: leglock:probe_delay_ms:mean1m
+        expr: rate(leglock_probe_delay_micros_total[1m]) / rate(leglock_probes_total[1m]) / 1000
+      - alert: LeglockProcessSlow
+        expr: leglock:probe_delay_ms:mean1m{kind!="network"} > on (job, instance) group_left leglock_lock_ttl_ms / 5
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.kind }} of {{ $labels.instance }} adds {{ $value | humanize }} ms."}
+      - alert: LeglockVenuePathSlow
+        expr: leglock:probe_delay_ms:mean1m{kind="network"} > on (job, instance) group_left leglock_lock_ttl_ms / 2
+        labels: {severity: warning}
+        annotations: {summary: "A round trip from {{ $labels.instance }} to {{ $labels.target }} takes {{ $value | humanize }} ms."}
       - alert: LeglockNoQuorum
         expr: sum by (job) (rate(leglock_groups_refused_total{reason="NO_QUORUM"}[1m])) > 0
         for: 1m

@@ -113,6 +113,7 @@ public final class ServerContext implements AutoCloseable {
     linkFaults = config.faultControl() ? new LinkFaults() : null;
     tls = config.usesTls() ? directory.loadNodeTls(self.name()) : null;
     clusterLabel = FileLabel.ofCluster(config.clusterId());
+    metrics.getGauge("lock_ttl_ms").set(config.lockTtlMs());
     addResource(monitor).watchDiskSpace(dataPath);
     monitor.watchQuarantines(List.of(dataPath, dataPath.resolve(ARCHIVE_DIRECTORY)));
     if (tls != null) {

@@ -10,14 +10,17 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.monitor.DelayReport;
 import io.leglock.runtime.monitor.Diagnosis;
 import io.leglock.runtime.monitor.LockReport;
 import io.leglock.runtime.monitor.NodeStatus;
 import io.leglock.runtime.monitor.ProcessMonitor;
+import io.leglock.runtime.monitor.StageReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The output of {@code cluster status}. */
@@ -40,6 +44,7 @@ record ClusterStatus(
     Diagnosis diagnosis) {
   private static final int MAX_PRINTED_LOCKS = 10;
   private static final int MAX_PRINTED_HALTS = 10;
+  private static final int MAX_PRINTED_STAGES = 3;
   private static final Duration ERROR_TIMEOUT =
       Duration.ofSeconds(ProcessMonitor.WINDOW_SECONDS + 2);
   private static final Duration ERROR_POLL_INTERVAL = Duration.ofMillis(500);
@@ -199,6 +204,7 @@ record ClusterStatus(
     }
     lines.add("");
     lines.add(formatVersions());
+    lines.addAll(formatLatency());
     processProblems.forEach((problem, names) -> lines.add("Processes " + names + ": " + problem));
     shardProblems.forEach((problem, indexes) -> lines.add("Shards " + indexes + ": " + problem));
     diagnosis.alerts().forEach(alert -> lines.add(alert.level() + ": " + alert.text()));
@@ -216,6 +222,18 @@ record ClusterStatus(
     }
     lines.add(healthy ? "The cluster is healthy." : "The cluster is not healthy.");
     return String.join("\n", lines);
+  }
+
+  private List<String> formatLatency() {
+    return diagnosis.stages().isEmpty()
+        ? List.of()
+        : List.of(
+            diagnosis.stages().stream()
+                .sorted(Comparator.comparing(StageReport::meanMs).reversed())
+                .limit(MAX_PRINTED_STAGES)
+                .map(StageReport::formatText)
+                .collect(Collectors.joining("; ", "Longest stages: ", ".")),
+            "Longest delays: " + DelayReport.formatReports(diagnosis.delays()) + ".");
   }
 
   /** Venues upgrade on their own schedule, so the line has only nodes and gateways. */

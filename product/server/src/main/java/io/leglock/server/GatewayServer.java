@@ -183,7 +183,7 @@ public final class GatewayServer implements Server {
             context.metrics);
     gateway.addService(host -> new BinaryFeedService(feedHub, host, host::wakeUp));
     for (int index = 0; index < threadCount; index++) {
-      context.monitor.watchThread("binary gateway " + index, gateway.listHosts().get(index));
+      context.monitor.watchTradingThread("binary gateway " + index, gateway.listHosts().get(index));
     }
     return gateway;
   }

@@ -56,11 +56,13 @@ class OperatorPageEndToEndTest {
         load.awaitCommits();
         browser.waitForText("#totals", "(?s)groups/s\n[1-9].*p99\n[\\d,.]+ ms");
         browser.waitForText("#venues", "V01\n[\\d.]+%\n[1-9][\\d,]* messages/s");
+        browser.waitForText("#stages", "\nbegin log [\\d,.]+ ms C\\d ");
         browser.waitForText("#health", "Healthy");
         browser.saveScreenshot("operator-healthy");
         CliCluster operator = new CliCluster(root);
         checkMetrics(cluster);
         checkSlowVenue(browser, cluster, operator);
+        checkSlowNode(browser, cluster.getAdminClient());
         checkKillSwitch(browser, operator);
         checkFullDisk(browser, cluster.getAdminClient());
         checkOverdueLock(browser, cluster, operator, load);
@@ -188,9 +190,20 @@ class OperatorPageEndToEndTest {
     browser.waitForText("#venues", "^V01\n");
     browser.waitForText("#alerts", "failed most of their groups.*V01");
     browser.waitForText("#problem-venues", "^V01\nfailing");
-    assertThat(operator.runStatus()).contains("Worst venue: V01", "is not healthy");
+    browser.waitForText("#alerts", "Slow in the last 10 s: the disk of V01, ");
+    browser.waitForText("#delays", "Mean\nV01 slow disk [\\d,.]+ ms");
+    assertThat(operator.runStatus())
+        .contains("Worst venue: V01", "the disk of V01", "is not healthy");
     browser.saveScreenshot("operator-slow-venue");
     cluster.getAdminClient().injectFault("V01", FaultRequest.delayFsync(0));
+  }
+
+  private static void checkSlowNode(HeadlessBrowser browser, AdminClient admin) throws IOException {
+    admin.injectFault("C1", FaultRequest.delayFsync(1_500));
+    browser.waitForText("#alerts", "Slow in the last 10 s: .*the disk of C1, ");
+    browser.waitForText("#delays", "\nC1 slow disk ");
+    browser.saveScreenshot("operator-slow-node");
+    admin.injectFault("C1", FaultRequest.delayFsync(0));
   }
 
   private static void checkKillSwitch(HeadlessBrowser browser, CliCluster operator)

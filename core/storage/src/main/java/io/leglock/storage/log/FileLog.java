@@ -48,6 +48,7 @@ public final class FileLog extends SegmentedLog {
 
   private int maxCallerSyncBytes = -1;
   private volatile long lastSyncDurationNs;
+  private volatile long syncStartNs = lastSyncNs;
   private boolean isCallerSyncDue;
 
   private FileLog(LockedDirectory directory, FileSegmentSink sink, Runnable wakeUp) {
@@ -100,6 +101,20 @@ public final class FileLog extends SegmentedLog {
   /** Returns whether the task of {@link #enableCallerSync} has anything to sync. */
   public boolean needsCallerSync() {
     return isCallerSyncDue && hasPendingSync();
+  }
+
+  /**
+   * Returns the duration of the last sync, or of the one in progress if that is longer. Returns -1
+   * if the log has been idle for a second. Any thread may call it.
+   */
+  public long getSyncDelayNs() {
+    long startNs = syncStartNs;
+    long endNs = lastSyncNs;
+    long nowNs = System.nanoTime();
+    if (startNs > endNs) {
+      return Math.max(lastSyncDurationNs, nowNs - startNs);
+    }
+    return nowNs - endNs < IDLE_INTERVAL_NS ? lastSyncDurationNs : -1;
   }
 
   /** Makes the {@link LogScrubber} read each ended segment through {@code verifier}. */
@@ -183,10 +198,10 @@ public final class FileLog extends SegmentedLog {
     runFileOperation(
         () -> {
           if (hasPendingSync()) {
-            long startNs = System.nanoTime();
+            syncStartNs = System.nanoTime();
             commitWrites(Integer.MAX_VALUE);
             lastSyncNs = System.nanoTime();
-            lastSyncDurationNs = lastSyncNs - startNs;
+            lastSyncDurationNs = lastSyncNs - syncStartNs;
           }
         });
   }

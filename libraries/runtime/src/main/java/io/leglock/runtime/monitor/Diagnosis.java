@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
  * @param halts every kill switch that is on at any shard
  * @param failingVenues the process names of the venues that fail most of their groups
  * @param overdueLocks the open locks, and then the finished ones, each newest first
+ * @param delays the threads, disks and network paths with the longest delays
  */
 public record Diagnosis(
     List<Alert> alerts,
@@ -33,7 +34,9 @@ public record Diagnosis(
     List<HaltReport> partialHalts,
     List<HaltReport> halts,
     List<String> failingVenues,
-    List<LockReport> overdueLocks) {
+    List<LockReport> overdueLocks,
+    List<DelayReport> delays,
+    List<StageReport> stages) {
   private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
 
   /** The FIX gateway starts no list whose SendingTime differs from its clock by more. */
@@ -67,8 +70,10 @@ public record Diagnosis(
         });
     List<ShardStatus> replicas = nodes.stream().flatMap(node -> node.shards().stream()).toList();
     List<Alert> alerts = new ArrayList<>();
-    RecentResults results = new RecentResults(recentCounts);
+    RecentResults results = new RecentResults(new RecentCounts(recentCounts));
     results.findAlert(markets).ifPresent(alerts::add);
+    List<DelayReport> delays = DelayReport.listDelays(statusesByName, markets);
+    DelayReport.findAlert(delays).ifPresent(alerts::add);
     List<String> failingVenues = results.listFailingVenues(statusesByName);
     addAlert(
         alerts,
@@ -147,7 +152,9 @@ public record Diagnosis(
         halts.stream().filter(halt -> !halt.coversEveryShard()).toList(),
         halts,
         failingVenues,
-        listLocks(statusesByName, replicas, markets));
+        listLocks(statusesByName, replicas, markets),
+        delays,
+        StageReport.listStages(statusesByName));
   }
 
   private static List<Alert> listTimeAlerts(
@@ -203,7 +210,15 @@ public record Diagnosis(
         .forEach(locks::add);
     locks.sort(LOCK_ORDER);
     return new Diagnosis(
-        alerts, allAccountsHalted, haltedAccounts, partialHalts, halts, failingVenues, locks);
+        alerts,
+        allAccountsHalted,
+        haltedAccounts,
+        partialHalts,
+        halts,
+        failingVenues,
+        locks,
+        delays,
+        stages);
   }
 
   public boolean hasError() {

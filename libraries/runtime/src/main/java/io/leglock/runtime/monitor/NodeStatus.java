@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param uptimeMs when {@code metrics} were sampled, so that two samples give exact rates
  * @param shards the replicas on a coordinator; empty on a venue
- * @param recentCounts the increase of the {@code groups_*} counters in the last 10 s
+ * @param recentCounts the increase of the counters of groups, stages and probes in the last 10 s
  * @param overdueLocks empty unless the caller has the venue's status token
  */
 public record NodeStatus(

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Samples one process every second, on a thread of its own. */
+/** Samples one process, on a thread of its own. */
 public final class ProcessMonitor implements AutoCloseable {
   /** The period that {@link #listRecentCounts} covers. */
   public static final int WINDOW_SECONDS = 10;
@@ -49,10 +49,14 @@ public final class ProcessMonitor implements AutoCloseable {
           "client_memory_limit",
           "client_connection_limit");
 
+  /** The counters that {@link #listRecentCounts} covers. */
+  private static final List<String> RECENT_PREFIXES = List.of("groups_", "stage_", "probe");
+
   private final Metrics metrics;
+  private final DelaySampler delaySampler;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("monitor", true));
-  private final Deque<Map<Metrics.Series, Long>> groupCountsBySecond =
+  private final Deque<Map<Metrics.Series, Long>> countsBySecond =
       new ArrayDeque<>(List.of(Map.of()));
 
   private final Map<String, StallDetector> stallDetectorsByLog = new ConcurrentSkipListMap<>();
@@ -63,10 +67,16 @@ public final class ProcessMonitor implements AutoCloseable {
     this.metrics = metrics;
     ALERT_EVENTS.forEach(event -> metrics.getCounter("events", "event", event));
     repeatEverySecond(this::advanceWindow);
+    delaySampler = new DelaySampler(metrics, System::nanoTime);
+    repeatTask(delaySampler::takeSamples, DelaySampler.INTERVAL_NS);
   }
 
-  /** Runs {@code task} now and then every second. A failure is logged and stops nothing. */
   private void repeatEverySecond(Runnable task) {
+    repeatTask(task, TimeUnit.SECONDS.toNanos(1));
+  }
+
+  /** Runs {@code task} now and after each interval. A failure is logged and stops nothing. */
+  private void repeatTask(Runnable task, long intervalNs) {
     Runnable guardedTask =
         () -> {
           try {
@@ -77,7 +87,7 @@ public final class ProcessMonitor implements AutoCloseable {
             LOG.warn("a monitoring task failed: {}", e.toString());
           }
         };
-    var unused = timer.scheduleWithFixedDelay(guardedTask, 0, 1, TimeUnit.SECONDS);
+    var unused = timer.scheduleWithFixedDelay(guardedTask, 0, intervalNs, TimeUnit.NANOSECONDS);
   }
 
   public void watchOverdueLocks(
@@ -94,6 +104,8 @@ public final class ProcessMonitor implements AutoCloseable {
   public void watchLog(String logName, FileLog log, Executor actorThread) {
     // An actor that syncs its own small writes makes progress without the writer thread.
     watchThread(logName + " writer", log::runWriterProbe);
+    delaySampler.addThread(logName, actorThread);
+    delaySampler.addLog(logName, log::getSyncDelayNs);
     StallDetector detector = new StallDetector(log, actorThread);
     stallDetectorsByLog.put(logName, detector);
     repeatEverySecond(
@@ -102,6 +114,12 @@ public final class ProcessMonitor implements AutoCloseable {
           metrics.getGauge("log_stalled", "log", logName).set(detector.isStalled() ? 1 : 0);
           metrics.getGauge("log_full", "log", logName).set(log.hasSpaceForNewWork() ? 0 : 1);
         });
+  }
+
+  /** Like {@link #watchThread}, and also samples the delay of a thread that groups wait for. */
+  public void watchTradingThread(String name, Executor thread) {
+    watchThread(name, thread);
+    delaySampler.addThread(name, thread);
   }
 
   /** Fails readiness while {@code thread}, which owns no log, runs no task. */
@@ -198,13 +216,15 @@ public final class ProcessMonitor implements AutoCloseable {
         .set(certificate.getNotAfter().toInstant().getEpochSecond());
   }
 
-  /** Returns the increase of each {@code groups_*} counter that grew within the window. */
+  /**
+   * Returns the increase of each counter of groups, stages or probes that grew within the window.
+   */
   public synchronized List<NodeStatus.Sample> listRecentCounts() {
     List<NodeStatus.Sample> increases = new ArrayList<>();
-    readGroupCounts()
+    readCounts()
         .forEach(
             (series, count) -> {
-              long increase = count - groupCountsBySecond.getFirst().getOrDefault(series, 0L);
+              long increase = count - countsBySecond.getFirst().getOrDefault(series, 0L);
               if (increase > 0) {
                 increases.add(NodeStatus.createSample(series, increase));
               }
@@ -213,17 +233,17 @@ public final class ProcessMonitor implements AutoCloseable {
   }
 
   synchronized void advanceWindow() {
-    groupCountsBySecond.add(readGroupCounts());
-    if (groupCountsBySecond.size() > WINDOW_SECONDS) {
-      groupCountsBySecond.removeFirst();
+    countsBySecond.add(readCounts());
+    if (countsBySecond.size() > WINDOW_SECONDS) {
+      countsBySecond.removeFirst();
     }
   }
 
-  private Map<Metrics.Series, Long> readGroupCounts() {
+  private Map<Metrics.Series, Long> readCounts() {
     Map<Metrics.Series, Long> counts = new HashMap<>();
     metrics.forEach(
         (series, count) -> {
-          if (series.name().startsWith("groups_")) {
+          if (RECENT_PREFIXES.stream().anyMatch(series.name()::startsWith)) {
             counts.put(series, count);
           }
         });

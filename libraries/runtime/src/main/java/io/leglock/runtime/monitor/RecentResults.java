@@ -5,12 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What became of the submissions of the last seconds, over all coordinators. */
-record RecentResults(List<NodeStatus.Sample> counts) {
+record RecentResults(RecentCounts counts) {
   private static final int MIN_FAILURE_COUNT = 5;
   private static final int WARNING_PERCENT = 90;
   private static final int ERROR_PERCENT = 50;
@@ -29,16 +28,17 @@ record RecentResults(List<NodeStatus.Sample> counts) {
           "TRADE_DATE_DROPPED");
 
   Optional<Alert> findAlert(Markets markets) {
-    Map<String, Long> failuresByCause = sumByLabel("groups_aborted", "reason");
-    sumByLabel("groups_refused", "cause")
+    Map<String, Long> failuresByCause = counts.sumByLabel("groups_aborted", "reason");
+    counts
+        .sumByLabel("groups_refused", "cause")
         .forEach((cause, count) -> failuresByCause.merge(cause, count, Long::sum));
     long failureCount = sumValues(failuresByCause);
-    long commitCount = sumValues(sumByLabel("groups_committed", ""));
+    long commitCount = sumValues(counts.sumByLabel("groups_committed", ""));
     long percent = 100 * commitCount / Math.max(1, commitCount + failureCount);
     if (failureCount < MIN_FAILURE_COUNT || percent >= WARNING_PERCENT) {
       return Optional.empty();
     }
-    Map<String, Long> failuresByVenue = sumByLabel("groups_failed_at_venue", "venue");
+    Map<String, Long> failuresByVenue = counts.sumByLabel("groups_failed_at_venue", "venue");
     failuresByVenue.values().removeIf(count -> 2 * count < failureCount);
     String text =
         "Only %d%% of %d submissions committed in the last %d s."
@@ -56,7 +56,7 @@ record RecentResults(List<NodeStatus.Sample> counts) {
   private boolean isClusterFailing(long commitCount) {
     long failureCount = 0;
     for (String name : List.of("groups_aborted", "groups_refused")) {
-      Map<String, Long> failuresByReason = sumByLabel(name, "reason");
+      Map<String, Long> failuresByReason = counts.sumByLabel(name, "reason");
       failuresByReason.keySet().removeAll(EXPECTED_REASONS);
       failureCount += sumValues(failuresByReason);
     }
@@ -66,7 +66,7 @@ record RecentResults(List<NodeStatus.Sample> counts) {
 
   /** Returns the process names of the venues that failed more groups than they executed. */
   List<String> listFailingVenues(Map<String, NodeStatus> statusesByName) {
-    return sumByLabel("groups_failed_at_venue", "venue").entrySet().stream()
+    return counts.sumByLabel("groups_failed_at_venue", "venue").entrySet().stream()
         .filter(entry -> isVenueFailing(statusesByName.get(entry.getKey()), entry.getValue()))
         .map(Map.Entry::getKey)
         .toList();
@@ -77,18 +77,8 @@ record RecentResults(List<NodeStatus.Sample> counts) {
       return false;
     }
     long executionCount =
-        sumValues(new RecentResults(venue.recentCounts()).sumByLabel("groups_executed", ""));
+        sumValues(new RecentCounts(venue.recentCounts()).sumByLabel("groups_executed", ""));
     return failureCount >= MIN_FAILURE_COUNT && failureCount > executionCount;
-  }
-
-  private Map<String, Long> sumByLabel(String name, String label) {
-    Map<String, Long> sums = new TreeMap<>();
-    for (NodeStatus.Sample sample : counts) {
-      if (sample.name().equals(name)) {
-        sums.merge(sample.labels().getOrDefault(label, ""), sample.value(), Long::sum);
-      }
-    }
-    return sums;
   }
 
   private static String describeLargest(

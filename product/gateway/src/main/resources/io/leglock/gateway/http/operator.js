@@ -92,6 +92,21 @@ function renderGateways(gateways) {
   ], gateways, ""));
 }
 
+function renderLatency({delays, stages}) {
+  const formatMs = (value) => formatNumber(value, 1, " ms");
+  setContent("delays", createTable([
+    ["Process", (row) => row.process],
+    ["Cause", (row) => (row.slow ? createBadge("warning", `slow ${row.kind}`) : row.kind)],
+    ["Mean", (row) => formatMs(row.meanMs), "numeric"],
+  ], delays, "No process has reported a delay."));
+  setContent("stages", createTable([
+    ["Stage", (row) => row.stage.replaceAll("_", " ")],
+    ["Mean", (row) => formatMs(row.meanMs), "numeric"],
+    ["Slowest at", (row) => row.slowestProcess],
+    ["Its mean", (row) => formatMs(row.slowestMeanMs), "numeric"],
+  ], stages, "Too few groups have committed."));
+}
+
 function renderReasons(reasons) {
   setContent("reasons", createTable([
     ["Result", (row) => createBadge(row.result === "aborted" ? "warning" : "error", row.result)],
@@ -213,6 +228,7 @@ function renderCluster(response) {
   renderCharts(model.rates);
   renderShards(model);
   renderGateways(model.gateways);
+  renderLatency(response.diagnosis);
   renderReasons(model.reasons);
   renderVenues(model.venues);
 }
