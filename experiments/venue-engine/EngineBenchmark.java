@@ -153,7 +153,7 @@ public final class EngineBenchmark implements Callable<long[]> {
       }
     }
     GroupId id = new GroupId(random.nextInt(3000), new UUID(random.nextLong(), random.nextLong()).toString());
-    return new Reserve(shard, nextSequences[shard]++, new VenueOrder(id, legs), 50, nowNs / 1_000_000, 49, List.copyOf(venues));
+    return new Reserve(shard, nextSequences[shard]++, new VenueOrder(id, legs), 50, nowNs, 49, List.copyOf(venues));
   }
 
   /** Fills every leg at its limit, which leaves the cost of the SDK and the participant. */

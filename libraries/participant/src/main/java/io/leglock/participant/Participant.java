@@ -1,6 +1,7 @@
 package io.leglock.participant;
 
 import io.leglock.participant.ledger.LedgerWriter;
+import io.leglock.participant.link.LeaderClock;
 import io.leglock.participant.link.Outbox;
 import io.leglock.participant.link.PeerPacer;
 import io.leglock.participant.link.ShardLink;
@@ -38,6 +39,7 @@ import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.IntentRequest;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.commit.Resolved;
@@ -62,7 +64,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The host owns the sessions. It unwraps each {@code SessionMessage}, applies its throttle,
  * answers {@link Logon} itself, and passes on logons, replay pages and bare group messages. It
- * calls {@link #poll} after each batch: nothing is written or sent before that.
+ * calls {@link #poll} after each batch: nothing is written or sent before that. The time of a poll
+ * must be read after the batch has arrived.
  */
 public final class Participant implements Actor {
   /** A sync that outlasts the TTL by this much is a stalled disk, with which no vote is in time. */
@@ -185,6 +188,22 @@ public final class Participant implements Actor {
     peerPacer.setWindowLimit(windowLimit);
   }
 
+  /** Sets the TTL of later locks. With {@link LeaseTerms#CLUSTER_TTL}, each RESERVE names it. */
+  public void setGrantedTtlMs(int ttlMs) {
+    lockTable.setGrantedTtlMs(ttlMs);
+  }
+
+  /**
+   * Call it if the clock of {@code nowNs} has stepped forward or changed its rate, which an
+   * operating system's monotonic clock does not.
+   *
+   * @param driftPpm by how much the clock now runs faster than true time
+   */
+  public void onClockChange(double driftPpm) {
+    shards.forEach(
+        shard -> shard.link.getLeaderClock().onClockChange(driftPpm <= LeaderClock.MAX_DRIFT_PPM));
+  }
+
   @Override
   public void onInputDelay(long delayNs, long nowNs) {
     backlog.recordDelay(delayNs, nowNs);
@@ -211,8 +230,9 @@ public final class Participant implements Actor {
     }
     if (isFromShard && type == MessageType.RESERVE) {
       ReserveView reserve = ReserveView.of(message);
-      lastTtlMs = reserve.getTtlMs();
-      long ageNs = backlog.measureAgeNs(reserve, shard.link.getTransitTimer(), nowNs);
+      lastTtlMs = lockTable.getTtlMs(reserve);
+      shard.link.getLeaderClock().onReserve(reserve);
+      long ageNs = backlog.measureAgeNs(reserve, shard.link.getLeaderClock(), nowNs);
       reserves.onReserve(
           new PendingReserve(shard, sender, reserve, reserve.copyVenues(), nowNs, ageNs), nowNs);
       return;
@@ -234,6 +254,9 @@ public final class Participant implements Actor {
 
   @Override
   public long poll(long nowNs) {
+    for (int index = 0; index < shards.size(); index++) {
+      shards.get(index).link.getLeaderClock().poll(nowNs);
+    }
     confirms.answerConfirms(nowNs);
     long deadlineNs = reserves.poll(nowNs);
     deadlineNs = Math.min(deadlineNs, timers.poll(shards, nowNs));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Vote;
-import io.leglock.protocol.message.session.Logon;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,6 +14,7 @@ class InputBacklogTest extends GroupScript {
 
   private long nextSequence = GROUP;
   private long leaderClockOffsetMs = 86_400_000;
+  private long clockId;
 
   @Test
   void refusesOnlyEndedLeasesWhileABacklogDrains() {
@@ -49,22 +49,25 @@ class InputBacklogTest extends GroupScript {
     venue.nowNs += 60 * ScriptedVenue.NS_PER_MS;
 
     assertThat(isReserveRefused(8 + 60, 5)).isFalse();
-    assertThat(isReserveRefused(8 + 39, 10)).isTrue();
-    assertThat(isReserveRefused(8 + 38, 10)).isFalse();
+    // The worst drift takes 0.12 ms off each age.
+    assertThat(isReserveRefused(8 + 40, 10)).isTrue();
+    assertThat(isReserveRefused(8 + 39, 10)).isFalse();
   }
 
   @Test
   void adaptsToAClockStep() {
     assertThat(isReserveRefused(0, 0)).isFalse();
     leaderClockOffsetMs -= 20;
-    assertThat(listRefusedDelays(10, 40, 10, 10, 10, 10, 10, 10, 10, 41)).containsExactly(40);
+    assertThat(listRefusedDelays(10, 40, 10)).containsExactly(40);
+    venue.participant.onClockChange(/* driftPpm= */ 0);
+    assertThat(listRefusedDelays(10, 41)).isEmpty();
   }
 
   @Test
   void comparesNoClocksOfDifferentLeaders() {
     assertThat(isReserveRefused(0, 0)).isFalse();
     leaderClockOffsetMs -= 5_000;
-    venue.deliver(LEADER, new Logon(0, 2, 0, 0, List.of(), List.of(), ScriptedVenue.NODES, 0));
+    clockId++;
     assertThat(isReserveRefused(0, 10)).isFalse();
   }
 
@@ -78,9 +81,10 @@ class InputBacklogTest extends GroupScript {
             sequence,
             venue.createOrder(sequence),
             ScriptedVenue.TTL_MS,
-            sentMs,
+            sentMs * ScriptedVenue.NS_PER_MS,
             ScriptedVenue.LEASE_MS,
-            List.of(0, 1));
+            List.of(0, 1),
+            clockId);
     venue.participant.onInputDelay(inputDelayMs * ScriptedVenue.NS_PER_MS, venue.nowNs);
     Vote vote = (Vote) venue.deliver(LEADER, reserve).get(0);
     return vote.refusal() != null && vote.refusal().code() == AbortCode.VENUE_REFUSED;

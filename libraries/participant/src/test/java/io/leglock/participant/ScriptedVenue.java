@@ -83,8 +83,7 @@ final class ScriptedVenue {
   }
 
   Reserve createReserve(long sequence, Integer... venues) {
-    return new Reserve(
-        0, sequence, createOrder(sequence), ttlMs, nowNs / NS_PER_MS, LEASE_MS, List.of(venues));
+    return new Reserve(0, sequence, createOrder(sequence), ttlMs, nowNs, LEASE_MS, List.of(venues));
   }
 
   Execution createExecution(long sequence) {

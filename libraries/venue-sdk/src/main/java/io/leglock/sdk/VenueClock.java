@@ -34,6 +34,10 @@ final class VenueClock {
     forwardStepsNs += Math.max(0, getOffsetNs() - previousOffsetNs);
   }
 
+  double getDriftPpm() {
+    return settings.driftPpm();
+  }
+
   void applyStep(long deltaNs) {
     allStepsNs += deltaNs;
     forwardStepsNs += Math.max(0, deltaNs);

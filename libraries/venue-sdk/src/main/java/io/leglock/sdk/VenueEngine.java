@@ -11,6 +11,7 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.market.MarketTable;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.session.ReplayPage;
 import io.leglock.protocol.message.session.ReplayRequest;
 import io.leglock.protocol.metrics.Metrics;
@@ -117,11 +118,16 @@ public final class VenueEngine implements Actor {
     participant.setPeerWindowLimit(settings.throttle().windowLimit());
     books.updateSettings(settings, timerNs);
     clock.updateSettings(settings.clock(), hostNs);
+    participant.onClockChange(clock.getDriftPpm());
+    LeaseTerms leaseTerms = settings.toLeaseTerms();
+    participant.setGrantedTtlMs(leaseTerms.lockTtlMs());
+    sessions.setLeaseTerms(leaseTerms);
   }
 
   /** Steps the venue's clock forward or backward. Poll the venue afterwards. */
   public void stepClock(long deltaNs) {
     clock.applyStep(deltaNs);
+    participant.onClockChange(clock.getDriftPpm());
   }
 
   /** Has the venue refuse new locks from {@code expiryNs} on. Without a call it never does. */

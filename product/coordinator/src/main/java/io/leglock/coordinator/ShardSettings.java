@@ -40,12 +40,17 @@ public record ShardSettings(int lockTtlMs, int ringSize, ConsensusSettings conse
     return Math.min(ringSize, Integer.highestOneBit(MAX_NODE_ROW_COUNT / shardCount));
   }
 
+  /** Returns the lease of a lock with the cluster's TTL. */
+  public long getLeaseNs() {
+    return computeLeaseNs(lockTtlMs);
+  }
+
   /**
-   * Returns how long after sending RESERVE a vote counts. Every lock is provably live for {@link
+   * Returns how long after a lock's start a vote counts. The lock is provably live for {@link
    * #LOG_MARGIN_NS} more.
    */
-  public long getLeaseNs() {
-    long ttlNs = TimeUnit.MILLISECONDS.toNanos(lockTtlMs);
-    return ttlNs - ttlNs * MAX_CLOCK_DRIFT_PPM / 1_000_000 - LOG_MARGIN_NS;
+  public static long computeLeaseNs(int ttlMs) {
+    long ttlNs = ttlMs * 1_000_000L;
+    return ttlNs - ttlMs * MAX_CLOCK_DRIFT_PPM - LOG_MARGIN_NS;
   }
 }

@@ -49,8 +49,7 @@ class CommitProtocolTest {
     script.advanceTime(1);
     assertThat(script.takeVenueMessages(1)).isEmpty();
     script.commitLog();
-    assertThat(script.takeVenueMessages(1))
-        .containsExactly(new Reserve(0, 0, GROUP.toVenueOrder(1), 50, 1_001, 49, List.of(0, 1)));
+    assertReserveSent(1_001, 49);
 
     script.receiveYesVote(1, 0);
     script.receiveYesVote(0, 0);
@@ -94,8 +93,7 @@ class CommitProtocolTest {
     script.advanceTime(1);
     script.advanceTime(25);
     assertThat(script.takeVenueMessages(0)).isEmpty();
-    assertThat(script.takeVenueMessages(1))
-        .containsExactly(new Reserve(0, 0, GROUP.toVenueOrder(1), 50, 1_015, 34, List.of(0, 1)));
+    assertReserveSent(1_015, 34);
 
     script.receiveYesVote(1, 0);
     script.receiveYesVote(1, 0);
@@ -342,6 +340,14 @@ class CommitProtocolTest {
   private void overtakeReserves() {
     script.advanceTime(10);
     script.answerLogons();
+  }
+
+  private void assertReserveSent(long sentMs, int leaseLeftMs) {
+    long sentNs = sentMs * ScriptedShard.MILLISECOND_NS;
+    assertThat(script.takeVenueMessages(1))
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("clockId")
+        .containsExactly(
+            new Reserve(0, 0, GROUP.toVenueOrder(1), 50, sentNs, leaseLeftMs, List.of(0, 1)));
   }
 
   private void beginGroup() {

@@ -198,8 +198,8 @@ final class ScriptedCluster implements AutoCloseable {
             IntStream.range(0, legs.length)
                 .mapToObj(index -> new IndexedLeg(index + venues.size() - 1, legs[index]))
                 .toList());
-    long nowMs = TimeUnit.NANOSECONDS.toMillis(ActorHost.getNowNs());
-    return new Reserve(SHARD, sequence, order, ttlMs, nowMs, ttlMs, venues);
+
+    return new Reserve(SHARD, sequence, order, ttlMs, ActorHost.getNowNs(), ttlMs, venues);
   }
 
   long lockGroup() {

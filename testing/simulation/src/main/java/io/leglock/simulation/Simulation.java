@@ -113,6 +113,7 @@ public final class Simulation {
         List.of(liveness::checkPeersOnly, liveness::checkShardOnly, () -> {});
     context.random().pickElement(partialChecks).run();
     liveness.checkFullRecovery();
+    cluster.getLeaseInvariants().checkDecisionTimes();
     // The stop that a conflict causes ends with a restart, so the recovery does not show it.
     if (context.metrics().getCounter("events", "event", "raft_leader_conflict").get() > 0) {
       throw new Violation(

@@ -11,6 +11,7 @@ import org.agrona.collections.Long2LongHashMap;
  */
 final class DeltaCodec {
   private final Long2LongHashMap sequenceByShard = new Long2LongHashMap(-1);
+  int grantedTtlMs;
   private long hostMicros;
   private long venueOffsetMicros;
 

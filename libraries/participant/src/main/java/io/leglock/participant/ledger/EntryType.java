@@ -10,7 +10,10 @@ public enum EntryType {
    * restates all live state.
    */
   CHECKPOINT,
-  /** The host and venue times of the entries that follow. */
+  /**
+   * The host and venue times of the entries that follow. Instead of a shard, its tag has the TTL
+   * that the venue grants to the locks that follow, or 0 for the cluster's.
+   */
   CLOCK,
   /** A yes vote, with its {@link LockTerms}. */
   RESERVED,

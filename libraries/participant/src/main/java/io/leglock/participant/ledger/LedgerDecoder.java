@@ -2,6 +2,7 @@ package io.leglock.participant.ledger;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.WatermarkExceptions;
 import io.leglock.protocol.paxos.Acceptor;
@@ -50,7 +51,10 @@ public final class LedgerDecoder {
       EntryType type = parseType(tag & TAG_MASK);
       switch (type) {
         case CHECKPOINT -> readCheckpoint(in);
-        case CLOCK -> deltas.readClock(in);
+        case CLOCK -> {
+          deltas.grantedTtlMs = shard;
+          deltas.readClock(in);
+        }
         default -> readGroupEntry(type, shard, deltas.readSequence(in, shard), in);
       }
     }
@@ -82,11 +86,16 @@ public final class LedgerDecoder {
         hasFills ? terms.fills() : List.of(),
         terms.venues(),
         deltas.getVenueMicros(),
-        deltas.getHostMicros());
+        deltas.getHostMicros(),
+        event == LockEvent.RESERVED ? getGrantedTtlMs() : LeaseTerms.CLUSTER_TTL);
   }
 
   long getHostMicros() {
     return deltas.getHostMicros();
+  }
+
+  int getGrantedTtlMs() {
+    return deltas.grantedTtlMs;
   }
 
   long getVenueMicros() {

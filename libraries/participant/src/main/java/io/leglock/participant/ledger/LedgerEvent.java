@@ -2,6 +2,7 @@ package io.leglock.participant.ledger;
 
 import io.leglock.protocol.group.Fill;
 import io.leglock.protocol.group.VenueOrder;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import java.util.List;
 
 /**
@@ -11,6 +12,8 @@ import java.util.List;
  * @param venues the participants; empty for an execution that the shard restored to a ledger that
  *     had lost the lock, which has no RESERVED event either
  * @param hostMicros unskewed Unix time
+ * @param grantedTtlMs the TTL of a RESERVED lock if the venue grants its own, or else {@link
+ *     LeaseTerms#CLUSTER_TTL}
  */
 public record LedgerEvent(
     LockEvent event,
@@ -21,4 +24,30 @@ public record LedgerEvent(
     List<Fill> fills,
     List<Integer> venues,
     long venueMicros,
-    long hostMicros) {}
+    long hostMicros,
+    int grantedTtlMs) {
+
+  /** Creates an event with no TTL of its own. */
+  public LedgerEvent(
+      LockEvent event,
+      int venue,
+      int shard,
+      long sequence,
+      VenueOrder order,
+      List<Fill> fills,
+      List<Integer> venues,
+      long venueMicros,
+      long hostMicros) {
+    this(
+        event,
+        venue,
+        shard,
+        sequence,
+        order,
+        fills,
+        venues,
+        venueMicros,
+        hostMicros,
+        LeaseTerms.CLUSTER_TTL);
+  }
+}

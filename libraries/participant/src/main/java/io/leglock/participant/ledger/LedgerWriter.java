@@ -35,6 +35,7 @@ public final class LedgerWriter {
       out -> out.writeRaw(batch.getBuffer(), 0, batch.getLength());
   private DeltaCodec deltas = new DeltaCodec();
   private long nextClockNs = Long.MIN_VALUE;
+  private int grantedTtlMs;
   private long checkpointBytes;
   private LedgerLineage lineage = LedgerLineage.LEGACY;
 
@@ -51,6 +52,12 @@ public final class LedgerWriter {
     this.lineage = lineage;
   }
 
+  /** Sets the TTL that the next timestamp records for the locks that follow it. */
+  public void setGrantedTtlMs(int ttlMs) {
+    grantedTtlMs = ttlMs;
+    nextClockNs = Long.MIN_VALUE;
+  }
+
   /** Timestamps the entries that follow. It is not called within a checkpoint. */
   public void recordTime(long nowNs) {
     if (batch.getLength() >= MAX_BATCH_BYTES) {
@@ -65,8 +72,11 @@ public final class LedgerWriter {
   void appendClockIfChanged() {
     long newHostMicros = hostMicros.getAsLong();
     long newVenueMicros = venueMicros.getAsLong();
-    if (newHostMicros != deltas.getHostMicros() || newVenueMicros != deltas.getVenueMicros()) {
-      writeTag(EntryType.CLOCK, 0);
+    if (newHostMicros != deltas.getHostMicros()
+        || newVenueMicros != deltas.getVenueMicros()
+        || grantedTtlMs != deltas.grantedTtlMs) {
+      writeTag(EntryType.CLOCK, grantedTtlMs);
+      deltas.grantedTtlMs = grantedTtlMs;
       deltas.writeClock(batch, newHostMicros, newVenueMicros);
     }
   }

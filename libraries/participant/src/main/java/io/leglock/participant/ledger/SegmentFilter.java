@@ -78,6 +78,7 @@ final class SegmentFilter implements LedgerVisitor {
       }
     } else {
       hasKeptGroup = true;
+      getWriter().setGrantedTtlMs(decoder.getGrantedTtlMs());
       getWriter().appendClockIfChanged();
       getWriter().appendTerms(type, shard, sequence, terms);
     }

@@ -21,7 +21,7 @@ public final class ShardLink {
   private final IntHashSet unreachableNodes = new IntHashSet();
 
   private Address leader;
-  private TransitTimer transitTimer = new TransitTimer();
+  private final LeaderClock leaderClock = new LeaderClock();
   private int term;
   private long leadershipId;
   private long epoch;
@@ -46,9 +46,7 @@ public final class ShardLink {
     }
     boolean isNewLeadership = logon.term() > term || logon.leadershipId() != leadershipId;
     boolean isNewRoute = isNewLeadership || !connected;
-    if (isNewLeadership) {
-      transitTimer = new TransitTimer();
-    }
+
     if (isNewLeadership && logon.term() == term) {
       // A rollback lost the first leader of this term, whose epoch the second may never reach.
       epoch = logon.epoch();
@@ -89,8 +87,8 @@ public final class ShardLink {
     return term;
   }
 
-  public TransitTimer getTransitTimer() {
-    return transitTimer;
+  public LeaderClock getLeaderClock() {
+    return leaderClock;
   }
 
   public long getEpoch() {

@@ -3,6 +3,7 @@ package io.leglock.participant.lock;
 import io.leglock.participant.Liquidity;
 import io.leglock.participant.ledger.LockEvent;
 import io.leglock.protocol.message.commit.Inquiry;
+import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.paxos.Acceptor;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ public final class Lock {
 
   /** The end of the TTL. For a lock restored from the ledger, the start of this process. */
   final long expiryNs;
+
+  // What each yes vote reports. A restored lock casts none.
+  public long leaderStartNs = Vote.NO_LOCK_START;
+  public int grantedTtlMs;
 
   LockEvent state = LockEvent.RESERVED;
   Acceptor acceptor = Acceptor.INITIAL;

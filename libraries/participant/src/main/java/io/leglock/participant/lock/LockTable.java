@@ -8,6 +8,7 @@ import io.leglock.participant.ledger.LockTerms;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.Execution;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.session.HistoryMark;
 import io.leglock.protocol.message.session.WatermarkExceptions;
@@ -35,6 +36,7 @@ public final class LockTable {
   private final Metrics metrics;
   private final LockMetrics lockMetrics;
   private final int maxOpenLocks;
+  private int grantedTtlMs = LeaseTerms.CLUSTER_TTL;
   private int openLockCount;
   private long termsBytes;
   private long unpublishedExecutionCount;
@@ -56,6 +58,16 @@ public final class LockTable {
     lockMetrics.openLocks.set(0);
   }
 
+  public void setGrantedTtlMs(int ttlMs) {
+    grantedTtlMs = ttlMs;
+    ledger.setGrantedTtlMs(ttlMs);
+  }
+
+  /** Returns the TTL that a lock for {@code reserve} would get now. */
+  public int getTtlMs(ReserveView reserve) {
+    return LeaseTerms.resolveTtlMs(grantedTtlMs, reserve.getTtlMs());
+  }
+
   public boolean hasCapacity() {
     return openLockCount < maxOpenLocks
         && termsBytes < MAX_TERMS_BYTES
@@ -74,7 +86,7 @@ public final class LockTable {
   }
 
   /** {@code venues} are those of {@code reserve}, and {@code fills} those of {@code hold}. */
-  public void addReservedLock(
+  public Lock addReservedLock(
       VenueShardState shard,
       ReserveView reserve,
       int[] venues,
@@ -83,12 +95,15 @@ public final class LockTable {
       long nowNs) {
     ledger.recordTime(nowNs);
     byte[] terms = ledger.appendReserve(EntryType.RESERVED, reserve, fills);
-    long expiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(reserve.getTtlMs());
+    long expiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(getTtlMs(reserve));
     Lock lock = new Lock(shard, reserve.sequence(), terms, venues, hold, expiryNs);
     registerLock(lock);
     shard.openLocks.addReservedLock(lock);
     ballotBudget.addLock(venues);
     lock.isBudgeted = true;
+    lock.leaderStartNs = shard.link.getLeaderClock().computeLowerBoundNs(reserve, nowNs);
+    lock.grantedTtlMs = grantedTtlMs;
+    return lock;
   }
 
   /** Recreates a lock that the ledger already has. */

@@ -2,8 +2,11 @@ package io.leglock.participant.lock;
 
 import io.leglock.protocol.actor.Actor;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.agrona.BitUtil;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
@@ -21,12 +24,20 @@ public final class OpenLocks {
   private final Long2ObjectHashMap<Lock> overflowLocks = new Long2ObjectHashMap<>();
 
   /**
-   * The sequence numbers whose TTL runs. A cluster has one TTL, so arrival order is expiry order.
-   * Those of finished locks are removed at the head.
+   * The sequence numbers whose TTL runs, in the order of expiry. Those of finished locks are
+   * removed at the head.
    */
   private final LongArrayQueue ttlQueue = new LongArrayQueue();
 
-  /** The open locks that are not in {@link #ttlQueue}. */
+  private long lastQueuedExpiryNs = Long.MIN_VALUE;
+
+  /** The locks that expire before the end of {@link #ttlQueue}, because the TTL was shortened. */
+  private final NavigableSet<Lock> earlyLocks =
+      new TreeSet<>(
+          Comparator.<Lock>comparingLong(lock -> lock.expiryNs)
+              .thenComparingLong(lock -> lock.sequence));
+
+  /** The open locks whose TTL does not run. */
   private final Long2ObjectHashMap<Lock> expiredLocks = new Long2ObjectHashMap<>();
 
   public OpenLocks(int shardCount) {
@@ -44,7 +55,12 @@ public final class OpenLocks {
   /** Adds a lock that {@link #pollExpiredLock} returns at the end of its TTL. */
   void addReservedLock(Lock lock) {
     addLock(lock);
-    ttlQueue.addLong(lock.sequence);
+    if (lock.expiryNs >= lastQueuedExpiryNs || ttlQueue.isEmpty()) {
+      lastQueuedExpiryNs = lock.expiryNs;
+      ttlQueue.addLong(lock.sequence);
+    } else {
+      earlyLocks.add(lock);
+    }
   }
 
   /** Adds a lock whose TTL does not run. */
@@ -75,10 +91,20 @@ public final class OpenLocks {
     if (!expiredLocks.isEmpty()) {
       expiredLocks.remove(lock.sequence);
     }
+    if (!earlyLocks.isEmpty()) {
+      earlyLocks.remove(lock);
+    }
   }
 
   /** Returns the earliest end of a running TTL, or {@link Actor#NO_DEADLINE} if none runs. */
   long findNextExpiryNs() {
+    long queuedExpiryNs = findQueuedExpiryNs();
+    return earlyLocks.isEmpty()
+        ? queuedExpiryNs
+        : Math.min(queuedExpiryNs, earlyLocks.first().expiryNs);
+  }
+
+  private long findQueuedExpiryNs() {
     for (; !ttlQueue.isEmpty(); ttlQueue.pollLong()) {
       Lock lock = findLock(ttlQueue.peekLong());
       if (lock != null) {
@@ -93,7 +119,9 @@ public final class OpenLocks {
     if (findNextExpiryNs() > nowNs) {
       return null;
     }
-    Lock lock = Objects.requireNonNull(findLock(ttlQueue.pollLong()));
+    Lock lock =
+        Objects.requireNonNull(
+            findQueuedExpiryNs() <= nowNs ? findLock(ttlQueue.pollLong()) : earlyLocks.pollFirst());
     expiredLocks.put(lock.sequence, lock);
     return lock;
   }
@@ -109,6 +137,7 @@ public final class OpenLocks {
   /** Does not scan the ring, which is nearly empty at a quiet venue. */
   List<Lock> listLocksBelow(long endSequence) {
     List<Lock> locks = new ArrayList<>(expiredLocks.values());
+    locks.addAll(earlyLocks);
     locks.removeIf(lock -> lock.sequence >= endSequence);
     ttlQueue.forEachLong(
         sequence -> {

@@ -1,6 +1,6 @@
 package io.leglock.participant.voting;
 
-import io.leglock.participant.link.TransitTimer;
+import io.leglock.participant.link.LeaderClock;
 import io.leglock.protocol.message.commit.ReserveView;
 import java.util.concurrent.TimeUnit;
 
@@ -44,11 +44,14 @@ public final class InputBacklog {
     return (int) TimeUnit.NANOSECONDS.toMillis(delayNs);
   }
 
-  /** Returns a lower bound on the time since {@code reserve} was sent. Call it once for each. */
-  public long measureAgeNs(ReserveView reserve, TransitTimer transitTimer, long nowNs) {
-    long transitNs = transitTimer.measureExtraDelayNs(reserve.getSentMs(), nowNs - delayNs);
+  /** Returns a lower bound on the time since the earliest arrival of {@code reserve}. */
+  public long measureAgeNs(ReserveView reserve, LeaderClock leaderClock, long nowNs) {
     // With no backlog a useless lock delays nothing, so a clock fault must not cause refusals.
-    return delayNs > MAX_NORMAL_DELAY_NS ? transitNs + delayNs : 0;
+    return delayNs > MAX_NORMAL_DELAY_NS
+        ? Math.max(
+            delayNs,
+            leaderClock.computeLowerBoundNs(reserve, nowNs) - reserve.getEarliestArrivalNs())
+        : 0;
   }
 
   /** Updates the state with the TTL of {@code reserve}, and returns whether it may lock. */

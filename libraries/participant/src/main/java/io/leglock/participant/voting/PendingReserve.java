@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * A RESERVE with no answer yet. It is not in the ledger: a crash loses it as the network could.
  *
  * @param venues those of {@code reserve}, in the form that its lock keeps
- * @param ageNs a lower bound on the time from its sending to {@code arrivalNs}
+ * @param ageNs a lower bound on the time from its earliest possible arrival to {@code arrivalNs}
  */
 @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
 public record PendingReserve(

@@ -67,7 +67,7 @@ public final class ReserveHandler {
     if (lock != null) {
       repeatedReserves.incrementAndGet();
       lock.hold.writeFills(fills.clear());
-      return createYesVote(reserve);
+      return createYesVote(lock);
     }
     if (!context.lockTable().hasCapacity()) {
       // Nothing is recorded, which leaves the remaining disk space to the open locks.
@@ -100,8 +100,9 @@ public final class ReserveHandler {
     if (invalidLegIndex != FillLayout.NO_LEG) {
       return refuseInvalidHold(pending, hold, invalidLegIndex, nowNs);
     }
-    lockTable.addReservedLock(pending.shard(), reserve, pending.venues(), hold, fills, nowNs);
-    return createYesVote(reserve);
+    Lock lock =
+        lockTable.addReservedLock(pending.shard(), reserve, pending.venues(), hold, fills, nowNs);
+    return createYesVote(lock);
   }
 
   /** Votes no on a hold with too many fills, and throws on any other. */
@@ -131,8 +132,9 @@ public final class ReserveHandler {
   }
 
   /** Votes for the content of {@link #fills}. */
-  private VoteView createYesVote(ReserveView reserve) {
-    return vote.set(reserve.shard(), reserve.sequence(), /* refusal= */ null, backlog.getDelayMs())
+  private VoteView createYesVote(Lock lock) {
+    return vote.set(lock.shard.index, lock.sequence, /* refusal= */ null, backlog.getDelayMs())
+        .setLock(lock.leaderStartNs, lock.grantedTtlMs)
         .setFills(fills.getBuffer(), 0, fills.getLength() / FillLayout.BYTES);
   }
 

@@ -3,9 +3,13 @@ package io.leglock.runtime.config;
 import static io.leglock.protocol.validation.FieldChecks.requirePresent;
 import static io.leglock.protocol.validation.FieldChecks.requireRange;
 
+import io.leglock.protocol.message.commit.LeaseTerms;
+import io.leglock.protocol.message.commit.Reserve;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.ServiceLoader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code settings} of one venue in {@code cluster.yaml}.
@@ -13,6 +17,9 @@ import java.util.ServiceLoader;
  * @param highLoad whether the venue starts with an engine thread and a larger heap. It is off by
  *     default because each batch then costs two hand-offs. Turn it on if one core is not enough;
  *     see journal/threads.md.
+ * @param lockTtlMs the TTL of this venue's locks; absent for the cluster's
+ * @param minOneWayDelayMs a physical lower bound of the delay between any coordinator node and this
+ *     venue, in each direction
  * @param latency passed to the venue's implementation, uninterpreted
  * @param books passed to the venue's implementation, uninterpreted
  */
@@ -20,17 +27,31 @@ public record VenueConfig(
     Throttle throttle,
     Clock clock,
     boolean highLoad,
+    @Nullable Integer lockTtlMs,
+    double minOneWayDelayMs,
     Map<String, Object> latency,
     Map<String, Object> books) {
+  private static final int MAX_ONE_WAY_DELAY_MS = 1_000;
+
   public static final VenueConfig DEFAULT =
       new VenueConfig(
-          new Throttle(16, 500, Overflow.REJECT), new Clock(0, 0), false, Map.of(), Map.of());
+          new Throttle(16, 500, Overflow.REJECT),
+          new Clock(0, 0),
+          false,
+          null,
+          0,
+          Map.of(),
+          Map.of());
 
   public VenueConfig {
     requirePresent("throttle", throttle);
     requirePresent("clock", clock);
     requirePresent("latency", latency);
     requirePresent("books", books);
+    if (lockTtlMs != null) {
+      requireRange("lockTtlMs", lockTtlMs, Reserve.MIN_TTL_MS, Reserve.MAX_TTL_MS);
+    }
+    requireRange("minOneWayDelayMs", minOneWayDelayMs, 0, MAX_ONE_WAY_DELAY_MS);
     if (!latency.isEmpty() || !books.isEmpty()) {
       Validators.INSTALLED.forEach(validator -> validator.validateSections(latency, books));
     }
@@ -38,7 +59,14 @@ public record VenueConfig(
 
   public VenueConfig withSessionCount(int sessionCount) {
     Throttle newThrottle = new Throttle(sessionCount, throttle.windowLimit(), throttle.overflow());
-    return new VenueConfig(newThrottle, clock, highLoad, latency, books);
+    return new VenueConfig(
+        newThrottle, clock, highLoad, lockTtlMs, minOneWayDelayMs, latency, books);
+  }
+
+  public LeaseTerms toLeaseTerms() {
+    return new LeaseTerms(
+        Objects.requireNonNullElse(lockTtlMs, LeaseTerms.CLUSTER_TTL),
+        (int) (minOneWayDelayMs * 1_000));
   }
 
   /** A service through which a venue's implementation on the class path checks its sections. */

@@ -40,6 +40,8 @@ class ClusterConfigTest {
                 new VenueConfig.Throttle(9, 500, VenueConfig.Overflow.REJECT),
                 new VenueConfig.Clock(0, 0),
                 false,
+                null,
+                0,
                 Map.of("medianMs", 7),
                 Map.of()));
   }

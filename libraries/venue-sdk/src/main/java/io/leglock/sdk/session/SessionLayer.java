@@ -7,6 +7,7 @@ import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.commit.Execution;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
@@ -43,6 +44,7 @@ public final class SessionLayer {
   private final Metrics metrics;
   private final AtomicLong messageCounter;
   private long unpublishedMessageCount;
+  private LeaseTerms leaseTerms = LeaseTerms.DEFAULT;
 
   /**
    * Creates the sessions of {@code shardCount} shards.
@@ -89,6 +91,11 @@ public final class SessionLayer {
     metrics
         .getGauge("session_capacity_per_second")
         .set(WINDOWS_PER_SECOND * settings.sessionCount() * settings.windowLimit());
+  }
+
+  /** Leaders learn the change from their next logon. */
+  public void setLeaseTerms(LeaseTerms terms) {
+    leaseTerms = terms;
   }
 
   public void onArrival(Address sender, Message message, long nowNs) {
@@ -180,6 +187,7 @@ public final class SessionLayer {
             sessions.length,
             throttle.getWindowLimit(sessions[0]),
             windowUsage,
-            progressSource.apply(logon)));
+            progressSource.apply(logon),
+            leaseTerms));
   }
 }

@@ -28,6 +28,8 @@ final class AnswerBatch {
   private final long[] sequences = new long[CAPACITY];
   private final long[] epochs = new long[CAPACITY];
   private final int[] fillCounts = new int[CAPACITY];
+  private final long[] lockStartsNs = new long[CAPACITY];
+  private final int[] grantedTtlsMs = new int[CAPACITY];
   private final Encoder fills = new Encoder();
   private final VoteView vote = new VoteView();
   private final ResolvedView execution = new ResolvedView();
@@ -46,6 +48,8 @@ final class AnswerBatch {
     if (answer instanceof VoteView yes && yes.isYes() && yes.getFillCount() <= MAX_FILL_COUNT) {
       sequences[answerCount] = yes.sequence();
       fillCounts[answerCount] = yes.getFillCount();
+      lockStartsNs[answerCount] = yes.getLockStartNs();
+      grantedTtlsMs[answerCount] = yes.getGrantedTtlMs();
       fills.writeRaw(
           yes.getFillBuffer(), yes.getFillsOffset(), yes.getFillCount() * FillLayout.BYTES);
     } else if (answer instanceof ResolvedView resolved && resolved.getVerdict() == Verdict.COMMIT) {
@@ -72,6 +76,7 @@ final class AnswerBatch {
             venues[index], execution.set(shard, sequences[index], Verdict.COMMIT, epochs[index]));
       } else {
         vote.set(shard, sequences[index], null, /* inputDelayMs= */ 0)
+            .setLock(lockStartsNs[index], grantedTtlsMs[index])
             .setFills(fills.getBuffer(), fillsOffset, fillCounts[index]);
         fillsOffset += fillCounts[index] * FillLayout.BYTES;
         handler.onAnswer(venues[index], vote);

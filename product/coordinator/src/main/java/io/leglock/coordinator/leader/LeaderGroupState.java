@@ -9,6 +9,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
+import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupView;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,8 @@ final class LeaderGroupState {
     INHERITED,
     /** The group begins only so that its refusal becomes an outcome, and has no session budget. */
     REFUSED,
+    /** The RESERVEs leave at {@link LeaderGroupState#getReserveTimesNs}. */
+    STAGGERED,
     /** The first requester is in the row, and awaits the outcome. */
     HAS_REQUESTER
   }
@@ -70,7 +73,14 @@ final class LeaderGroupState {
   private long lastVenues;
 
   // The times are on the leader's clock.
+  long firstReserveNs;
+
+  /** The earliest end of the lease of any yes vote so far, and at most a fixed limit. */
   long leaseDeadlineNs;
+
+  /** When {@link Voting} next compares the time with {@link #leaseDeadlineNs}. */
+  long leaseTimerNs;
+
   long deferredReserveSentNs;
   long receivedNs;
   long admittedNs;
@@ -94,6 +104,7 @@ final class LeaderGroupState {
   private int fillsEnd;
   private Address client = Address.ofClient(0);
   private @Nullable List<Requester> laterRequesters;
+  private long @Nullable [] reserveTimesNs;
   StageTimer.@Nullable Sample sample;
 
   LeaderGroupState(LeaderGroups owner) {
@@ -106,6 +117,7 @@ final class LeaderGroupState {
     marks = 0;
     firstVenues = 0;
     lastVenues = 0;
+    firstReserveNs = 0;
     leaseDeadlineNs = 0;
     deferredReserveSentNs = 0;
     receivedNs = 0;
@@ -228,6 +240,14 @@ final class LeaderGroupState {
 
   void setDeferredParticipant(int participant) {
     deferredParticipant = (byte) participant;
+  }
+
+  /** Returns when each participant of a staggered group gets its first RESERVE, or got it. */
+  long[] getReserveTimesNs() {
+    if (reserveTimesNs == null) {
+      reserveTimesNs = new long[Group.MAX_LEG_COUNT];
+    }
+    return reserveTimesNs;
   }
 
   int getMask(Mark mark) {

@@ -6,6 +6,7 @@ import io.leglock.coordinator.ShardSettings;
 import io.leglock.coordinator.leader.LeaderGroupState.Flag;
 import io.leglock.coordinator.leader.LeaderGroupState.Mark;
 import io.leglock.coordinator.leader.LeaderGroupState.Proposal;
+import io.leglock.coordinator.session.VenueLink;
 import io.leglock.coordinator.state.Command;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.AbortCode;
@@ -16,19 +17,24 @@ import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.commit.InstructionView;
 import io.leglock.protocol.message.commit.VoteView;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The first phase of the commit protocol: the lease rule, the votes and the decision. {@link
  * ReserveSender} chooses when each RESERVE leaves within the lease.
  */
 final class Voting {
+  /** Limits the wait for a venue with a short TTL after the votes of venues with long ones. */
+  private static final long MAX_LOCK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final int shard;
   private final LaneContext lane;
   private final CommandLog log;
   private final LeaderGroups groups;
 
+  private final long clusterLeaseNs;
   private final TimeoutQueue leases;
+  private final DeadlineQueue otherLeases = new DeadlineQueue(this::onLeaseTimer);
   private final ReserveSender reserves;
   private final FillCollector fillCollector = new FillCollector();
   private final PreTradeLimits limits;
@@ -40,7 +46,8 @@ final class Voting {
     this.log = log;
     this.limits = new PreTradeLimits(lane);
     this.groups = groups;
-    this.leases = new TimeoutQueue(lane.getSettings().getLeaseNs(), this::onLeaseEnd);
+    this.clusterLeaseNs = lane.getSettings().getLeaseNs();
+    this.leases = new TimeoutQueue(clusterLeaseNs, this::onLeaseTimer);
     this.reserves = new ReserveSender(context, groups);
     log.setLeaseChecker(this::checkLease);
   }
@@ -53,8 +60,15 @@ final class Voting {
           group, AbortReason.of(isLate ? AbortCode.START_TIMEOUT : AbortCode.NOT_ADMITTED));
       return;
     }
-    // No lock is older than the first RESERVE, so a lease that starts here ends before every TTL.
-    group.leaseDeadlineNs = leases.startTimer(group.getSequence(), lane.getNowNs());
+    group.firstReserveNs = lane.getNowNs();
+    long voteTimeoutNs = reserves.planReserves(group);
+    group.leaseDeadlineNs =
+        group.firstReserveNs + voteTimeoutNs + Math.min(voteTimeoutNs, MAX_LOCK_DELAY_NS);
+    if (voteTimeoutNs == clusterLeaseNs) {
+      group.leaseTimerNs = leases.startTimer(group.getSequence(), group.firstReserveNs);
+    } else {
+      startLeaseTimer(group, group.firstReserveNs + voteTimeoutNs);
+    }
     reserves.sendReserves(group);
   }
 
@@ -62,14 +76,20 @@ final class Voting {
     if (group.getProposal() != Proposal.BEGIN || group.hasMark(Mark.VOTED_YES, participant)) {
       return;
     }
-    group.getLink(participant).onReserveAnswered(reserves.getSentNs(group, participant));
+    VenueLink link = group.getLink(participant);
+    link.onReserveAnswered(reserves.getSentNs(group, participant));
     AbortReason refusal = vote.getRefusal();
     if (refusal != null && ReserveSender.takeRepeatRefusal(group, participant, refusal)) {
       return;
     }
     if (refusal != null) {
       abortIfUndecided(group, sanitizeRefusal(group, participant, refusal));
-    } else if (lane.getNowNs() >= group.leaseDeadlineNs) {
+      return;
+    }
+    group.leaseDeadlineNs =
+        Math.min(
+            group.leaseDeadlineNs, link.getLease().computeDeadlineNs(vote, group.firstReserveNs));
+    if (lane.getNowNs() >= group.leaseDeadlineNs) {
       abortIfUndecided(group, group.createAbortReason(AbortCode.LEASE_EXPIRED, participant));
     } else {
       onYesVote(group, participant, vote);
@@ -118,8 +138,13 @@ final class Voting {
     group.setMark(Mark.VOTED_YES, participant, true);
     if (group.hasMarkForAll(Mark.VOTED_YES)) {
       decideCommit(group, terms);
-    } else if (group.getMask(Mark.VOTED_YES) == group.getMask(Mark.RESERVE_SENT)) {
-      reserves.sendDeferredReserve(group);
+      return;
+    }
+    if (group.leaseDeadlineNs < group.leaseTimerNs) {
+      startLeaseTimer(group, group.leaseDeadlineNs);
+    }
+    if (group.getMask(Mark.VOTED_YES) == group.getMask(Mark.RESERVE_SENT)) {
+      reserves.sendRemainingReserves(group);
     }
   }
 
@@ -182,12 +207,23 @@ final class Voting {
 
   void poll() {
     leases.expireTimers(lane.getNowNs());
+    otherLeases.expireTimers(lane.getNowNs());
     reserves.poll();
   }
 
-  private void onLeaseEnd(long sequence) {
+  private void startLeaseTimer(LeaderGroupState group, long deadlineNs) {
+    group.leaseTimerNs = deadlineNs;
+    otherLeases.startTimer(group.getSequence(), deadlineNs);
+  }
+
+  private void onLeaseTimer(long sequence) {
     LeaderGroupState group = groups.findBySequence(sequence);
-    if (group != null && group.getProposal() == Proposal.BEGIN) {
+    if (group == null || group.getProposal() != Proposal.BEGIN) {
+      return;
+    }
+    if (group.getMask(Mark.VOTED_YES) != 0 && lane.getNowNs() < group.leaseDeadlineNs) {
+      startLeaseTimer(group, group.leaseDeadlineNs);
+    } else {
       int firstMissingVoter = Integer.numberOfTrailingZeros(~group.getMask(Mark.VOTED_YES));
       abortIfUndecided(group, group.createAbortReason(AbortCode.LEASE_EXPIRED, firstMissingVoter));
     }

@@ -49,7 +49,7 @@ public final class VenueLink {
   private final int shard;
   private final int term;
   private final Address venue;
-  private final long silenceTimeoutNs;
+  private final VenueLease lease;
   private final SessionBudget budget = new SessionBudget();
   private final AnswerTimes answerTimes;
   private final StartRateLimit rateLimit;
@@ -77,7 +77,7 @@ public final class VenueLink {
     this.shard = shard;
     this.term = term;
     this.venue = Address.ofVenue(venue);
-    this.silenceTimeoutNs = 2 * lane.getSettings().getLeaseNs();
+    this.lease = new VenueLease(lane);
     this.answerTimes = new AnswerTimes(lane.getSettings().getLeaseNs());
     this.rateLimit =
         new StartRateLimit(
@@ -87,6 +87,10 @@ public final class VenueLink {
 
   public int getVenue() {
     return venue.index();
+  }
+
+  public VenueLease getLease() {
+    return lease;
   }
 
   public long getEpoch() {
@@ -222,6 +226,8 @@ public final class VenueLink {
       budget.inheritUsage(reply.windowUsage(), nowNs);
     }
     budget.onHeartbeatAnswered(reply.logonSentNs(), nowNs);
+    lease.onLogonReply(reply.leaseTerms(), reply.logonSentNs());
+    answerTimes.setLeaseNs(lease.getVoteTimeoutNs());
     answerTimes.onAnswered(reply.logonSentNs(), nowNs);
     sessionCount = reply.sessionCount();
     capacity = (long) sessionCount * reply.windowLimit();
@@ -279,7 +285,7 @@ public final class VenueLink {
     // A later poll confirms the timeout, since after this node's own pause the answer may be
     // unread.
     silent |= nowNs - overdueSinceNs >= UNREAD_INPUT_NS;
-    if (nowNs - awaitingSinceNs > silenceTimeoutNs) {
+    if (nowNs - awaitingSinceNs > 2 * lease.getVoteTimeoutNs()) {
       overdueSinceNs = Math.min(overdueSinceNs, nowNs);
     }
     reportUnreachable(
@@ -312,8 +318,8 @@ public final class VenueLink {
   /** Such a RESERVE would lock liquidity for a group that has aborted, perhaps seconds ago. */
   private boolean isPastLease(GroupMessage message) {
     return message instanceof Reserve reserve
-        && TimeUnit.NANOSECONDS.toMillis(lane.getNowNs())
-            > reserve.sentMs() + reserve.leaseLeftMs();
+        && lane.getNowNs() - reserve.earliestArrivalNs()
+            > TimeUnit.MILLISECONDS.toNanos(reserve.leaseLeftMs());
   }
 
   private boolean hasBudget() {

@@ -10,7 +10,7 @@ public final class AnswerTimes {
 
   private static final int LEASE_TO_REORDERING_RATIO = 5;
 
-  private final long leaseNs;
+  private long leaseNs;
 
   /** A message counts as overtaken only by one that was sent at least this much later. */
   private final long reorderingNs;
@@ -24,6 +24,10 @@ public final class AnswerTimes {
   public AnswerTimes(long leaseNs) {
     this.leaseNs = leaseNs;
     this.reorderingNs = leaseNs / LEASE_TO_REORDERING_RATIO;
+  }
+
+  public void setLeaseNs(long newLeaseNs) {
+    leaseNs = newLeaseNs;
   }
 
   public void onReserveSent(long nowNs) {

@@ -15,6 +15,7 @@ import io.leglock.protocol.message.commit.BallotReply;
 import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Inquiry;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.commit.Resolved;
@@ -108,7 +109,14 @@ final class WarmUpVenue implements Actor {
     for (IndexedLeg leg : reserve.getOrder().legs()) {
       fills.add(new Fill(leg.index(), leg.leg().quantity(), leg.leg().limitTicks()));
     }
-    return new Vote(reserve.shard(), reserve.sequence(), null, fills);
+    return new Vote(
+        reserve.shard(),
+        reserve.sequence(),
+        null,
+        fills,
+        /* inputDelayMs= */ 0,
+        reserve.getEarliestArrivalNs(),
+        LeaseTerms.CLUSTER_TTL);
   }
 
   @Override

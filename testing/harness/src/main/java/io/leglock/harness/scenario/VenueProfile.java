@@ -112,6 +112,8 @@ public record VenueProfile(
         new VenueConfig.Clock(
             clock.maxOffsetMs() * random.nextDouble(-1, 1),
             clock.maxDriftPpm() * random.nextDouble(-1, 1)),
-        rate * legsPerGroup > HIGH_LOAD_LEGS_PER_SECOND);
+        rate * legsPerGroup > HIGH_LOAD_LEGS_PER_SECOND,
+        VenueConfig.DEFAULT.lockTtlMs(),
+        VenueConfig.DEFAULT.minOneWayDelayMs());
   }
 }

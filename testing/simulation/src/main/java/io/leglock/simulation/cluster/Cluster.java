@@ -9,6 +9,7 @@ import io.leglock.protocol.cluster.Topology;
 import io.leglock.simulation.invariant.ArchiveHistory;
 import io.leglock.simulation.invariant.ClientInvariants;
 import io.leglock.simulation.invariant.History;
+import io.leglock.simulation.invariant.LeaseInvariants;
 import io.leglock.simulation.invariant.LedgerInvariants;
 import io.leglock.simulation.invariant.MessageInvariants;
 import io.leglock.simulation.runtime.DiskFiles;
@@ -31,6 +32,7 @@ public final class Cluster {
   private final RunContext context;
   private final ClusterShape shape;
   private final History history;
+  private final LeaseInvariants leaseInvariants;
   private final LedgerInvariants ledgerInvariants;
   private final ClientInvariants clientInvariants;
   private final MessageInvariants messageInvariants;
@@ -48,10 +50,12 @@ public final class Cluster {
     this.context = context;
     this.shape = shape;
     this.history = history;
-    ledgerInvariants = new LedgerInvariants(history);
+    leaseInvariants =
+        new LeaseInvariants(history, context.scheduler()::getNowNs, shape.lockTtlMs());
+    ledgerInvariants = new LedgerInvariants(history, leaseInvariants);
     clientInvariants = new ClientInvariants(history, context.scheduler());
     network = new SimulatedNetwork(context);
-    messageInvariants = new MessageInvariants(history);
+    messageInvariants = new MessageInvariants(history, leaseInvariants);
     network.addObserver(messageInvariants);
     network.addObserver(clientInvariants);
     topology =
@@ -92,6 +96,10 @@ public final class Cluster {
 
   public History getHistory() {
     return history;
+  }
+
+  public LeaseInvariants getLeaseInvariants() {
+    return leaseInvariants;
   }
 
   public LedgerInvariants getLedgerInvariants() {

@@ -126,7 +126,10 @@ public final class CoordinatorProcess extends NodeProcess {
             shard -> archives.computeIfAbsent(shard, unused -> openArchive(shard, store)),
             new Random(context.random().nextLong()),
             context.metrics(),
-            () -> getClock().getNowNs() / Scheduler.MILLISECOND_NS,
+            () ->
+                cluster
+                    .getLeaseInvariants()
+                    .recordClockReading(getClock().getNowNs() / Scheduler.MILLISECOND_NS),
             getClock().getNowNs());
     lanes.add(lane);
     return new EventLoop(this, address, lane, log::startSync);

@@ -54,6 +54,7 @@ public final class Faults {
     List.copyOf(stoppingNodes).forEach(this::crashNode);
     cluster.listNodes().forEach(node -> node.setDiskFull(false));
     cluster.getVenues().forEach(venue -> venue.updateSettings(VenueProcess.HEALTHY_SETTINGS));
+    cluster.getLeaseInvariants().onClocksHealed();
     cluster.getGateways().forEach(gateway -> gateway.setLeased(true));
     for (SimulatedProcess process : cluster.listProcesses()) {
       process.getClock().drawNormalDrift(random);
@@ -145,7 +146,11 @@ public final class Faults {
       case CLOCK_STEP -> stepClock(node, random.nextLogUniform(MILLISECOND_NS, 10 * SECOND_NS));
       case CLOCK_DRIFT -> {
         cluster.getClientInvariants().excuseStartDeadlines();
-        node.getClock().setDriftPpm(random.nextInt(-500_000, 1_000_000));
+        int driftPpm = random.nextInt(-500_000, 1_000_000);
+        node.getClock().setDriftPpm(driftPpm);
+        if ((driftPpm > 0) == (node instanceof VenueProcess)) {
+          cluster.getLeaseInvariants().onUnboundedDrift();
+        }
       }
       case VENUE_SETTINGS -> changeSettings(random.pickElement(cluster.getVenues()));
       case MEMBERSHIP_CHANGE ->

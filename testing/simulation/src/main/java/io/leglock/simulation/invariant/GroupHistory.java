@@ -27,14 +27,15 @@ final class GroupHistory {
   final Set<Integer> executingVenues = new TreeSet<>();
   final Set<Integer> abortingVenues = new TreeSet<>();
 
-  final Map<Integer, Long> leaseEndsNs = new TreeMap<>();
+  /** The true time at which each venue's first yes vote reached {@link #reservingLeader}. */
+  final Map<Integer, Long> voteArrivalsNs = new TreeMap<>();
 
-  final Set<Integer> timelyVoters = new TreeSet<>();
   final Set<Integer> clientsWithOutcome = new TreeSet<>();
   History.@Nullable GroupKey key;
   @Nullable Address reservingLeader;
   @Nullable Outcome outcome;
 
+  long firstLockEndNs = NEVER;
   long firstOutcomeReportNs = NEVER;
   long firstPendingReportNs = NEVER;
   long lastStartDeadlineNs;
@@ -42,6 +43,7 @@ final class GroupHistory {
   int unrefusedSubmitCount;
   int originalResultCount;
   boolean isConfirmSent;
+  boolean isLeaseExcused;
 
   GroupHistory(Group group) {
     this.group = group;

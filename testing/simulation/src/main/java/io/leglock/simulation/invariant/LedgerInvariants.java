@@ -19,12 +19,14 @@ public final class LedgerInvariants {
   private record VenueShard(int venue, int shard) {}
 
   private final History history;
+  private final LeaseInvariants leases;
 
   /** The lowest sequence number that the venue's current process has voted on. */
   private final Map<VenueShard, Long> lowestVotedSequences = new HashMap<>();
 
-  public LedgerInvariants(History history) {
+  public LedgerInvariants(History history, LeaseInvariants leases) {
     this.history = history;
+    this.leases = leases;
   }
 
   public void onDurableEvent(LedgerEvent event) {
@@ -58,6 +60,7 @@ public final class LedgerInvariants {
             Invariant.FILLS,
             group,
             "a lock misses a leg's quantity or limit");
+        leases.onReserved(group, event);
         lowestVotedSequences.merge(
             new VenueShard(venue, event.shard()), event.sequence(), Math::min);
       }

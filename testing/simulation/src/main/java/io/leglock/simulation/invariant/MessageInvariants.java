@@ -10,7 +10,6 @@ import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.simulation.runtime.MessageObserver;
-import io.leglock.simulation.runtime.Scheduler;
 import io.leglock.simulation.runtime.Violation.Invariant;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,11 +20,13 @@ public final class MessageInvariants implements MessageObserver {
   private static final int MAX_MESSAGE_COUNT = 300_000;
 
   private final History history;
+  private final LeaseInvariants leases;
   private final Map<LeaderNotice, Address> leadersByTerm = new HashMap<>();
   private int messageCount;
 
-  public MessageInvariants(History history) {
+  public MessageInvariants(History history, LeaseInvariants leases) {
     this.history = history;
+    this.leases = leases;
   }
 
   /** Permits new leaders in past terms, which replicas that all lost their votes cannot avoid. */
@@ -41,15 +42,11 @@ public final class MessageInvariants implements MessageObserver {
           sender + " sent " + body.getType() + " as message " + messageCount);
     }
     if (body instanceof Reserve reserve) {
-      onReserve(sender, reserve, localNs);
+      onReserve(sender, reserve);
     } else if (body instanceof Confirm confirm) {
       GroupHistory group = history.getGroup(confirm);
       group.isConfirmSent = true;
-      history.checkGroup(
-          group.timelyVoters.equals(group.venues),
-          Invariant.LEASE,
-          group,
-          "CONFIRM without every yes vote within the TTL");
+      leases.onConfirm(group);
     } else if (body instanceof LeaderNotice notice) {
       Address leader = leadersByTerm.computeIfAbsent(notice, unused -> sender);
       if (!leader.equals(sender)) {
@@ -65,21 +62,18 @@ public final class MessageInvariants implements MessageObserver {
   public void onDelivery(Address origin, Address receiver, Message body, long localNs) {
     if (body instanceof Vote vote && vote.refusal() == null) {
       GroupHistory group = history.getGroup(vote);
-      if (receiver.equals(group.reservingLeader)
-          && localNs < group.leaseEndsNs.getOrDefault(origin.index(), 0L)) {
-        group.timelyVoters.add(origin.index());
+      if (receiver.equals(group.reservingLeader)) {
+        leases.onYesVoteDelivered(group, origin.index());
       }
     }
   }
 
-  private void onReserve(Address sender, Reserve reserve, long localNs) {
+  private void onReserve(Address sender, Reserve reserve) {
     GroupHistory group = history.getGroup(reserve.order().id());
     history.bindKey(group, reserve.shard(), reserve.sequence());
     if (group.reservingLeader == null) {
       group.reservingLeader = sender;
     }
-    int venue = reserve.order().legs().get(0).leg().venue();
-    group.leaseEndsNs.putIfAbsent(venue, localNs + reserve.ttlMs() * Scheduler.MILLISECOND_NS);
   }
 
   private void onVenueMessage(int venue, Message body) {

@@ -34,7 +34,7 @@ class LedgerInvariantsTest {
 
   @Test
   void abortBeforeAnyReserveForbidsALaterLock() {
-    new MessageInvariants(history)
+    new MessageInvariants(history, new LeaseInvariants(history, () -> 0, 50))
         .onSend(Address.ofVenue(0), new Resolved(0, SEQUENCE, Verdict.ABORT, 0), 0);
     assertThat(violations).isEmpty();
 
@@ -54,7 +54,7 @@ class LedgerInvariantsTest {
 
   private void syncEvents(LockEvent... events) {
     for (LockEvent event : events) {
-      new LedgerInvariants(history)
+      new LedgerInvariants(history, new LeaseInvariants(history, () -> 0, 50))
           .onDurableEvent(
               new LedgerEvent(
                   event, 0, 0, SEQUENCE, GROUP.toVenueOrder(0), FILLS, List.of(0), 0, 0));

@@ -8,10 +8,17 @@ import io.leglock.runtime.config.VenueConfig.Clock;
 import io.leglock.runtime.config.VenueConfig.Throttle;
 import io.leglock.runtime.config.YamlFiles;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link VenueConfig} with the simulator's sections parsed. */
 public record VenueSettings(
-    Latency latency, Throttle throttle, Books books, Clock clock, boolean highLoad) {
+    Latency latency,
+    Throttle throttle,
+    Books books,
+    Clock clock,
+    boolean highLoad,
+    @Nullable Integer lockTtlMs,
+    double minOneWayDelayMs) {
   /** A venue of the reference workload, with a correct clock and books for light traffic. */
   public static final VenueSettings DEFAULT =
       new VenueSettings(
@@ -19,7 +26,9 @@ public record VenueSettings(
           VenueConfig.DEFAULT.throttle(),
           new Books(2_000, 30, 5_000, 5, 0.1),
           VenueConfig.DEFAULT.clock(),
-          VenueConfig.DEFAULT.highLoad());
+          VenueConfig.DEFAULT.highLoad(),
+          VenueConfig.DEFAULT.lockTtlMs(),
+          VenueConfig.DEFAULT.minOneWayDelayMs());
 
   public VenueSettings {
     requirePresent("latency", latency);
@@ -42,19 +51,28 @@ public record VenueSettings(
   }
 
   public VenueSettings withLatency(Latency newLatency) {
-    return new VenueSettings(newLatency, throttle, books, clock, highLoad);
+    return new VenueSettings(
+        newLatency, throttle, books, clock, highLoad, lockTtlMs, minOneWayDelayMs);
   }
 
   public VenueSettings withThrottle(Throttle newThrottle) {
-    return new VenueSettings(latency, newThrottle, books, clock, highLoad);
+    return new VenueSettings(
+        latency, newThrottle, books, clock, highLoad, lockTtlMs, minOneWayDelayMs);
   }
 
   public VenueSettings withBooks(Books newBooks) {
-    return new VenueSettings(latency, throttle, newBooks, clock, highLoad);
+    return new VenueSettings(
+        latency, throttle, newBooks, clock, highLoad, lockTtlMs, minOneWayDelayMs);
+  }
+
+  public VenueSettings withLeaseTerms(@Nullable Integer newLockTtlMs, double newMinOneWayDelayMs) {
+    return new VenueSettings(
+        latency, throttle, books, clock, highLoad, newLockTtlMs, newMinOneWayDelayMs);
   }
 
   public VenueSettings withClock(Clock newClock) {
-    return new VenueSettings(latency, throttle, books, newClock, highLoad);
+    return new VenueSettings(
+        latency, throttle, books, newClock, highLoad, lockTtlMs, minOneWayDelayMs);
   }
 
   /**

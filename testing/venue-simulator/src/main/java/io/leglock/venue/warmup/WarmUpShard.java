@@ -56,14 +56,14 @@ final class WarmUpShard implements Actor {
 
   void sendReserves(Group group, long sequence) {
     for (int venue : group.listVenues()) {
-      // The sequence serves as a clock, so that the venue's TransitTimer changes windows.
+      // The sequence serves as a clock, so that the venue's LeaderClock replaces its sample.
       Reserve reserve =
           new Reserve(
               SHARD,
               sequence,
               group.toVenueOrder(venue),
               LOCK_TTL_MS,
-              /* sentMs= */ sequence,
+              /* earliestArrivalNs= */ TimeUnit.MILLISECONDS.toNanos(sequence),
               LOCK_TTL_MS,
               group.listVenues());
       network.send(Address.ofVenue(venue), new SessionMessage(term, 0, reserve));

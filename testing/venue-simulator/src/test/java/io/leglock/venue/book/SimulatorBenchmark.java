@@ -165,7 +165,7 @@ final class SimulatorBenchmark {
               groupCount / SHARD_COUNT,
               createOrder(),
               50,
-              nowNs / 1_000_000,
+              nowNs,
               49,
               List.of(0, 1)));
     }

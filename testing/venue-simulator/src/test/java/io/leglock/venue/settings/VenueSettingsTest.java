@@ -26,7 +26,9 @@ class VenueSettingsTest {
             new VenueConfig.Throttle(3, 7, VenueConfig.Overflow.QUEUE),
             new VenueSettings.Books(1L << 35, 2, 3, 4, 0.5),
             new VenueConfig.Clock(-1, 2),
-            true);
+            true,
+            120,
+            0.1);
     assertThat(VenueSettings.fromConfig(settings.toConfig())).isEqualTo(settings);
   }
 

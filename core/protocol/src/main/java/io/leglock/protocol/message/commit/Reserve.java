@@ -13,21 +13,37 @@ import java.util.List;
  * Shard to venue: lock {@code order} and answer with a {@link Vote}. {@code venues} lists every
  * participant.
  *
- * @param sentMs the leader's monotonic clock, whose origin is arbitrary
- * @param leaseLeftMs how long after {@code sentMs} a yes vote can still lead to COMMIT, rounded up.
- *     It affects only whether the venue waits or refuses.
+ * @param ttlMs the cluster's TTL, which applies unless the venue grants its own
+ * @param earliestArrivalNs a time that the leader's monotonic clock has reached when this message
+ *     arrives: that of the sending, plus the venue's minimum one-way delay
+ * @param leaseLeftMs how long after {@code earliestArrivalNs} a yes vote can still lead to COMMIT,
+ *     rounded up. It affects only whether the venue waits or refuses.
+ * @param clockId only the times of RESERVEs with the same value are comparable
  */
 public record Reserve(
     int shard,
     long sequence,
     VenueOrder order,
     int ttlMs,
-    long sentMs,
+    long earliestArrivalNs,
     int leaseLeftMs,
-    List<Integer> venues)
+    List<Integer> venues,
+    long clockId)
     implements GroupMessage {
   public static final int MIN_TTL_MS = 5;
   public static final int MAX_TTL_MS = 60_000;
+
+  /** Creates a RESERVE of a sender that has only one clock. */
+  public Reserve(
+      int shard,
+      long sequence,
+      VenueOrder order,
+      int ttlMs,
+      long earliestArrivalNs,
+      int leaseLeftMs,
+      List<Integer> venues) {
+    this(shard, sequence, order, ttlMs, earliestArrivalNs, leaseLeftMs, venues, /* clockId= */ 0);
+  }
 
   @Override
   public MessageType getType() {
@@ -37,7 +53,15 @@ public record Reserve(
   @Override
   public void encode(Encoder out) {
     ReserveView.writeHeader(
-        out, shard, sequence, ttlMs, sentMs, leaseLeftMs, computeLegMask(), venues.size());
+        out,
+        shard,
+        sequence,
+        ttlMs,
+        earliestArrivalNs,
+        leaseLeftMs,
+        clockId,
+        computeLegMask(),
+        venues.size());
     IdLayout.writeId(out, order.id());
     order.legs().forEach(leg -> LegLayout.writeLeg(out, leg.leg()));
     venues.forEach(venue -> ReserveView.writeVenue(out, venue));

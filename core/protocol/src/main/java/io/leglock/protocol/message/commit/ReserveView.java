@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Reads a {@link Reserve} in place, and is valid until the bytes that it wraps change.
  *
  * <pre>
- * {@link GroupKeyLayout}  ttlMs:i32  sentMs:i64  leaseLeftMs:i32  legMask:u16  venueCount:u16
+ * {@link GroupKeyLayout}  ttlMs:i32  earliestArrivalNs:i64  leaseLeftMs:i32  legMask:u16
+ * venueCount:u16  clockId:i64
  * {@link IdLayout}
  * a {@link LegLayout} for each bit of legMask, which is the leg's index in its group
  * venue:u16 for each participant
@@ -28,11 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReserveView implements GroupMessage {
   private static final int TTL_MS = GroupKeyLayout.BYTES;
-  private static final int SENT_MS = 16;
+  private static final int EARLIEST_ARRIVAL_NS = 16;
   private static final int LEASE_LEFT_MS = 24;
   private static final int LEG_MASK = 28;
   private static final int VENUE_COUNT = 30;
-  private static final int HEADER_BYTES = 32;
+  private static final int CLOCK_ID = 32;
+  private static final int HEADER_BYTES = 40;
 
   private byte[] buffer = new byte[0];
   private int offset;
@@ -71,17 +73,19 @@ public final class ReserveView implements GroupMessage {
       int shard,
       long sequence,
       int ttlMs,
-      long sentMs,
+      long earliestArrivalNs,
       int leaseLeftMs,
+      long clockId,
       int legMask,
       int venueCount) {
     int offset = GroupKeyLayout.writeHeader(out, HEADER_BYTES, shard, sequence);
     byte[] buffer = out.getBuffer();
     LittleEndian.putInt(buffer, offset + TTL_MS, ttlMs);
-    LittleEndian.putLong(buffer, offset + SENT_MS, sentMs);
+    LittleEndian.putLong(buffer, offset + EARLIEST_ARRIVAL_NS, earliestArrivalNs);
     LittleEndian.putInt(buffer, offset + LEASE_LEFT_MS, leaseLeftMs);
     LittleEndian.putShort(buffer, offset + LEG_MASK, legMask);
     LittleEndian.putShort(buffer, offset + VENUE_COUNT, venueCount);
+    LittleEndian.putLong(buffer, offset + CLOCK_ID, clockId);
   }
 
   /** A cluster has far fewer than 65,536 venues. */
@@ -132,8 +136,12 @@ public final class ReserveView implements GroupMessage {
     return LittleEndian.getInt(buffer, offset + TTL_MS);
   }
 
-  public long getSentMs() {
-    return LittleEndian.getLong(buffer, offset + SENT_MS);
+  public long getEarliestArrivalNs() {
+    return LittleEndian.getLong(buffer, offset + EARLIEST_ARRIVAL_NS);
+  }
+
+  public long getClockId() {
+    return LittleEndian.getLong(buffer, offset + CLOCK_ID);
   }
 
   public int getLeaseLeftMs() {
@@ -213,7 +221,14 @@ public final class ReserveView implements GroupMessage {
   @Override
   public Reserve toRecord() {
     return new Reserve(
-        shard(), sequence(), getOrder(), getTtlMs(), getSentMs(), getLeaseLeftMs(), getVenues());
+        shard(),
+        sequence(),
+        getOrder(),
+        getTtlMs(),
+        getEarliestArrivalNs(),
+        getLeaseLeftMs(),
+        getVenues(),
+        getClockId());
   }
 
   @Override

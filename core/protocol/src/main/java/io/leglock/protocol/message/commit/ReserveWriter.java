@@ -21,8 +21,9 @@ public final class ReserveWriter implements GroupMessage {
   private int legsOffset;
   private int legMask;
   private int ttlMs;
-  private long sentMs;
+  private long earliestArrivalNs;
   private int leaseLeftMs;
+  private long clockId;
 
   /** Points this writer at the {@link IdLayout} and the {@link LegLayout}s of a valid group. */
   public ReserveWriter setGroup(
@@ -46,15 +47,17 @@ public final class ReserveWriter implements GroupMessage {
   }
 
   /** Selects the legs of {@code venue}. {@link Reserve} describes the other parameters. */
-  public ReserveWriter setVenue(int venue, int ttlMs, long sentMs, int leaseLeftMs) {
+  public ReserveWriter setVenue(
+      int venue, int ttlMs, long earliestArrivalNs, int leaseLeftMs, long clockId) {
     int participant = findParticipant(venue);
     if (participant == venueCount) {
       throw new IllegalArgumentException("venue " + venue + " has no leg in sequence " + sequence);
     }
     this.legMask = legMasks[participant];
     this.ttlMs = ttlMs;
-    this.sentMs = sentMs;
+    this.earliestArrivalNs = earliestArrivalNs;
     this.leaseLeftMs = leaseLeftMs;
+    this.clockId = clockId;
     return this;
   }
 
@@ -84,7 +87,8 @@ public final class ReserveWriter implements GroupMessage {
 
   @Override
   public void encode(Encoder out) {
-    ReserveView.writeHeader(out, shard, sequence, ttlMs, sentMs, leaseLeftMs, legMask, venueCount);
+    ReserveView.writeHeader(
+        out, shard, sequence, ttlMs, earliestArrivalNs, leaseLeftMs, clockId, legMask, venueCount);
     out.writeRaw(buffer, idOffset, IdLayout.getByteCount(buffer, idOffset));
     for (int mask = legMask; mask != 0; mask &= mask - 1) {
       int legOffset = legsOffset + Integer.numberOfTrailingZeros(mask) * LegLayout.BYTES;

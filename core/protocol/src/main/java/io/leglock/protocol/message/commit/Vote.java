@@ -14,10 +14,28 @@ import org.jspecify.annotations.Nullable;
  * no vote permits an ABORT decision, but is not an outcome.
  *
  * @param inputDelayMs how long messages now wait for the venue's thread, which paces admission
+ * @param lockStartNs a lower bound of the lock's start on the leader's clock, or {@link
+ *     #NO_LOCK_START}
+ * @param grantedTtlMs the lock's TTL, or {@link LeaseTerms#CLUSTER_TTL} for that of the RESERVE
  */
 public record Vote(
-    int shard, long sequence, @Nullable AbortReason refusal, List<Fill> fills, int inputDelayMs)
+    int shard,
+    long sequence,
+    @Nullable AbortReason refusal,
+    List<Fill> fills,
+    int inputDelayMs,
+    long lockStartNs,
+    int grantedTtlMs)
     implements GroupMessage {
+
+  /** Leaves the leader with the time at which it sent the group's first RESERVE. */
+  public static final long NO_LOCK_START = Long.MIN_VALUE;
+
+  public Vote(
+      int shard, long sequence, @Nullable AbortReason refusal, List<Fill> fills, int inputDelayMs) {
+    this(shard, sequence, refusal, fills, inputDelayMs, NO_LOCK_START, LeaseTerms.CLUSTER_TTL);
+  }
+
   public Vote(int shard, long sequence, @Nullable AbortReason refusal, List<Fill> fills) {
     this(shard, sequence, refusal, fills, /* inputDelayMs= */ 0);
   }
@@ -33,6 +51,7 @@ public record Vote(
     FillLayout.writeFills(fillBytes, fills);
     new VoteView()
         .set(shard, sequence, refusal, inputDelayMs)
+        .setLock(lockStartNs, grantedTtlMs)
         .setFills(fillBytes.getBuffer(), 0, fills.size())
         .encode(out);
   }

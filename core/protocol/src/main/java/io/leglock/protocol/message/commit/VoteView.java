@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * A reusable {@link Vote}, valid until the bytes of its fills change.
  *
  * <pre>
- * {@link GroupKeyLayout}  inputDelayMs:i32  fillCount:i32  refusalCode:u8, which is 0 for yes
+ * {@link GroupKeyLayout}  inputDelayMs:i32  fillCount:i32  lockStartNs:i64  grantedTtlMs:u16
+ * refusalCode:u8, which is 0 for yes
  * a {@link FillLayout} for each fill
  * in a no vote only: legIndex:i32  venue:i32
  * </pre>
@@ -22,13 +23,17 @@ import org.jspecify.annotations.Nullable;
 public final class VoteView implements GroupMessage {
   private static final int INPUT_DELAY_MS = GroupKeyLayout.BYTES;
   private static final int FILL_COUNT = INPUT_DELAY_MS + Integer.BYTES;
-  private static final int REFUSAL_CODE = FILL_COUNT + Integer.BYTES;
+  private static final int LOCK_START_NS = FILL_COUNT + Integer.BYTES;
+  private static final int GRANTED_TTL_MS = LOCK_START_NS + Long.BYTES;
+  private static final int REFUSAL_CODE = GRANTED_TTL_MS + Short.BYTES;
   private static final int HEADER_BYTES = REFUSAL_CODE + 1;
   private static final AbortCode[] ABORT_CODES = AbortCode.values();
 
   private int shard;
   private long sequence;
   private int inputDelayMs;
+  private long lockStartNs;
+  private int grantedTtlMs;
   private @Nullable AbortReason refusal;
   private byte[] fillBuffer = new byte[0];
   private int fillsOffset;
@@ -42,6 +47,13 @@ public final class VoteView implements GroupMessage {
     this.inputDelayMs = inputDelayMs;
     this.fillsOffset = 0;
     this.fillCount = 0;
+    return setLock(Vote.NO_LOCK_START, LeaseTerms.CLUSTER_TTL);
+  }
+
+  /** {@link Vote} describes the parameters. */
+  public VoteView setLock(long lockStartNs, int grantedTtlMs) {
+    this.lockStartNs = lockStartNs;
+    this.grantedTtlMs = grantedTtlMs;
     return this;
   }
 
@@ -69,6 +81,9 @@ public final class VoteView implements GroupMessage {
             refusalCode == 0 ? null : readRefusal(refusalCode, in),
             GroupKeyLayout.requireNonNegative(
                 "inputDelayMs", LittleEndian.getInt(buffer, offset + INPUT_DELAY_MS)))
+        .setLock(
+            LittleEndian.getLong(buffer, offset + LOCK_START_NS),
+            LittleEndian.getUnsignedShort(buffer, offset + GRANTED_TTL_MS))
         .setFills(buffer, firstFillOffset, count);
   }
 
@@ -114,6 +129,14 @@ public final class VoteView implements GroupMessage {
     return inputDelayMs;
   }
 
+  public long getLockStartNs() {
+    return lockStartNs;
+  }
+
+  public int getGrantedTtlMs() {
+    return grantedTtlMs;
+  }
+
   public byte[] getFillBuffer() {
     return fillBuffer;
   }
@@ -133,6 +156,8 @@ public final class VoteView implements GroupMessage {
     byte[] buffer = out.getBuffer();
     LittleEndian.putInt(buffer, offset + INPUT_DELAY_MS, inputDelayMs);
     LittleEndian.putInt(buffer, offset + FILL_COUNT, fillCount);
+    LittleEndian.putLong(buffer, offset + LOCK_START_NS, lockStartNs);
+    LittleEndian.putShort(buffer, offset + GRANTED_TTL_MS, grantedTtlMs);
     buffer[offset + REFUSAL_CODE] = (byte) (refusal == null ? 0 : refusal.code().ordinal() + 1);
     out.writeRaw(fillBuffer, fillsOffset, fillCount * FillLayout.BYTES);
     if (refusal != null) {
@@ -147,7 +172,9 @@ public final class VoteView implements GroupMessage {
         sequence,
         refusal,
         FillLayout.toFills(fillBuffer, fillsOffset, fillCount),
-        inputDelayMs);
+        inputDelayMs,
+        lockStartNs,
+        grantedTtlMs);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.ShardMessage;
+import io.leglock.protocol.message.commit.LeaseTerms;
 
 /**
  * Venue to shard leader: the state of the shard's sessions.
@@ -22,10 +23,33 @@ public record LogonReply(
     int sessionCount,
     int windowLimit,
     int windowUsage,
-    ShardProgress progress)
+    ShardProgress progress,
+    LeaseTerms leaseTerms)
     implements ShardMessage {
   /** The length of the sliding throttle window. */
   public static final long WINDOW_NS = 100_000_000;
+
+  /** Creates the reply of a venue with the default lease terms. */
+  public LogonReply(
+      int shard,
+      int term,
+      long logonSentNs,
+      boolean accepting,
+      int sessionCount,
+      int windowLimit,
+      int windowUsage,
+      ShardProgress progress) {
+    this(
+        shard,
+        term,
+        logonSentNs,
+        accepting,
+        sessionCount,
+        windowLimit,
+        windowUsage,
+        progress,
+        LeaseTerms.DEFAULT);
+  }
 
   @Override
   public MessageType getType() {
@@ -41,7 +65,8 @@ public record LogonReply(
         .writeInt(sessionCount)
         .writeInt(windowLimit)
         .writeInt(windowUsage)
-        .write(progress);
+        .write(progress)
+        .write(leaseTerms);
   }
 
   public static LogonReply decode(Decoder in) {
@@ -53,6 +78,7 @@ public record LogonReply(
         in.readInt(),
         in.readInt(),
         in.readInt(),
-        ShardProgress.decode(in));
+        ShardProgress.decode(in),
+        LeaseTerms.decode(in));
   }
 }

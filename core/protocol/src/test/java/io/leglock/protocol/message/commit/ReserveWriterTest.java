@@ -27,9 +27,9 @@ class ReserveWriterTest {
       setGroup(group, sequence);
       for (int venue : group.listVenues()) {
         Reserve expected =
-            new Reserve(3, sequence, group.toVenueOrder(venue), 50, -7, 48, group.listVenues());
+            new Reserve(3, sequence, group.toVenueOrder(venue), 50, -7, 48, group.listVenues(), 99);
 
-        writer.setVenue(venue, 50, -7, 48);
+        writer.setVenue(venue, 50, -7, 48, 99);
 
         assertThat(writer.toRecord()).isEqualTo(expected);
         assertThat(new Encoder().write(writer).toByteArray())
@@ -42,7 +42,7 @@ class ReserveWriterTest {
   void rejectsAVenueWithoutALeg() {
     setGroup(createGroup(), 9);
 
-    assertThatThrownBy(() -> writer.setVenue(4, 50, 0, 48))
+    assertThatThrownBy(() -> writer.setVenue(4, 50, 0, 48, 99))
         .hasMessage("venue 4 has no leg in sequence 9");
   }
 
