@@ -2,6 +2,7 @@ package io.leglock.protocol.message;
 
 import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.Encoder;
+import io.leglock.protocol.codec.LittleEndian;
 import io.leglock.protocol.message.commit.GroupKeyLayout;
 import io.leglock.protocol.message.session.SessionMessageView;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,21 @@ public final class EncodedMessage implements ShardMessage {
     return keyOffset + GroupKeyLayout.BYTES <= length
         ? GroupKeyLayout.getSequence(buffer, offset + keyOffset)
         : 0;
+  }
+
+  /** Returns whether this SESSION_MESSAGE has a body of {@code bodyType}. */
+  public boolean hasBodyType(MessageType bodyType) {
+    return length >= SessionMessageView.BODY_OFFSET
+        && buffer[offset + SessionMessageView.BODY_OFFSET - 1] == bodyType.getCode();
+  }
+
+  /** Does what {@link MessageFraming#writeMessage} does, with one check of the capacity. */
+  void writeFramed(Encoder out) {
+    int start = out.claimBytes(MessageFraming.HEADER_BYTES + 1 + length);
+    byte[] target = out.getBuffer();
+    LittleEndian.putLong(target, start, LittleEndian.packInts(1 + length, shard));
+    target[start + MessageFraming.HEADER_BYTES] = (byte) type.getCode();
+    System.arraycopy(buffer, offset, target, start + MessageFraming.HEADER_BYTES + 1, length);
   }
 
   @Override

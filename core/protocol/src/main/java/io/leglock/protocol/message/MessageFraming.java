@@ -18,10 +18,14 @@ public final class MessageFraming {
   private int shard;
 
   public static void writeMessage(Message message, Encoder out) {
+    if (message instanceof EncodedMessage encoded) {
+      encoded.writeFramed(out);
+      return;
+    }
     int offset = out.claimBytes(HEADER_BYTES);
     MessageType.encodeMessage(message, out);
-    LittleEndian.putInt(out.getBuffer(), offset, out.getLength() - offset - HEADER_BYTES);
-    LittleEndian.putInt(out.getBuffer(), offset + Integer.BYTES, getShard(message));
+    int length = out.getLength() - offset - HEADER_BYTES;
+    LittleEndian.putLong(out.getBuffer(), offset, LittleEndian.packInts(length, getShard(message)));
   }
 
   /** Consumes the next message of {@code stream}, and checks only its header and its type. */

@@ -124,7 +124,8 @@ public enum MessageType {
   FEED_PUSH(64, 7, FeedPush::decode),
   FEED_ACK(65, 7, FeedAck::decode);
 
-  private static final @Nullable MessageType[] TYPES_BY_CODE = new MessageType[256];
+  /** A code is a varint of one byte. */
+  private static final @Nullable MessageType[] TYPES_BY_CODE = new MessageType[128];
 
   static {
     for (MessageType type : values()) {
@@ -145,6 +146,10 @@ public enum MessageType {
     this.code = code;
     this.firstVersion = firstVersion;
     this.decoder = decoder;
+  }
+
+  int getCode() {
+    return code;
   }
 
   /** Returns the lowest wire version of a connection that may carry this type. */

@@ -3,13 +3,13 @@ package io.leglock.venue.link;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.codec.Decoder;
 import io.leglock.protocol.codec.MalformedDataException;
 import io.leglock.protocol.message.Message;
-import io.leglock.protocol.message.MessageBuffer;
+import io.leglock.protocol.message.MessageFraming;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.venue.settings.VenueSettings;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -24,20 +24,23 @@ final class DelayLine {
   /** Beyond this many messages in flight, the line drops new ones, as a full network queue does. */
   static final int CAPACITY = 1 << 20;
 
-  private static final int MAX_FREE_BUFFER_COUNT = 32;
+  private static final int MAX_FREE_BUCKET_COUNT = 64;
 
-  /** The messages of one tick. Only buckets are sorted, so adding a message takes constant time. */
-  private record Bucket(long dueNs, MessageBuffer messages) {}
-
-  /** Returns a due message in the form that the receiver takes. */
+  /**
+   * Consumes a due message of {@code stream}, and returns it in the form that the receiver takes.
+   */
   interface MessageAccessor {
-    Message getMessage(MessageBuffer messages, int index);
+    Message readMessage(MessageFraming framing, Decoder stream);
   }
 
-  private final Long2ObjectHashMap<Bucket> bucketsByDueNs = new Long2ObjectHashMap<>();
-  private final PriorityQueue<Bucket> buckets =
-      new PriorityQueue<>(Comparator.comparingLong(Bucket::dueNs));
-  private final ArrayDeque<MessageBuffer> freeBuffers = new ArrayDeque<>();
+  /** Only buckets are sorted, so adding a message takes constant time. */
+  private final PriorityQueue<TickBucket> buckets =
+      new PriorityQueue<>((first, second) -> Long.compare(first.dueNs, second.dueNs));
+
+  private final Long2ObjectHashMap<TickBucket> bucketsByDueNs = new Long2ObjectHashMap<>();
+  private final ArrayDeque<TickBucket> freeBuckets = new ArrayDeque<>();
+  private final MessageFraming framing = new MessageFraming();
+  private final Decoder stream = new Decoder(new byte[0]);
   private final MessageAccessor accessor;
   private final DeliverySchedule schedule;
   private final Metrics metrics;
@@ -46,6 +49,7 @@ final class DelayLine {
   private final Network receiver;
 
   private int messageCount;
+  private long deadlineNs = Actor.NO_DEADLINE;
 
   DelayLine(
       VenueSettings.Latency settings,
@@ -72,40 +76,41 @@ final class DelayLine {
     } else if (messageCount == CAPACITY) {
       metrics.countEvent("delay_line_overflow");
     } else {
-      Bucket bucket = getBucket(schedule.computeDueNs(nowNs));
-      bucket.messages().addMessage(peer, message);
+      long dueNs = schedule.computeDueNs(nowNs);
+      TickBucket bucket = bucketsByDueNs.get(dueNs);
+      (bucket == null ? addBucket(dueNs) : bucket).addMessage(peer, message);
       messageCount++;
-      return Math.max(0, bucket.dueNs() - nowNs);
+      return Math.max(0, dueNs - nowNs);
     }
     return 0;
   }
 
   void deliverDueMessages(long nowNs) {
-    while (getDeadlineNs() <= nowNs) {
-      Bucket bucket = buckets.remove();
-      bucketsByDueNs.remove(bucket.dueNs());
-      MessageBuffer messages = bucket.messages();
-      messageCount -= messages.getMessageCount();
-      for (int index = 0; index < messages.getMessageCount(); index++) {
-        deliverMessage(messages, index);
+    while (deadlineNs <= nowNs) {
+      TickBucket bucket = buckets.remove();
+      bucketsByDueNs.remove(bucket.dueNs);
+      deadlineNs = buckets.isEmpty() ? Actor.NO_DEADLINE : buckets.element().dueNs;
+      bucket.openStream(stream);
+      while (stream.hasRemaining()) {
+        messageCount--;
+        deliverMessage(TickBucket.readPeer(stream));
       }
-      if (freeBuffers.size() < MAX_FREE_BUFFER_COUNT) {
-        messages.clear();
-        freeBuffers.push(messages);
+      if (bucket.clear() && freeBuckets.size() < MAX_FREE_BUCKET_COUNT) {
+        freeBuckets.push(bucket);
       }
     }
   }
 
-  private void deliverMessage(MessageBuffer messages, int index) {
+  private void deliverMessage(Address peer) {
     Message message;
     try {
-      message = accessor.getMessage(messages, index);
+      message = accessor.readMessage(framing, stream);
     } catch (MalformedDataException e) {
-      // The connection checked only the header.
+      // The connection checked only the header, so the stream is at the next peer.
       metrics.countEvent("venue_malformed_message");
       return;
     }
-    receiver.send(messages.getPeer(index), message);
+    receiver.send(peer, message);
   }
 
   boolean hasDelay() {
@@ -113,18 +118,15 @@ final class DelayLine {
   }
 
   long getDeadlineNs() {
-    Bucket first = buckets.peek();
-    return first == null ? Actor.NO_DEADLINE : first.dueNs();
+    return deadlineNs;
   }
 
-  private Bucket getBucket(long dueNs) {
-    Bucket bucket = bucketsByDueNs.get(dueNs);
-    if (bucket == null) {
-      MessageBuffer buffer = freeBuffers.isEmpty() ? new MessageBuffer() : freeBuffers.pop();
-      bucket = new Bucket(dueNs, buffer);
-      bucketsByDueNs.put(dueNs, bucket);
-      buckets.add(bucket);
-    }
+  private TickBucket addBucket(long dueNs) {
+    TickBucket bucket = freeBuckets.isEmpty() ? new TickBucket() : freeBuckets.pop();
+    bucket.dueNs = dueNs;
+    bucketsByDueNs.put(dueNs, bucket);
+    buckets.add(bucket);
+    deadlineNs = Math.min(deadlineNs, dueNs);
     return bucket;
   }
 }

@@ -5,7 +5,7 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.message.Message;
-import io.leglock.protocol.message.MessageBuffer;
+import io.leglock.protocol.message.MessageFraming;
 import io.leglock.protocol.message.MessageReader;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.session.VenueTiming;
@@ -31,7 +31,6 @@ public final class LatencyInjector implements EngineDecorator {
   private final DelayLine inbound;
   private final DelayLine outbound;
   private final DelayLine disconnects;
-  private final List<DelayLine> delayLines;
   private final RoundTripTimer timer = new RoundTripTimer();
   private long deliveryNs;
   private long lastReadNs;
@@ -54,7 +53,7 @@ public final class LatencyInjector implements EngineDecorator {
             ticks,
             seeds.split(),
             metrics,
-            MessageBuffer::getEncodedMessage,
+            MessageFraming::readEncodedMessage,
             this::deliverOutbound);
     inbound =
         new DelayLine(
@@ -63,8 +62,8 @@ public final class LatencyInjector implements EngineDecorator {
             seeds.split(),
             metrics,
             engine.acceptsEncodedMessages()
-                ? MessageBuffer::getEncodedMessage
-                : (messages, index) -> messages.readMessage(index, reader),
+                ? MessageFraming::readEncodedMessage
+                : (framing, stream) -> framing.readMessage(stream, reader),
             (sender, message) -> engine.onMessage(sender, message, deliveryNs));
     disconnects =
         new DelayLine(
@@ -72,9 +71,8 @@ public final class LatencyInjector implements EngineDecorator {
             ticks,
             seeds.split(),
             metrics,
-            MessageBuffer::getEncodedMessage,
+            MessageFraming::readEncodedMessage,
             (peer, unused) -> engine.onDisconnect(peer, deliveryNs));
-    delayLines = List.of(outbound, inbound, disconnects);
   }
 
   public int getTickNs() {
@@ -143,13 +141,11 @@ public final class LatencyInjector implements EngineDecorator {
   @Override
   public long poll(long nowNs) {
     deliveryNs = nowNs;
-    for (DelayLine line : delayLines) {
-      line.deliverDueMessages(nowNs);
-    }
-    long deadlineNs = engine.poll(nowNs);
-    for (DelayLine line : delayLines) {
-      deadlineNs = Math.min(deadlineNs, line.getDeadlineNs());
-    }
+    outbound.deliverDueMessages(nowNs);
+    inbound.deliverDueMessages(nowNs);
+    disconnects.deliverDueMessages(nowNs);
+    long deadlineNs = Math.min(engine.poll(nowNs), disconnects.getDeadlineNs());
+    deadlineNs = Math.min(deadlineNs, Math.min(outbound.getDeadlineNs(), inbound.getDeadlineNs()));
     return ticks.roundUp(deadlineNs);
   }
 
@@ -157,6 +153,6 @@ public final class LatencyInjector implements EngineDecorator {
   @Override
   public void updateSettings(VenueConfig config) {
     VenueSettings.Latency latency = VenueSettings.fromConfig(config).latency();
-    delayLines.forEach(line -> line.updateSettings(latency));
+    List.of(outbound, inbound, disconnects).forEach(line -> line.updateSettings(latency));
   }
 }

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
+import io.leglock.protocol.actor.Network;
+import io.leglock.protocol.message.EncodedMessage;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageReader;
+import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.venue.SimulatedVenue;
@@ -106,6 +110,33 @@ class DelayLineTest {
     assertThat(metrics.getCounter("events", "event", "delay_line_overflow")).hasValue(1);
   }
 
+  @Test
+  void deliversEachPeerWithItsMessageAndSkipsOnlyAMalformedOne() {
+    List<Address> peers =
+        List.of(
+            Address.ofCoordinator(2, 5),
+            Address.ofCoordinator(1_000, 70),
+            Address.ofVenue(999),
+            Address.ofClient(Integer.MAX_VALUE));
+    Message truncated = new EncodedMessage().wrap(MessageType.CONFIRM, 0, new byte[3], 0, 3);
+    List<Address> senders = new ArrayList<>();
+    DelayLine line =
+        createLine(
+            new Latency(2, 2, 2),
+            (peer, message) -> {
+              senders.add(peer);
+              delivered.add(((Confirm) message).sequence());
+            });
+    for (int index = 0; index < peers.size(); index++) {
+      line.addMessage(PEER, truncated, 0);
+      line.addMessage(peers.get(index), new Confirm(0, index), 0);
+    }
+    line.deliverDueMessages(2_000_000);
+    assertThat(senders).isEqualTo(peers);
+    assertThat(delivered).containsExactly(0L, 1L, 2L, 3L);
+    assertThat(metrics.getCounter("events", "event", "venue_malformed_message")).hasValue(4);
+  }
+
   /** Returns the delay in ms of each message, whose sequence number is its index. */
   private double[] deliverAllMessages(DelayLine line, long sendIntervalNs) {
     double[] delaysMs = new double[SAMPLE_COUNT];
@@ -121,13 +152,17 @@ class DelayLineTest {
   }
 
   private DelayLine createLine(Latency latency) {
+    return createLine(latency, (peer, message) -> delivered.add(((Confirm) message).sequence()));
+  }
+
+  private DelayLine createLine(Latency latency, Network receiver) {
     return new DelayLine(
         latency,
         ticks,
         new SplittableRandom(1),
         metrics,
-        (messages, index) -> messages.readMessage(index, MessageReader.RECORDS),
-        (peer, message) -> delivered.add(((Confirm) message).sequence()));
+        (framing, stream) -> framing.readMessage(stream, MessageReader.RECORDS),
+        receiver);
   }
 
   private static double[] sampleDelaysMs(Latency latency) {
