@@ -23,6 +23,8 @@
         <include>docs/**</include>
         <include>examples/**</include>
         <include>scenarios/**</include>
+        <include>libraries/python-client/pyproject.toml</include>
+        <include>libraries/python-client/leglock/*</include>
         <!-- The docs link to these. -->
         <include>experiments/**</include>
         <include>journal/**</include>
