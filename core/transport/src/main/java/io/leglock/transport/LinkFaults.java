@@ -7,8 +7,8 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * Silently drops the messages between this process and named peers, for fault scenarios. It is
- * thread-safe, so the lanes of a node share one. A normal deployment creates none.
+ * Silently drops or delays the messages between this process and named peers, for fault scenarios.
+ * It is thread-safe, so the lanes of a node share one. A normal deployment creates none.
  */
 public final class LinkFaults {
   /** The peer name that matches every client. */
@@ -38,6 +38,9 @@ public final class LinkFaults {
 
   private record Rules(PeerSet outbound, PeerSet inbound) {}
 
+  private record Delay(PeerSet peers, long delayNs) {}
+
+  private volatile Delay delay = new Delay(PeerSet.parse(List.of()), 0);
   private volatile Rules rules = new Rules(PeerSet.parse(List.of()), PeerSet.parse(List.of()));
 
   /**
@@ -45,6 +48,20 @@ public final class LinkFaults {
    */
   public void setBlockedPeers(Collection<String> outbound, Collection<String> inbound) {
     rules = new Rules(PeerSet.parse(outbound), PeerSet.parse(inbound));
+  }
+
+  /** Replaces the peers whose messages take {@code delayNs} longer in each direction. */
+  public void setDelayedPeers(Collection<String> names, long delayNs) {
+    delay = new Delay(PeerSet.parse(names), delayNs);
+  }
+
+  long getDelayNs(Address peer) {
+    Delay current = delay;
+    return current.peers.contains(peer) ? current.delayNs : 0;
+  }
+
+  boolean isDelayOff() {
+    return delay.delayNs == 0;
   }
 
   boolean isOutboundBlocked(Address receiver) {

@@ -28,6 +28,7 @@ final class LinkPolicy {
           MessageType.THROTTLED,
           MessageType.PEER_HEARTBEAT,
           MessageType.LOGON_REPLY,
+          MessageType.PATH_ECHO,
           MessageType.VENUE_TIMING,
           MessageType.REPLAY_REQUEST);
 

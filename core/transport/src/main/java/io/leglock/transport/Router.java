@@ -60,6 +60,7 @@ final class Router {
   private final Connector connector;
   private final int tickMs;
   private final @Nullable LinkFaults faults;
+  private final @Nullable DelayedTraffic delayedTraffic;
   private final Map<Address, Peer> peers = new HashMap<>();
   private final Set<Connection> connections = new LinkedHashSet<>();
   private final ArrayDeque<Peer> peersWithOutput = new ArrayDeque<>();
@@ -93,6 +94,7 @@ final class Router {
     framing = thread.framing;
     messageReader = thread.messageReader;
     faults = settings.linkFaults();
+    delayedTraffic = faults == null ? null : new DelayedTraffic(faults);
     directory = new PeerDirectory(settings);
     metrics = new LinkMetrics(settings.getName(), processMetrics);
     connector = new Connector(host, settings);
@@ -111,6 +113,16 @@ final class Router {
     if (faults != null && faults.isOutboundBlocked(receiver)) {
       return;
     }
+    if (delayedTraffic != null && delayedTraffic.isDelayed(receiver)) {
+      byte[] bytes = MessageType.toByteArray(message);
+      delayedTraffic.addAction(
+          receiver, () -> appendMessage(receiver, MessageType.decodeMessage(new Decoder(bytes))));
+    } else {
+      appendMessage(receiver, message);
+    }
+  }
+
+  private void appendMessage(Address receiver, Message message) {
     Address address =
         isSharedByLanes(receiver) ? Address.ofCoordinator(receiver.index(), 0) : receiver;
     Peer peer = address.role() == Role.CLIENT ? peers.get(address) : getOrCreatePeer(address);
@@ -126,10 +138,11 @@ final class Router {
 
   /** Writes queued output, dials and applies timeouts. Returns when to call it again. */
   long flushOutput(long nowNs) {
+    long deadlineNs =
+        delayedTraffic == null ? Actor.NO_DEADLINE : delayedTraffic.runDueActions(nowNs);
     if (venueDispatcher != null) {
       venueDispatcher.poll(nowNs);
     }
-    long deadlineNs = Actor.NO_DEADLINE;
     int dialBudget = MAX_DIALS_PER_FLUSH;
     for (int count = peersWithOutput.size(); count > 0 && actor.isRunning(); count--) {
       Peer peer = peersWithOutput.remove();
@@ -243,8 +256,21 @@ final class Router {
   void deliverMessages(Address sender, int version, Decoder payload) {
     if (faults != null && faults.isInboundBlocked(sender)) {
       payload.readRemainingBytes();
-      return;
+    } else if (delayedTraffic != null && delayedTraffic.isDelayed(sender)) {
+      Decoder copy = new Decoder(payload.readRemainingBytes());
+      delayedTraffic.addAction(sender, () -> deliverDelayedPayload(sender, version, copy));
+    } else {
+      deliverPayload(sender, version, payload);
     }
+  }
+
+  private void deliverDelayedPayload(Address sender, int version, Decoder payload) {
+    while (payload.hasRemaining()) {
+      deliverPayload(sender, version, payload);
+    }
+  }
+
+  private void deliverPayload(Address sender, int version, Decoder payload) {
     long nowNs = ActorHost.getNowNs();
     boolean isMember = directory.isMember(sender);
     boolean isForwarded =
@@ -385,6 +411,9 @@ final class Router {
   /** Drops queued output, so nothing sent before the disconnect reaches a restarted peer. */
   private void reportDisconnect(Peer peer, long nowNs) {
     peer.output.clear();
+    if (delayedTraffic != null) {
+      delayedTraffic.discardActions(peer.address);
+    }
     if (peer.address.role() == Role.CLIENT) {
       peers.remove(peer.address);
     }

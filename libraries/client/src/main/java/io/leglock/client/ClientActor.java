@@ -19,6 +19,8 @@ import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.TradeDateReply;
 import io.leglock.protocol.message.client.Welcome;
+import io.leglock.protocol.message.path.PathProbe;
+import io.leglock.protocol.message.path.TunnelReply;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.metrics.Stage;
 import io.leglock.protocol.metrics.StageHistogram;
@@ -83,7 +85,8 @@ public final class ClientActor implements Actor {
     links =
         usesGateway
             ? new GatewayLinks(seeds, settings.token(), network, random, new LinkOwner())
-            : new ShardLinks(seeds, settings.token(), network, random);
+            : new ShardLinks(
+                seeds, settings.token(), new Tunnels(network, random), random, this::onLinkLost);
     dispatcher =
         new Dispatcher(links, new Backoff(settings.retryBackoff().toNanos(), random), metrics);
   }
@@ -175,6 +178,23 @@ public final class ClientActor implements Actor {
 
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
+    if (message instanceof PathProbe probe && links instanceof ShardLinks shardLinks) {
+      shardLinks.answerProbe(sender, probe);
+    } else if (message instanceof TunnelReply reply && links instanceof ShardLinks shardLinks) {
+      Tunnels.Input input = shardLinks.unwrapReply(reply);
+      if (input != null) {
+        onLinkMessage(input.address(), input.message(), nowNs);
+      }
+    } else {
+      onLinkMessage(sender, message, nowNs);
+    }
+  }
+
+  private void onLinkLost(NodeLink link, long nowNs) {
+    dispatcher.onLinkLost(link, nowNs);
+  }
+
+  private void onLinkMessage(Address sender, Message message, long nowNs) {
     NodeLink link = links.getLink(sender);
     links.onInput(link, message instanceof Welcome, nowNs);
     if (gatewayListener.tryConsumeMessage(sender, message, nowNs)) {

@@ -46,6 +46,12 @@ final class NodeLink {
   /** The time of the first Hello after which no message has arrived, or {@link #NEVER}. */
   long silentSinceNs = NEVER;
 
+  /** The time of the first submission after which no message has arrived, or {@link #NEVER}. */
+  long awaitedSinceNs = NEVER;
+
+  /** Until this time, no new tunnel is opened to this lane. */
+  long nextTunnelNs;
+
   /** The shortest of this connection. Every timeout on the link is longer by it. */
   long roundTripNs;
 

@@ -2,11 +2,12 @@ package io.leglock.client;
 
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
-import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.message.client.LeaderNotice;
 import io.leglock.protocol.message.client.Redirect;
 import io.leglock.protocol.message.client.Welcome;
+import io.leglock.protocol.message.path.PathProbe;
+import io.leglock.protocol.message.path.TunnelReply;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -14,12 +15,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Routes requests to shard leaders. It keeps a connection to every replica of the shards in use, so
  * that a new leader can announce itself. Seeds are used only while there is no such connection.
+ *
+ * <p>While a leader is silent, a Hello also goes to it through another replica. If that one is
+ * answered first, the tunnel replaces the direct link until the link answers again.
  */
 final class ShardLinks extends Links {
   private static final long HELLO_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
@@ -37,17 +42,38 @@ final class ShardLinks extends Links {
 
   private static final int SEARCHED_NODES_PER_ROUND = 8;
 
+  /** A leader that sends nothing for this long gets a Hello, and after as long again a tunnel. */
+  private static final long LEADER_SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long TUNNEL_RETRY_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** The leaders' links are watched for this long after a submission or a retry. */
+  private static final long WATCH_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
+
   private final List<ShardRoute> routes = new ArrayList<>();
   private final Int2IntCounterMap openCountsByAccount = new Int2IntCounterMap(0);
   private final BitSet connectedShards = new BitSet();
   private final List<Address> untriedSeeds;
   private final Random random;
   private final Backoff backoff;
+  private final Tunnels tunnels;
+  private final BiConsumer<NodeLink, Long> lossListener;
+  private int nextRelayIndex;
+  private long watchEndNs = Long.MIN_VALUE;
+  private long nextWatchNs;
   private int nextSearchedNode;
   private long nextHelloNs;
 
-  ShardLinks(List<Address> seeds, String token, Network network, Random random) {
-    super(token, network);
+  /** {@code lossListener} receives a link whose attempts will get no answer, and the time. */
+  ShardLinks(
+      List<Address> seeds,
+      String token,
+      Tunnels tunnels,
+      Random random,
+      BiConsumer<NodeLink, Long> lossListener) {
+    super(token, tunnels);
+    this.tunnels = tunnels;
+    this.lossListener = lossListener;
     this.backoff = new Backoff(2 * MIN_HELLO_GAP_NS, random);
     this.random = random;
     untriedSeeds = new ArrayList<>(seeds);
@@ -127,6 +153,10 @@ final class ShardLinks extends Links {
         request.pinnedNode == ClientActor.ANY_NODE
             ? route.selectLink(request.sequence + request.getAttemptCount())
             : getReplicaLink(request.shard, request.pinnedNode);
+    if (link != null && (request.needsLookup() || request.getAttemptCount() > 0)) {
+      link.awaitedSinceNs = Math.min(link.awaitedSinceNs, nowNs);
+      watchEndNs = nowNs + WATCH_DURATION_NS;
+    }
     if (link == null) {
       route.getReplicas().forEach(this::probeLink);
     } else if (link.isReady && link.window.hasRoom(request, nowNs)) {
@@ -157,7 +187,9 @@ final class ShardLinks extends Links {
   LeaderState acceptRedirect(NodeLink sender, Request request, Redirect redirect, long nowNs) {
     request.pinnedNode = ClientActor.ANY_NODE;
     NodeLink leader =
-        redirect.leaderNode() < 0 ? null : getReplicaLink(request.shard, redirect.leaderNode());
+        redirect.leaderNode() < 0
+            ? null
+            : selectRoute(getReplicaLink(request.shard, redirect.leaderNode()));
     if (leader != null && !leader.isReady) {
       probeLink(leader);
     }
@@ -174,8 +206,30 @@ final class ShardLinks extends Links {
     if (!sender.isReady) {
       probeLink(sender);
     }
-    return notice.shard() < routes.size()
+    boolean isInUse =
+        Tunnels.isTunnel(sender.address)
+            ? isFailing(getOtherRoute(sender))
+            : selectRoute(sender).equals(sender);
+    return isInUse
+        && notice.shard() < routes.size()
         && routes.get(notice.shard()).acceptNotice(sender, notice.term());
+  }
+
+  @Override
+  void onInput(NodeLink link, boolean isWelcome, long nowNs) {
+    super.onInput(link, isWelcome, nowNs);
+    link.awaitedSinceNs = NodeLink.NEVER;
+  }
+
+  /** Answers only for a shard in use, to all of whose replicas this client connects. */
+  void answerProbe(Address sender, PathProbe probe) {
+    if (connectedShards.get(probe.shard())) {
+      network.send(sender, probe.createEcho());
+    }
+  }
+
+  Tunnels.@Nullable Input unwrapReply(TunnelReply reply) {
+    return tunnels.unwrapReply(reply);
   }
 
   @Override
@@ -196,6 +250,10 @@ final class ShardLinks extends Links {
   void onWelcome(NodeLink link, Welcome welcome, long nowNs) {
     if (trySampleClock(link, welcome, nowNs)) {
       scheduleHello(link, nowNs + (link.isReady ? backoff.addJitter(HELLO_INTERVAL_NS) : 0));
+      NodeLink other = links.get(Tunnels.toOtherRoute(link.address));
+      if (link.isReady && other != null) {
+        chooseRoute(link, other, nowNs);
+      }
     }
   }
 
@@ -218,13 +276,21 @@ final class ShardLinks extends Links {
 
   @Override
   long poll(long nowNs) {
+    boolean isWatching = nowNs < watchEndNs;
+    if (isWatching && nowNs >= nextWatchNs) {
+      nextWatchNs = nowNs + LEADER_SILENCE_NS / 2;
+      connectedShards.stream().forEach(shard -> watchLeader(shard, nowNs));
+    }
     if (nowNs >= nextHelloNs) {
       nextHelloNs = Actor.NO_DEADLINE;
       boolean needsSeeds = !isReady();
       int silentSeedCount = 0;
       boolean hasSilentReplica = false;
       for (NodeLink link : links.values()) {
-        if (link.hostsReplica || link.isRequested || (link.isSeed && needsSeeds)) {
+        if (link.hostsReplica
+            || link.isRequested
+            || (link.isSeed && needsSeeds)
+            || isTunnelInUse(link)) {
           if (nowNs >= link.nextHelloNs) {
             repeatHello(link, nowNs);
             if (link.isSeed && link.unansweredHelloCount == HELLOS_BEFORE_NEXT_SEED) {
@@ -242,7 +308,73 @@ final class ShardLinks extends Links {
         searchForLeaders(topology);
       }
     }
-    return nextHelloNs;
+    return isWatching ? Math.min(nextHelloNs, nextWatchNs) : nextHelloNs;
+  }
+
+  private void watchLeader(int shard, long nowNs) {
+    NodeLink leader = routes.get(shard).getLeader();
+    if (leader == null) {
+      return;
+    }
+    long silenceStartNs = nowNs - LEADER_SILENCE_NS - leader.roundTripNs;
+    if (network.getLastPartialInputNs(leader.address) > Math.max(0, silenceStartNs)) {
+      return;
+    }
+    if (leader.silentSinceNs <= silenceStartNs
+        || (!leader.isReady && leader.unansweredHelloCount > 1)) {
+      openTunnel(shard, Tunnels.isTunnel(leader.address) ? getOtherRoute(leader) : leader, nowNs);
+    } else if (leader.awaitedSinceNs <= silenceStartNs) {
+      probeLink(leader);
+    }
+  }
+
+  /** Takes the replicas that answer in turn, since one may not reach the leader either. */
+  private void openTunnel(int shard, NodeLink direct, long nowNs) {
+    List<NodeLink> relays =
+        routes.get(shard).getReplicas().stream()
+            .filter(replica -> replica.isReady && !replica.equals(direct))
+            .toList();
+    if (relays.isEmpty() || nowNs < direct.nextTunnelNs) {
+      return;
+    }
+    NodeLink relay = relays.get(Math.floorMod(nextRelayIndex++, relays.size()));
+    direct.nextTunnelNs = nowNs + TUNNEL_RETRY_NS + 2 * relay.roundTripNs;
+    NodeLink tunnel = getOtherRoute(direct);
+    routes.forEach(route -> route.replaceLink(tunnel, direct));
+    lossListener.accept(tunnel, nowNs);
+    resetLink(tunnel, nowNs);
+    tunnels.openTunnel(tunnel.address, shard, relay.address);
+    sendHello(tunnel, nowNs);
+  }
+
+  /** {@code answered} has just become ready, and {@code other} leads to the same lane. */
+  private void chooseRoute(NodeLink answered, NodeLink other, long nowNs) {
+    if (Tunnels.isTunnel(answered.address)) {
+      if (!isFailing(other)) {
+        return;
+      }
+      other.isReady = false;
+      probeLink(other);
+    }
+    routes.forEach(route -> route.replaceLink(other, answered));
+  }
+
+  /** Returns the tunnel to the lane of {@code direct} if only that is ready. */
+  private NodeLink selectRoute(NodeLink direct) {
+    NodeLink tunnel = direct.isReady ? null : links.get(Tunnels.toOtherRoute(direct.address));
+    return tunnel != null && tunnel.isReady ? tunnel : direct;
+  }
+
+  private boolean isTunnelInUse(NodeLink link) {
+    return link.isReady && Tunnels.isTunnel(link.address) && !getOtherRoute(link).isReady;
+  }
+
+  private NodeLink getOtherRoute(NodeLink link) {
+    return getLink(Tunnels.toOtherRoute(link.address));
+  }
+
+  private static boolean isFailing(NodeLink direct) {
+    return !direct.isReady || direct.silentSinceNs != NodeLink.NEVER;
   }
 
   private static boolean isSilent(NodeLink link) {

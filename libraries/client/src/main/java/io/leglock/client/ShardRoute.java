@@ -45,6 +45,17 @@ final class ShardRoute {
     }
   }
 
+  @Nullable NodeLink getLeader() {
+    return leader;
+  }
+
+  /** {@code next} leads to the same lane as {@code previous}. */
+  void replaceLink(NodeLink previous, NodeLink next) {
+    if (previous.equals(leader)) {
+      leader = next;
+    }
+  }
+
   void suspectLeader(NodeLink link) {
     if (link.equals(leader)) {
       leader = null;

@@ -22,6 +22,7 @@ import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.client.Welcome;
+import io.leglock.protocol.message.path.TunnelRequest;
 import io.leglock.protocol.metrics.Metrics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,8 +70,11 @@ final class ClientFixture {
         new Network() {
           @Override
           public void send(Address receiver, Message message) {
-            (message instanceof Hello ? hellos : attempts)
-                .add(new Attempt(receiver.index(), (ClientRequest) message));
+            // A silent node does not answer through another replica either.
+            if (!(message instanceof TunnelRequest)) {
+              (message instanceof Hello ? hellos : attempts)
+                  .add(new Attempt(receiver.index(), (ClientRequest) message));
+            }
           }
 
           @Override

@@ -352,6 +352,13 @@ public final class ServerContext implements AutoCloseable {
           Objects.requireNonNullElse(request.blockOutbound(), List.of()),
           Objects.requireNonNullElse(request.blockInbound(), List.of()));
     }
+    if (request.delayedPeers() != null || request.networkDelayMs() != null) {
+      long delayMs = Objects.requireNonNullElse(request.networkDelayMs(), 0L);
+      FieldChecks.requireRange("networkDelayMs", delayMs, 0, FaultRequest.MAX_NETWORK_DELAY_MS);
+      links.setDelayedPeers(
+          Objects.requireNonNullElse(request.delayedPeers(), List.of()),
+          Duration.ofMillis(delayMs).toNanos());
+    }
     if (request.fsyncDelayMs() != null) {
       FieldChecks.requireRange("fsyncDelayMs", request.fsyncDelayMs(), 0, MAX_FSYNC_DELAY_MS);
       diskFaults.setSyncDelay(Duration.ofMillis(request.fsyncDelayMs()));

@@ -1,6 +1,7 @@
 package io.leglock.coordinator;
 
 import io.leglock.coordinator.leader.LeaderMetrics;
+import io.leglock.coordinator.path.TunnelNetwork;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
@@ -12,6 +13,7 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.group.Submitter;
+import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedQuery;
@@ -29,8 +31,12 @@ import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.client.Welcome;
+import io.leglock.protocol.message.path.PathEcho;
+import io.leglock.protocol.message.path.TunnelReply;
+import io.leglock.protocol.message.path.TunnelRequest;
 import io.leglock.storage.log.CorruptLogException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -57,6 +63,10 @@ final class ClientConnections {
     Credential credential = credentials.get(client);
     if (request instanceof Hello hello) {
       authenticateClient(requester, hello);
+    } else if (request instanceof PathEcho || request instanceof TunnelRequest) {
+      if (credential != null && !TunnelNetwork.isTunnel(client)) {
+        onPathMessage(client, (ShardMessage) request);
+      }
     } else if (credential == null) {
       requester.sendError(ErrorCode.UNAUTHENTICATED, "this connection has no valid token");
     } else if (request instanceof ForwardedRequest forwarded) {
@@ -70,6 +80,41 @@ final class ClientConnections {
     } else {
       serveRequest(requester, credential.grant(), request);
     }
+  }
+
+  private void onPathMessage(Address client, ShardMessage message) {
+    if (!shards.containsKey(message.shard())) {
+      return;
+    }
+    if (!(message instanceof TunnelRequest request)) {
+      lane.getPaths().tryHandleMessage(client, message);
+    } else if (lane.listPossibleLeaders(request.shard()).contains(request.targetNode())) {
+      lane.getMetrics().countEvent("gateway_request_relayed");
+      lane.sendToReplica(request.targetNode(), request.withRelayConnection(client.index()));
+    }
+  }
+
+  /** Returns false if {@code message}, from another replica, belongs to no tunnel. */
+  boolean tryHandleTunnelMessage(Address replica, ShardMessage message) {
+    if (message instanceof TunnelRequest request) {
+      lane.getNetwork().onRequest(replica, request, this::onRequest, lane.nowNs);
+    } else if (message instanceof TunnelReply reply) {
+      Address client = Address.ofClient(reply.relayConnection());
+      if (credentials.containsKey(client)) {
+        lane.getNetwork().send(client, reply);
+      }
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  void closeIdleTunnels() {
+    lane.getNetwork().closeIdleTunnels(this::removeClient, lane.nowNs);
+  }
+
+  List<Address> listDirectClients() {
+    return credentials.keySet().stream().filter(client -> !TunnelNetwork.isTunnel(client)).toList();
   }
 
   private void serveRequest(Requester requester, Grant grant, ClientRequest received) {

@@ -66,6 +66,7 @@ public final class CoordinatorLane implements Actor {
     this.archiveOpener = archiveOpener;
     this.clients = new ClientConnections(context, shards);
     context.nowNs = nowNs;
+    context.getPaths().start(clients::listDirectClients);
     replicaHost.listStoredShards().forEach(index -> openShard(index, archiveOpener.apply(index)));
     applyPlacement(/* isStarting= */ true);
   }
@@ -161,7 +162,9 @@ public final class CoordinatorLane implements Actor {
       }
     } else if (shardMessage != null) {
       ShardReplica shard = shards.get(shardMessage.shard());
-      if (shard != null) {
+      if (shard != null
+          && !context.getPaths().tryHandleMessage(sender, shardMessage)
+          && !clients.tryHandleTunnelMessage(sender, shardMessage)) {
         shard.onNodeMessage(sender, shardMessage);
       }
     }
@@ -173,7 +176,10 @@ public final class CoordinatorLane implements Actor {
     switch (peer.role()) {
       case CLIENT -> clients.removeClient(peer);
       case COORDINATOR -> replicaHost.onDisconnect(peer, nowNs);
-      case VENUE -> shards.values().forEach(shard -> shard.onVenueDisconnect(peer.index()));
+      case VENUE -> {
+        context.getPaths().onVenueDisconnect(peer.index());
+        shards.values().forEach(shard -> shard.onVenueDisconnect(peer.index()));
+      }
     }
   }
 
@@ -207,6 +213,7 @@ public final class CoordinatorLane implements Actor {
   }
 
   private void runMaintenance() {
+    clients.closeIdleTunnels();
     for (ShardReplica shard : shards.values()) {
       if (shard.lifecycle.isRemoved()) {
         shard.markArchiveRemoved();

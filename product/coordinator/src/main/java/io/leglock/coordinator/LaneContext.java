@@ -1,5 +1,7 @@
 package io.leglock.coordinator;
 
+import io.leglock.coordinator.path.LanePaths;
+import io.leglock.coordinator.path.TunnelNetwork;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountLimits;
 import io.leglock.protocol.access.Grant;
@@ -32,7 +34,7 @@ public final class LaneContext {
 
   private final Address self;
   private final ShardSettings settings;
-  private final Network network;
+  private final TunnelNetwork network;
   private final DurableLog log;
   private final Random random;
   private final Metrics metrics;
@@ -68,6 +70,7 @@ public final class LaneContext {
   final ArrayDeque<ShardMessage> localMessages = new ArrayDeque<>();
 
   final FragmentBuffer recoveryFragments = new FragmentBuffer();
+  private final LanePaths paths = new LanePaths(this);
 
   LaneContext(
       Address self,
@@ -83,7 +86,7 @@ public final class LaneContext {
     this.topology = topology;
     this.policy = policy;
     this.settings = settings;
-    this.network = network;
+    this.network = new TunnelNetwork(network, random);
     this.log = log;
     this.random = random;
     this.metrics = metrics;
@@ -121,7 +124,7 @@ public final class LaneContext {
     return idHasher;
   }
 
-  public Network getNetwork() {
+  public TunnelNetwork getNetwork() {
     return network;
   }
 
@@ -137,6 +140,10 @@ public final class LaneContext {
 
   Address getSelf() {
     return self;
+  }
+
+  public LanePaths getPaths() {
+    return paths;
   }
 
   public Random getRandom() {

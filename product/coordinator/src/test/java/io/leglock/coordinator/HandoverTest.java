@@ -4,9 +4,13 @@ import static io.leglock.coordinator.ScriptedShard.createGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leglock.consensus.Health;
+import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.Redirect;
+import io.leglock.protocol.message.path.PathQuery;
+import io.leglock.protocol.message.path.PathReport;
 import io.leglock.storage.archive.ArchiveStore;
 import io.leglock.storage.archive.OutcomeArchive;
 import io.leglock.storage.archive.ShardArchive;
@@ -46,7 +50,7 @@ class HandoverTest {
     assertThat(script.transferTargets).isEmpty();
 
     script.healthByNode[1] = Health.BEST;
-    runFor(500);
+    runFor(800);
     assertThat(script.transferTargets).containsExactly(1);
   }
 
@@ -215,7 +219,23 @@ class HandoverTest {
       script.shard.lifecycle.runMaintenance(/* isWarmingUp= */ false);
       script.advanceTime(10);
       script.commitLog();
+      answerSurvey();
       script.discardMessages();
+    }
+  }
+
+  /** Both followers report that they have the same paths as the leader. */
+  private void answerSurvey() {
+    for (int node = 1; node <= 2; node++) {
+      Address follower = Address.ofCoordinator(node, 0);
+      for (Message message : script.takeMessages(follower)) {
+        if (message instanceof PathQuery query) {
+          PathReport report =
+              new PathReport(
+                  0, query.surveyId(), false, List.of(), List.of(), List.of(), List.of());
+          script.lane.getPaths().tryHandleMessage(follower, report);
+        }
+      }
     }
   }
 }

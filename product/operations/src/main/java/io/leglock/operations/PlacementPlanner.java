@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,7 @@ final class PlacementPlanner {
     }
     moveReplicas(0);
     chooseLeaders();
+    chooseSuccessors();
     return memberships.stream()
         .map(members -> members.stream().map(node -> nodes.get(node).name()).toList())
         .toList();
@@ -181,10 +183,14 @@ final class PlacementPlanner {
     Load leaders = new Load();
     for (int shard = 0; shard < memberships.size(); shard++) {
       Map<Integer, Integer> shardsToLead = findLeaderCandidates(shard);
+      int nextInTurn = shard == 0 ? 0 : memberships.get(shard - 1).get(0) + 1;
       int node =
           Collections.min(
               shardsToLead.keySet(),
-              leaders.compareByLane(shard).thenComparing(leaders.compareByNode()));
+              leaders
+                  .compareByLane(shard)
+                  .thenComparing(leaders.compareByNode())
+                  .thenComparing(candidate -> Math.floorMod(candidate - nextInTurn, nodes.size())));
       leaders.addCount(node, shard, 1);
       for (int takenShard = -1; takenShard != shard; ) {
         takenShard = Objects.requireNonNull(shardsToLead.get(node));
@@ -192,6 +198,20 @@ final class PlacementPlanner {
         int previousLeader = members.get(0);
         Collections.rotate(members, -members.indexOf(node));
         node = previousLeader;
+      }
+    }
+  }
+
+  /** Followers campaign in their order, so this spreads a failed node's shards over the others. */
+  private void chooseSuccessors() {
+    Map<Integer, Load> successorsByLeader = new HashMap<>();
+    for (int shard = 0; shard < memberships.size(); shard++) {
+      List<Integer> members = memberships.get(shard);
+      List<Integer> followers = members.subList(1, members.size());
+      Load successors = successorsByLeader.computeIfAbsent(members.get(0), unused -> new Load());
+      followers.sort(successors.compareByNode().thenComparing(successors.compareByLane(shard)));
+      if (!followers.isEmpty()) {
+        successors.addCount(followers.get(0), shard, 1);
       }
     }
   }

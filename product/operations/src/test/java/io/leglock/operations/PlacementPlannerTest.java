@@ -48,6 +48,23 @@ class PlacementPlannerTest {
     }
   }
 
+  @Property(seed = "3", tries = 20)
+  void spreadsTheShardsOfEachLeaderOverBothSurvivors(
+      @ForAll @IntRange(min = 1, max = 4) int laneCount,
+      @ForAll @IntRange(min = 1, max = 3) int shardsPerSurvivor) {
+    List<ShardConfig> shards =
+        PlacementPlanner.planNewCluster(createNodes(3, 3, 1), laneCount, 6 * shardsPerSurvivor, 3);
+
+    assertThat(
+            shards.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        shard -> shard.nodes().subList(0, 2), Collectors.counting()))
+                .values())
+        .hasSize(6)
+        .containsOnly((long) shardsPerSurvivor);
+  }
+
   @Test
   void movesReplicasOnlyToAddedNode() {
     ClusterConfig config =

@@ -1,7 +1,7 @@
 package io.leglock.consensus.raft;
 
 import io.leglock.consensus.Health;
-import java.util.concurrent.TimeUnit;
+import io.leglock.consensus.HoldTimer;
 
 /**
  * The {@link Health} that one replica reports.
@@ -11,13 +11,9 @@ import java.util.concurrent.TimeUnit;
  * time. If the load was the cause, the successor is as slow, and the leadership does not circulate.
  */
 final class ReplicaHealth {
-  private static final long MIN_HOLD_NS = TimeUnit.SECONDS.toNanos(10);
-  private static final long MAX_HOLD_NS = TimeUnit.MINUTES.toNanos(10);
-
   private final ConsensusContext context;
+  private final HoldTimer holdTimer = new HoldTimer();
   private Health heldHealth = Health.BEST;
-  private long holdNs;
-  private long holdEndNs;
   private boolean isFit = true;
 
   ReplicaHealth(ConsensusContext context) {
@@ -37,28 +33,25 @@ final class ReplicaHealth {
   }
 
   void onLeadershipStarted() {
-    holdEndNs = Math.min(holdEndNs, context.clock().getNowNs());
+    holdTimer.endHold(context.clock().getNowNs());
   }
 
-  /** Starts a hold if slowness explains the transfer. Each repetition doubles the hold time. */
+  /** Starts a hold if slowness explains the transfer. */
   void onTransferStarted(Health successorHealth) {
     Health measured = context.delay().getHealth();
     if (measured.isMuchWorseThan(successorHealth)) {
-      long nowNs = context.clock().getNowNs();
-      long doubledNs = nowNs - holdEndNs < MAX_HOLD_NS ? 2 * holdNs : 0;
-      holdNs = Math.max(MIN_HOLD_NS, Math.min(doubledNs, MAX_HOLD_NS));
-      holdEndNs = nowNs + holdNs;
+      holdTimer.startHold(context.clock().getNowNs());
       heldHealth = measured;
     }
   }
 
   void onLeaderHealth(Health leaderHealth) {
     if (isHolding() && 2 * leaderHealth.delayMicros() > heldHealth.delayMicros()) {
-      holdEndNs = context.clock().getNowNs() + holdNs;
+      holdTimer.extendHold(context.clock().getNowNs());
     }
   }
 
   private boolean isHolding() {
-    return context.clock().getNowNs() < holdEndNs;
+    return holdTimer.isHolding(context.clock().getNowNs());
   }
 }

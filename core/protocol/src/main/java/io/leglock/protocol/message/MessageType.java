@@ -46,6 +46,12 @@ import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.commit.Vote;
+import io.leglock.protocol.message.path.PathEcho;
+import io.leglock.protocol.message.path.PathProbe;
+import io.leglock.protocol.message.path.PathQuery;
+import io.leglock.protocol.message.path.PathReport;
+import io.leglock.protocol.message.path.TunnelReply;
+import io.leglock.protocol.message.path.TunnelRequest;
 import io.leglock.protocol.message.replica.ArchivePage;
 import io.leglock.protocol.message.replica.ArchiveRequest;
 import io.leglock.protocol.message.replica.ConsensusMessage;
@@ -117,6 +123,12 @@ public enum MessageType {
   WAIVER_REQUEST(48, 7, WaiverRequest::decode),
   WAIVER_REPLY(49, 7, WaiverReply::decode),
   FORWARDED_REQUEST(50, 7, ForwardedRequest::decode),
+  PATH_PROBE(90, 7, PathProbe::decode),
+  PATH_ECHO(91, 7, PathEcho::decode),
+  PATH_QUERY(92, 7, PathQuery::decode),
+  PATH_REPORT(93, 7, PathReport::decode),
+  TUNNEL_REQUEST(94, 7, TunnelRequest::decode),
+  TUNNEL_REPLY(95, 7, TunnelReply::decode),
   FEED_TAIL_QUERY(60, 7, FeedTailQuery::decode),
   FEED_TAIL_PAGE(61, 7, FeedTailPage::decode),
   FEED_MARK(62, 7, FeedMark::decode),
@@ -160,6 +172,12 @@ public enum MessageType {
   /** Writes the code and the fields. {@link MessageFraming} adds the length. */
   public static void encodeMessage(Message message, Encoder out) {
     out.writeInt(message.getType().code).write(message);
+  }
+
+  public static byte[] toByteArray(Message message) {
+    Encoder out = new Encoder();
+    encodeMessage(message, out);
+    return out.toByteArray();
   }
 
   /** Returns an immutable record. {@link MessageReader} decodes for actors. */

@@ -9,6 +9,7 @@ import io.leglock.protocol.message.commit.Forgotten;
 import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.commit.Throttled;
+import io.leglock.protocol.message.path.PathProbe;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.PeerHeartbeat;
@@ -109,6 +110,8 @@ public final class SessionLayer {
     boolean fromPeer = knownShard && sender.role() == Address.Role.VENUE;
     if (fromShard && message instanceof Logon logon) {
       onLogon(sender, logon, nowNs);
+    } else if (fromShard && message instanceof PathProbe probe) {
+      network.send(sender, probe.createEcho());
     } else if ((fromShard && isStoredData(message))
         || (fromPeer && message instanceof Throttled)
         || (sender.role() == Address.Role.VENUE && message instanceof PeerHeartbeat)) {

@@ -5,12 +5,16 @@ import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.leader.LeaderGroupState.Flag;
 import io.leglock.coordinator.leader.LeaderGroupState.Proposal;
+import io.leglock.coordinator.path.PathSurvey;
+import io.leglock.coordinator.path.SurveyResult;
+import io.leglock.protocol.group.GroupView;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Moves a leadership to the shard's preferred node, or off a node that is slow, damaged or
- * stopping. A new leader aborts undecided groups, so admission is suspended until there are none.
+ * Moves a leadership to the shard's preferred node, or off a node that is slow, badly connected,
+ * damaged or stopping. A new leader aborts undecided groups, so admission is suspended until there
+ * are none.
  *
  * <pre>
  * LEADING -> DRAINING -> TRANSFERRING -> leadership ends
@@ -19,12 +23,14 @@ import java.util.concurrent.TimeUnit;
  * </pre>
  */
 final class LeadershipHandover {
-  private static final long MIN_STABLE_NS = TimeUnit.SECONDS.toNanos(3);
+  /** A survey follows each of these waits. */
+  private static final long MIN_STABLE_NS = TimeUnit.MILLISECONDS.toNanos(2_650);
 
   /** Longer than a restart of the preferred node, after which the shard would move once more. */
   private static final long MIN_STABLE_SUBSTITUTE_NS = TimeUnit.SECONDS.toNanos(60);
 
-  private static final long MIN_SLOW_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_SLOW_NS = TimeUnit.MILLISECONDS.toNanos(650);
+
   private static final long STAGGER_NS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int STAGGER_STEPS = 8;
   private static final long STEP_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(350);
@@ -41,9 +47,11 @@ final class LeadershipHandover {
   private final LeaderGroups groups;
   private final Admission admission;
   private final Runnable announcer;
+  private final PathSurvey survey;
   private Step step = Step.LEADING;
   private int successor = -1;
-  private long successorSinceNs;
+  private int preferredNode = -1;
+  private long preferredSinceNs;
   private long lastHealthyNs;
   private long stepDeadlineNs;
   private long undecidedCount;
@@ -62,7 +70,12 @@ final class LeadershipHandover {
     this.groups = groups;
     this.admission = admission;
     this.announcer = announcer;
+    survey = new PathSurvey(context, groups.venueLinks);
     lastHealthyNs = lane.getNowNs();
+  }
+
+  void countSubmission(GroupView group) {
+    survey.countSubmission(group);
   }
 
   /** Starts a handover if a better leader has been available for long enough. */
@@ -83,10 +96,27 @@ final class LeadershipHandover {
     }
     if (mustLeave()) {
       startHandover(findSuccessor(nodes));
-    } else if (lane.getNowNs() - lastHealthyNs >= MIN_SLOW_NS) {
-      startHandover(findSuccessor(fitNodes));
+      return;
+    }
+    List<Integer> candidates =
+        lane.getNowNs() - lastHealthyNs >= MIN_SLOW_NS
+            ? fitNodes
+            : listStablePreferredNodes(nodes, ownHealth);
+    SurveyResult result = survey.poll(!candidates.isEmpty(), log.getDelayNs());
+    if (result != null) {
+      applySurvey(result, fitNodes, candidates);
+    }
+  }
+
+  /** {@code candidates} are those that should lead unless their paths are worse. */
+  private void applySurvey(SurveyResult result, List<Integer> fitNodes, List<Integer> candidates) {
+    int betterNode = findSuccessor(result.listBetterNodes(fitNodes));
+    if (betterNode >= 0) {
+      lane.getMetrics().countEvent("leadership_handover_for_paths");
+      survey.startHold();
+      startHandover(betterNode);
     } else {
-      checkPreferredNodes(nodes, ownHealth);
+      startHandover(findSuccessor(candidates.stream().filter(result::isAcceptable).toList()));
     }
   }
 
@@ -112,22 +142,23 @@ final class LeadershipHandover {
     return lane.getTopology().shards().get(context.shard()).nodes();
   }
 
-  private void checkPreferredNodes(List<Integer> nodes, Health ownHealth) {
+  /**
+   * Returns the first of the nodes that precede this one, if it has been healthy for long enough.
+   */
+  private List<Integer> listStablePreferredNodes(List<Integer> nodes, Health ownHealth) {
     int candidate = findSuccessor(nodes.subList(0, nodes.indexOf(lane.getNode())));
-    if (candidate != successor) {
-      successor = candidate;
-      successorSinceNs = lane.getNowNs();
+    if (candidate != preferredNode) {
+      preferredNode = candidate;
+      preferredSinceNs = lane.getNowNs();
     }
-    long minStableNs = successor == nodes.get(0) ? MIN_STABLE_NS : MIN_STABLE_SUBSTITUTE_NS;
-    Health health = getHealth(successor);
+    long minStableNs = candidate == nodes.get(0) ? MIN_STABLE_NS : MIN_STABLE_SUBSTITUTE_NS;
+    Health health = getHealth(candidate);
     if (health.equals(Health.UNFIT) || health.isMuchWorseThan(ownHealth)) {
-      successorSinceNs = Math.max(successorSinceNs, lane.getNowNs() + STAGGER_NS - minStableNs);
+      preferredSinceNs = Math.max(preferredSinceNs, lane.getNowNs() + STAGGER_NS - minStableNs);
     }
     // Shards move at different times, so that only a small part of the traffic waits at once.
     long stableNs = minStableNs + context.shard() % STAGGER_STEPS * STAGGER_NS;
-    if (lane.getNowNs() - successorSinceNs >= stableNs) {
-      startHandover(successor);
-    }
+    return lane.getNowNs() - preferredSinceNs >= stableNs ? List.of(candidate) : List.of();
   }
 
   private int findSuccessor(List<Integer> candidates) {
@@ -167,7 +198,7 @@ final class LeadershipHandover {
     }
     lane.getMetrics().countEvent("leadership_handover_abandoned");
     enterStep(Step.LEADING);
-    successorSinceNs = lane.getNowNs();
+    preferredSinceNs = lane.getNowNs();
     lastHealthyNs = lane.getNowNs();
     announcer.run();
   }

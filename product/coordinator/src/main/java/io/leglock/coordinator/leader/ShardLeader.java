@@ -149,6 +149,7 @@ public final class ShardLeader implements GroupListener {
 
   /** Handles a submission whose ID is not in the archive. */
   public void submitGroup(Requester requester, SubmitView submit) {
+    handover.countSubmission(submit.getGroup());
     if (checkIdEncoding(requester, submit.getGroup().id())) {
       admission.submitGroup(requester, submit);
     }

@@ -70,7 +70,7 @@ final class FaultInjector {
         hosts.shareValues(key + "/state", readHostState(spec), TargetSelector.HostState.class);
     List<String> allTargets = selector.resolveTargets(spec.target(), states, random);
     List<String> peers =
-        spec.action() == Action.PARTITION
+        spec.action().hasPeers()
             ? selector.resolvePeers(spec.peers(), allTargets, states, random)
             : List.of();
     // Draws that only some hosts make must not advance the generator that all share.
@@ -156,6 +156,8 @@ final class FaultInjector {
               FaultRequest.blockLinks(
                   spec.direction() == Direction.INBOUND ? List.of() : fault.peers(),
                   spec.direction() == Direction.OUTBOUND ? List.of() : fault.peers()));
+      case SLOW_NETWORK ->
+          sendRequest(fault, FaultRequest.delayLinks(fault.peers(), spec.networkDelayMs()));
       case SLOW_DISK -> sendRequest(fault, FaultRequest.delayFsync(spec.fsyncDelayMs()));
       case FULL_DISK -> sendRequest(fault, FaultRequest.fillDisk(true));
       case VENUE_SETTINGS -> sendRequest(fault, FaultRequest.changeVenueSettings(spec.settings()));
@@ -177,6 +179,7 @@ final class FaultInjector {
       case KILL -> restartTargets(fault);
       case PAUSE, COPY_DISK -> fault.targets().forEach(cluster::resume);
       case PARTITION -> sendRequest(fault, FaultRequest.blockLinks(List.of(), List.of()));
+      case SLOW_NETWORK -> sendRequest(fault, FaultRequest.delayLinks(List.of(), 0));
       case SLOW_DISK -> sendRequest(fault, FaultRequest.delayFsync(0));
       case FULL_DISK -> sendRequest(fault, FaultRequest.fillDisk(false));
       case VENUE_SETTINGS -> sendRequest(fault, FaultRequest.changeVenueSettings(Map.of()));

@@ -41,7 +41,7 @@ record ResolvedFault(
       case FULL_DISK -> Fault.Kind.DISK_FULL;
       case VENUE_SETTINGS -> Fault.Kind.VENUE_CHANGE;
       case CLOCK_STEP -> Fault.Kind.CLOCK_STEP;
-      case RETRY_STORM, CHANGE_MARKETS -> Fault.Kind.OTHER;
+      case SLOW_NETWORK, RETRY_STORM, CHANGE_MARKETS -> Fault.Kind.OTHER;
     };
   }
 
@@ -51,6 +51,8 @@ record ResolvedFault(
           case KILL -> spec.disk() == Disk.INTACT ? "" : ", " + formatEnum(spec.disk()) + " disk";
           case PARTITION ->
               " from " + formatNames(peers) + ", direction " + formatEnum(spec.direction());
+          case SLOW_NETWORK ->
+              " to " + formatNames(peers) + ", " + spec.networkDelayMs() + " ms each way";
           case SLOW_DISK -> ", " + spec.fsyncDelayMs() + " ms per fsync";
           case VENUE_SETTINGS -> " to " + spec.settings();
           case CLOCK_STEP -> " by " + spec.stepMs() + " ms";

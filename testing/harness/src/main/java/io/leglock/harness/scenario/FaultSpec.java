@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Feature;
+import io.leglock.runtime.fault.FaultRequest;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param target process names and {@link TargetRole} names, all of which get the fault at once
  * @param durationMs the lengths of successive occurrences, in a cycle; if empty, the fault lasts
  *     until {@code untilSeconds} or the end of the load
- * @param peers the other side of a partition; if empty, every other process and the clients
+ * @param peers the other side of a partition or a slow network; if empty, every other process and
+ *     the clients
  */
 public record FaultSpec(
     Action action,
@@ -31,6 +33,7 @@ public record FaultSpec(
     Direction direction,
     long stepMs,
     long fsyncDelayMs,
+    long networkDelayMs,
     Map<String, Object> settings,
     int groupCount,
     int repeatCount) {
@@ -40,6 +43,7 @@ public record FaultSpec(
     KILL,
     PAUSE,
     PARTITION,
+    SLOW_NETWORK,
     SLOW_DISK,
     FULL_DISK,
     VENUE_SETTINGS,
@@ -51,6 +55,10 @@ public record FaultSpec(
     /** Returns whether the fault has a length, after which it is undone. */
     public boolean hasDuration() {
       return this != CLOCK_STEP && this != COPY_DISK && hasTarget();
+    }
+
+    public boolean hasPeers() {
+      return this == PARTITION || this == SLOW_NETWORK;
     }
 
     boolean hasTarget() {
@@ -99,17 +107,19 @@ public record FaultSpec(
         "untilSeconds", requireNonNullElse(untilSeconds, atSeconds), atSeconds, MAX_SECONDS);
     durationMs.forEach(length -> requireRange("durationMs", length, 0, MAX_SECONDS * 1_000));
     requireRange("fsyncDelayMs", fsyncDelayMs, 0, 60_000);
+    requireRange("networkDelayMs", networkDelayMs, 0, FaultRequest.MAX_NETWORK_DELAY_MS);
     requireRange("groupCount", groupCount, 0, 10_000_000);
     requireRange("repeatCount", repeatCount, 0, 100);
 
     requireFieldIf(action.hasTarget(), action, "target", !target.isEmpty());
     requireFieldIf(action == Action.CLOCK_STEP, action, "stepMs", stepMs != 0);
     requireFieldIf(action == Action.SLOW_DISK, action, "fsyncDelayMs", fsyncDelayMs != 0);
+    requireFieldIf(action == Action.SLOW_NETWORK, action, "networkDelayMs", networkDelayMs != 0);
     requireFieldIf(action == Action.VENUE_SETTINGS, action, "settings", !settings.isEmpty());
     requireFieldIf(action == Action.RETRY_STORM, action, "groupCount", groupCount != 0);
     requireFieldIf(action == Action.RETRY_STORM, action, "repeatCount", repeatCount != 0);
     allowFieldIf(action == Action.KILL, action, "disk", disk != Disk.INTACT);
-    allowFieldIf(action == Action.PARTITION, action, "peers", !peers.isEmpty());
+    allowFieldIf(action.hasPeers(), action, "peers", !peers.isEmpty());
     allowFieldIf(action == Action.PARTITION, action, "direction", direction != Direction.BOTH);
     allowFieldIf(action.hasDuration(), action, "durationMs", !durationMs.isEmpty());
     if (everySeconds != null && action.hasDuration() && durationMs.isEmpty()) {
@@ -130,6 +140,7 @@ public record FaultSpec(
         direction,
         stepMs,
         fsyncDelayMs,
+        networkDelayMs,
         settings,
         groupCount,
         repeatCount);

@@ -40,6 +40,20 @@ public final class NetworkFaults {
     }
   }
 
+  /**
+   * Adds {@code delayNs} to each message between one of {@code processes} and one of {@code peers}.
+   */
+  public record SlowLinks(
+      List<? extends SimulatedProcess> processes,
+      List<? extends SimulatedProcess> peers,
+      long delayNs) {
+    boolean containsLink(SimulatedProcess sender, SimulatedProcess receiver) {
+      return (processes.contains(sender) && peers.contains(receiver))
+          || (processes.contains(receiver) && peers.contains(sender));
+    }
+  }
+
+  private final List<SlowLinks> slowLinks = new ArrayList<>();
   private final List<Partition> partitions = new ArrayList<>();
   private final List<MessageFault> messageFaults = new ArrayList<>();
   private final RunContext context;
@@ -58,7 +72,21 @@ public final class NetworkFaults {
     return addFault(messageFaults, fault);
   }
 
+  /** Adds {@code links}, and returns the action that removes them. */
+  public Runnable addSlowLinks(SlowLinks links) {
+    return addFault(slowLinks, links);
+  }
+
+  long computeDelayNs(SimulatedProcess sender, SimulatedProcess receiver) {
+    long delayNs = 0;
+    for (SlowLinks links : slowLinks) {
+      delayNs += links.containsLink(sender, receiver) ? links.delayNs() : 0;
+    }
+    return delayNs;
+  }
+
   public void removeAllFaults() {
+    slowLinks.clear();
     partitions.clear();
     messageFaults.clear();
   }

@@ -268,7 +268,9 @@ public final class SimulatedNetwork {
     context
         .scheduler()
         .scheduleAfter(
-            extraDelayNs + context.random().nextLong(50 * MICROSECOND_NS, 500 * MICROSECOND_NS),
+            extraDelayNs
+                + faults.computeDelayNs(getProcess(sender), target)
+                + context.random().nextLong(50 * MICROSECOND_NS, 500 * MICROSECOND_NS),
             () -> {
               if (target.isRunning()) {
                 EventLoop loop = target.getLoops().get(receiver.lane());
