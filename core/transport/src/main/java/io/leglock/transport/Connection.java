@@ -30,6 +30,7 @@ final class Connection extends ByteToMessageDecoder {
   private final int maxFrameBytes;
   private final int userTimeoutMs;
   private final LinkActivity activity = new LinkActivity();
+  private final @Nullable DirectWriter directWriter;
 
   /** Null unless the peer is a client or a gateway. */
   private final ClientQuotas.@Nullable ConnectionUsage usage;
@@ -48,6 +49,7 @@ final class Connection extends ByteToMessageDecoder {
     this.peerAddress = peerAddress;
     channel = link.channel();
     version = link.version();
+    directWriter = DirectWriter.forChannel(channel, router.writeBuffers);
     isDialed = link.isDialed();
     isClient = peerAddress.role() == Role.CLIENT;
     isTrader = link.peerRole() == LinkRole.CLIENT && isClient;
@@ -144,7 +146,11 @@ final class Connection extends ByteToMessageDecoder {
     pacer.prepareWrite(output, ActorHost.getNowNs());
     router.metrics.recordWrite(output.getByteCount());
     activity.onMessagesSent();
-    channel.writeAndFlush(output.drainFrames(channel.alloc()), channel.voidPromise());
+    if (directWriter == null || !directWriter.canWrite(output.getByteCount())) {
+      channel.writeAndFlush(output.drainFrames(channel.alloc()), channel.voidPromise());
+    } else if (directWriter.writeFrames(output)) {
+      return;
+    }
     checkBacklog();
   }
 

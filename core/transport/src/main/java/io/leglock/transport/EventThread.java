@@ -31,6 +31,7 @@ public final class EventThread implements AutoCloseable {
 
   final ManualIoEventLoop loop;
   final FrameReader frameReader = new FrameReader();
+  final DirectWriter.Buffers writeBuffers = new DirectWriter.Buffers();
   final MessageFraming framing = new MessageFraming();
   final MessageReader messageReader = new MessageReader();
   volatile @Nullable LongPredicate waitStrategy;

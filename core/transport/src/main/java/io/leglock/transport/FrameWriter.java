@@ -1,5 +1,8 @@
 package io.leglock.transport;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import io.leglock.protocol.codec.Encodable;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.message.Message;
@@ -8,7 +11,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import java.util.zip.CRC32C;
-import org.agrona.collections.IntArrayList;
 
 /** Collects the messages for one peer, and turns them into frames for a single write. */
 final class FrameWriter {
@@ -24,8 +26,14 @@ final class FrameWriter {
   private static final int MAX_RETAINED_BYTES = 1 << 20;
   private static final int MIN_RELEASED_BYTES = 4 * 1024;
 
-  private final IntArrayList frameOffsets = new IntArrayList();
-  private Encoder payloads = new Encoder();
+  private static final VarHandle BIG_ENDIAN_INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final int NO_FRAME = -1;
+
+  /** Whole frames, and at the end at most one open frame, whose header is still unwritten. */
+  private Encoder frames = new Encoder();
+
+  private int openFrameOffset = NO_FRAME;
   private int nextFrameOffset;
   private int maxRecentBytes;
 
@@ -41,53 +49,57 @@ final class FrameWriter {
   }
 
   void appendMessage(Message message) {
-    if (payloads.getLength() >= nextFrameOffset) {
+    if (frames.getLength() >= nextFrameOffset) {
       startFrame(FrameKind.MESSAGES);
     }
-    MessageFraming.writeMessage(message, payloads);
+    MessageFraming.writeMessage(message, frames);
   }
 
   /** Starts a frame of another kind than MESSAGES, and returns the encoder of its body. */
   Encoder appendFrame(FrameKind kind) {
     startFrame(kind);
     nextFrameOffset = 0;
-    return payloads;
+    return frames;
   }
 
   int getByteCount() {
-    return payloads.getLength();
+    return frames.getLength();
+  }
+
+  /** Returns a buffer that starts with {@link #getByteCount} bytes of whole frames. */
+  byte[] finishFrames() {
+    byte[] bytes = frames.getBuffer();
+    if (openFrameOffset != NO_FRAME) {
+      int length = frames.getLength() - openFrameOffset - HEADER_BYTES;
+      int checksum = computeChecksum(bytes, openFrameOffset + HEADER_BYTES, length);
+      BIG_ENDIAN_INT.set(bytes, openFrameOffset, length);
+      BIG_ENDIAN_INT.set(bytes, openFrameOffset + Integer.BYTES, checksum);
+      openFrameOffset = NO_FRAME;
+      nextFrameOffset = 0;
+    }
+    return bytes;
   }
 
   ByteBuf drainFrames(ByteBufAllocator allocator) {
-    int frameCount = frameOffsets.size();
-    ByteBuf frames = allocator.ioBuffer(payloads.getLength() + frameCount * HEADER_BYTES);
-    frameOffsets.addInt(payloads.getLength());
-    for (int index = 0; index < frameCount; index++) {
-      int offset = frameOffsets.getInt(index);
-      int length = frameOffsets.getInt(index + 1) - offset;
-      frames
-          .writeInt(length)
-          .writeInt(computeChecksum(payloads.getBuffer(), offset, length))
-          .writeBytes(payloads.getBuffer(), offset, length);
-    }
+    ByteBuf copy = allocator.ioBuffer(getByteCount()).writeBytes(finishFrames(), 0, getByteCount());
     clear();
-    return frames;
+    return copy;
   }
 
   /** Frees the buffer of an earlier burst, which thousands of connections could each retain. */
   void releaseIdleMemory() {
-    if (maxRecentBytes * 4L < payloads.getBuffer().length
-        && payloads.getLength() == 0
-        && payloads.getBuffer().length > MIN_RELEASED_BYTES) {
-      payloads = new Encoder();
+    if (maxRecentBytes * 4L < frames.getBuffer().length
+        && frames.getLength() == 0
+        && frames.getBuffer().length > MIN_RELEASED_BYTES) {
+      frames = new Encoder();
     }
     maxRecentBytes = 0;
   }
 
   void clear() {
-    maxRecentBytes = Math.max(maxRecentBytes, payloads.getLength());
-    payloads = payloads.getBuffer().length > MAX_RETAINED_BYTES ? new Encoder() : payloads.clear();
-    frameOffsets.clear();
+    maxRecentBytes = Math.max(maxRecentBytes, frames.getLength());
+    frames = frames.getBuffer().length > MAX_RETAINED_BYTES ? new Encoder() : frames.clear();
+    openFrameOffset = NO_FRAME;
     nextFrameOffset = 0;
   }
 
@@ -98,8 +110,9 @@ final class FrameWriter {
   }
 
   private void startFrame(FrameKind kind) {
-    frameOffsets.addInt(payloads.getLength());
-    nextFrameOffset = payloads.getLength() + TARGET_FRAME_BYTES;
-    payloads.writeEnum(kind);
+    finishFrames();
+    openFrameOffset = frames.claimBytes(HEADER_BYTES);
+    nextFrameOffset = frames.getLength() + TARGET_FRAME_BYTES;
+    frames.writeEnum(kind);
   }
 }

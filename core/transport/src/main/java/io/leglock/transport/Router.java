@@ -51,6 +51,7 @@ final class Router {
   final GuardedActor actor;
   final ClientBudget clientBudget = new ClientBudget();
   final FrameReader frameReader;
+  final DirectWriter.Buffers writeBuffers;
   ConnectionLimits limits = ConnectionLimits.PROCESS;
   @Nullable Listener listener;
 
@@ -91,6 +92,7 @@ final class Router {
     tickMs = role == LinkRole.CLIENT ? CLIENT_TICK_MS : LinkActivity.TICK_MS;
     actor = new GuardedActor(host::requestPoll);
     frameReader = thread.frameReader;
+    writeBuffers = thread.writeBuffers;
     framing = thread.framing;
     messageReader = thread.messageReader;
     faults = settings.linkFaults();
