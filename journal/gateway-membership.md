@@ -12,8 +12,9 @@ and neither `cluster status` nor the page knew that it existed.
 |---|---|
 | A node's admin token, as before | A host that faces every trader could change the config and issue tokens. |
 | A token for all accounts that is no admin | It could trade under its own name, which no revocation of a trader's token covers. |
-| No account; it forwards under a caller's token name, and the lane checks that name again | Chosen. |
-| Forward the caller's token itself | The only option under which a stolen gateway cannot name any trader. It costs 52 bytes and a SHA-256 for each request on the lane, or a session table there, and the gateway sees the tokens of its callers anyway. Not built. |
+| No account; it forwards under a caller's token name, and the lane checks that name again | Chosen at first. A stolen gateway token could trade and halt under any name. |
+| Forward the caller's token itself | It costs 52 bytes and a SHA-256 for each request on the lane. Used for all requests but submissions. |
+| Forward each token once on each connection, and then only its name | Chosen for submissions. The lane's table of a connection's tokens replaces its lookup by name, and a retry on the same link has the token again. |
 
 Two paths in HTTP and FIX resubmitted a known ID under the gateway's own name, which worked only because that was an admin's. They
 now name the caller.

@@ -110,7 +110,7 @@ public final class ClientActor implements Actor {
   /** Starts {@code group} within {@code startTimeoutNs}, or waits for it if its ID is known. */
   public void submit(Group group, long startTimeoutNs, ResultCallback callback, long nowNs) {
     startIfWithinLimit(
-        createSubmitRequest(group, "", OrderDetails.NONE, startTimeoutNs, callback, nowNs), nowNs);
+        createSubmitRequest(group, Caller.SELF, OrderDetails.NONE, startTimeoutNs, callback, nowNs), nowNs);
   }
 
   /**
@@ -244,21 +244,23 @@ public final class ClientActor implements Actor {
   /** Thread-safe, like {@link #createStatusRequest}: it uses only final, thread-safe fields. */
   Request createSubmitRequest(
       Group group,
-      String tokenName,
+      Caller caller,
       OrderDetails details,
       long startTimeoutNs,
       ResultCallback callback,
       long nowNs) {
     int callId = 1 + (int) (callCounter.getAndIncrement() % Submitter.MAX_CALL_ID);
-    return new SubmitRequest(
+    Request request = new SubmitRequest(
         group,
-        new Submitter(tokenName, callId, details),
+        new Submitter(caller.tokenName(), callId, details),
         startTimeoutNs,
         resultTimeoutNs,
         statusReads,
         clientStage,
         callback,
         nowNs);
+    request.callerToken = caller.token();
+    return request;
   }
 
   Request createStatusRequest(GroupId id, int node, ResultCallback callback, long nowNs) {

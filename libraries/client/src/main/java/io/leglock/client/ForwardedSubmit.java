@@ -39,6 +39,7 @@ class ForwardedSubmit extends SubmissionRequest {
     needsEnvelope = !submit.getTokenName().isEmpty();
     clientNeedsOutcome = submit.needsOutcome();
     this.submit = needsEnvelope ? submit.copy() : submit.copy().setTokenName(connection.tokenName);
+    callerToken = needsEnvelope ? null : connection.token;
   }
 
   @Override

@@ -29,25 +29,25 @@ final class HaltOperations {
               "the request's age " + age + " is outside 0 to " + ClientSettings.MAX_TIMEOUT));
     }
     return halted
-        ? haltTradingOnBehalfOf("", account, null).thenAccept(halt -> {})
-        : sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs, "")
+        ? haltTradingOnBehalfOf(Caller.SELF, account, null).thenAccept(halt -> {})
+        : sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs, Caller.SELF)
             .thenAccept(halts -> {});
   }
 
   CompletableFuture<Halt> haltTradingOnBehalfOf(
-      String tokenName, int account, @Nullable String idempotencyKey) {
+      Caller caller, int account, @Nullable String idempotencyKey) {
     return new HaltCall(
-            tokenName,
+            caller.tokenName(),
             account,
             idempotencyKey,
-            (action, halt) -> sendHaltRequest(action, halt, 0, tokenName),
-            call -> startHaltRequests(HaltRequest.Action.READ, call, 0, ""))
+            (action, halt) -> sendHaltRequest(action, halt, 0, caller),
+            call -> startHaltRequests(HaltRequest.Action.READ, call, 0, Caller.SELF))
         .sendRequests();
   }
 
   CompletableFuture<List<HaltChange>> listHaltChanges() {
     return sendHaltRequest(
-            HaltRequest.Action.READ_HISTORY, new Halt(LeglockClient.ALL_ACCOUNTS, 0), 0, "")
+            HaltRequest.Action.READ_HISTORY, new Halt(LeglockClient.ALL_ACCOUNTS, 0), 0, Caller.SELF)
         .thenApplyAsync(ShardHalts::mergeHistories);
   }
 
@@ -57,11 +57,11 @@ final class HaltOperations {
 
   CompletableFuture<HaltList> listAvailableHalts() {
     Halt noHalt = new Halt(LeglockClient.ALL_ACCOUNTS, 0);
-    return startHaltRequests(HaltRequest.Action.READ_HISTORY, noHalt, 0, "")
+    return startHaltRequests(HaltRequest.Action.READ_HISTORY, noHalt, 0, Caller.SELF)
         .thenCompose(HaltList::collectReplies);
   }
 
-  CompletableFuture<Void> liftHaltOnBehalfOf(String tokenName, Halt halt) {
+  CompletableFuture<Void> liftHaltOnBehalfOf(Caller caller, Halt halt) {
     return readHalts()
         .thenCompose(
             halts -> {
@@ -80,24 +80,24 @@ final class HaltOperations {
                     "the kill switch stays on: its haltId is %d, not %d"
                         .formatted(latest.haltId(), halt.haltId()));
               }
-              return sendHaltRequest(HaltRequest.Action.OFF_BY_ID, halt, 0, tokenName);
+              return sendHaltRequest(HaltRequest.Action.OFF_BY_ID, halt, 0, caller);
             })
         .thenAccept(halts -> {});
   }
 
   private CompletableFuture<ShardHalts> readHalts() {
-    return sendHaltRequest(HaltRequest.Action.READ, new Halt(LeglockClient.ALL_ACCOUNTS, 0), 0, "");
+    return sendHaltRequest(HaltRequest.Action.READ, new Halt(LeglockClient.ALL_ACCOUNTS, 0), 0, Caller.SELF);
   }
 
   private CompletableFuture<ShardHalts> sendHaltRequest(
-      HaltRequest.Action action, Halt halt, long issuedNs, String author) {
+      HaltRequest.Action action, Halt halt, long issuedNs, Caller author) {
     return startHaltRequests(action, halt, issuedNs, author)
         .thenCompose(ClusterCalls::joinReplies)
         .thenApply(ShardHalts::new);
   }
 
   private CompletableFuture<List<CompletableFuture<ClientReply>>> startHaltRequests(
-      HaltRequest.Action action, Halt halt, long issuedNs, String author) {
+      HaltRequest.Action action, Halt halt, long issuedNs, Caller author) {
     if (halt.account() < LeglockClient.ALL_ACCOUNTS || halt.account() == Integer.MAX_VALUE) {
       return CompletableFuture.failedFuture(
           new RequestFailedException(

@@ -16,15 +16,16 @@ final class KillSwitchRequest extends ClusterRequest {
       HaltRequest.Action action,
       Halt halt,
       long issuedNs,
-      String author,
+      Caller author,
       long resultDeadlineNs) {
     super(
         shard,
         (attemptId, link) ->
             new HaltRequest(
-                attemptId, shard, action, halt, link.clock.toNodeDeadlineNs(issuedNs), author),
+                attemptId, shard, action, halt, link.clock.toNodeDeadlineNs(issuedNs), author.tokenName()),
         resultDeadlineNs);
     this.action = action;
+    callerToken = author.token();
   }
 
   /** A loose bound on the leader's clock can date an "off" before the "on" that preceded it. */

@@ -53,6 +53,7 @@ public final class LeglockClient implements AutoCloseable {
   public static final String LATEST_CURSOR = "latest";
 
   private final ClientThread thread;
+  private final boolean isConnectedToShards;
   private final Semaphore groupPermits;
   private final ClusterCalls calls;
   private final HaltOperations halts;
@@ -66,6 +67,7 @@ public final class LeglockClient implements AutoCloseable {
 
   private LeglockClient(
       HostSettings hostSettings, ClientSettings settings, @Nullable ClientThreads threads) {
+    isConnectedToShards = hostSettings.role() == LinkRole.GATEWAY;
     groupPermits = new Semaphore(settings.maxInFlight());
     thread = new ClientThread(hostSettings, settings, threads);
     calls = new ClusterCalls(thread, settings);
@@ -132,7 +134,7 @@ public final class LeglockClient implements AutoCloseable {
    * On the client's own thread it acts as {@link #trySubmit}.
    */
   public CompletableFuture<GroupResult> submit(Group group, Duration startTimeout) {
-    return submitGroup(group, "", OrderDetails.NONE, ActorHost.getNowNs(), startTimeout, true);
+    return submitGroup(group, Caller.SELF, OrderDetails.NONE, ActorHost.getNowNs(), startTimeout, true);
   }
 
   /** Never blocks: while {@code maxInFlight} requests are open, it refuses with OVERLOADED. */
@@ -148,7 +150,7 @@ public final class LeglockClient implements AutoCloseable {
       String tokenName, Group group, Duration startTimeout) {
     return submitGroup(
         group,
-        Objects.requireNonNull(tokenName, "tokenName"),
+        Caller.ofName(tokenName),
         OrderDetails.NONE,
         ActorHost.getNowNs(),
         startTimeout,
@@ -169,11 +171,17 @@ public final class LeglockClient implements AutoCloseable {
   /** For a FIX gateway. The cluster ignores {@code details} if {@code tokenName} is empty. */
   public CompletableFuture<GroupResult> trySubmitBefore(
       String tokenName, Group group, OrderDetails details, long startDeadlineNs) {
+    return trySubmitBefore(Caller.ofName(tokenName), group, details, startDeadlineNs);
+  }
+
+  /** For a gateway that has checked the token of {@code caller}. It is not a stable API. */
+  public CompletableFuture<GroupResult> trySubmitBefore(
+      Caller caller, Group group, OrderDetails details, long startDeadlineNs) {
     // In this order, a pause between the two readings can only make the deadline earlier.
     long nowNs = ActorHost.getNowNs();
     Duration startTimeout = Duration.ofNanos(Math.max(0, startDeadlineNs - System.nanoTime()));
     return submitGroup(
-        group, Objects.requireNonNull(tokenName, "tokenName"), details, nowNs, startTimeout, false);
+        group, adaptCaller(caller), details, nowNs, startTimeout, false);
   }
 
   /** Reads a group's status. It never blocks: at {@code maxInFlight} the status is UNKNOWN. */
@@ -288,7 +296,13 @@ public final class LeglockClient implements AutoCloseable {
    */
   public CompletableFuture<Halt> haltTradingOnBehalfOf(
       String tokenName, int account, @Nullable String idempotencyKey) {
-    return halts.haltTradingOnBehalfOf(tokenName, account, idempotencyKey);
+    return haltTradingOnBehalfOf(Caller.ofName(tokenName), account, idempotencyKey);
+  }
+
+  /** For a gateway that has checked the token of {@code caller}. It is not a stable API. */
+  public CompletableFuture<Halt> haltTradingOnBehalfOf(
+      Caller caller, int account, @Nullable String idempotencyKey) {
+    return halts.haltTradingOnBehalfOf(adaptCaller(caller), account, idempotencyKey);
   }
 
   /** Reads who changed which kill switch, oldest first. It needs an admin token. */
@@ -316,7 +330,12 @@ public final class LeglockClient implements AutoCloseable {
 
   /** For gateways: the history names {@code tokenName} as the author. */
   public CompletableFuture<Void> liftHaltOnBehalfOf(String tokenName, Halt halt) {
-    return halts.liftHaltOnBehalfOf(tokenName, halt);
+    return liftHaltOnBehalfOf(Caller.ofName(tokenName), halt);
+  }
+
+  /** For a gateway that has checked the token of {@code caller}. It is not a stable API. */
+  public CompletableFuture<Void> liftHaltOnBehalfOf(Caller caller, Halt halt) {
+    return halts.liftHaltOnBehalfOf(adaptCaller(caller), halt);
   }
 
   /** Reads the state and the outcome count of every trade date. */
@@ -393,9 +412,14 @@ public final class LeglockClient implements AutoCloseable {
     thread.close();
   }
 
+  /** Only a lane takes a caller's token. */
+  private Caller adaptCaller(Caller caller) {
+    return isConnectedToShards ? caller : Caller.ofName(caller.tokenName());
+  }
+
   private CompletableFuture<GroupResult> submitGroup(
       Group group,
-      String tokenName,
+      Caller caller,
       OrderDetails details,
       long nowNs,
       Duration startTimeout,
@@ -411,7 +435,7 @@ public final class LeglockClient implements AutoCloseable {
         mayBlock ? startTimeoutNs : 0,
         callback ->
             thread.actor.createSubmitRequest(
-                snapshot, tokenName, details, startTimeoutNs, callback, nowNs));
+                snapshot, caller, details, startTimeoutNs, callback, nowNs));
   }
 
   private CompletableFuture<GroupResult> startGroupRequest(

@@ -141,6 +141,7 @@ abstract class Links {
   /** Forgets the connection's authentication and clock, since the peer may have restarted. */
   final void resetLink(NodeLink link, long nowNs) {
     link.clock.clearSamples();
+    link.presentedTokens.clear();
     link.window.advanceTo(link.window.getSentCount());
     link.minHelloNs = nowNs;
     link.isReady = false;

@@ -19,6 +19,7 @@ final class NodeLink {
 
   final Address address;
   final NodeClock clock = new NodeClock();
+  final PresentedTokens presentedTokens = new PresentedTokens();
   final SendWindow window = new SendWindow();
 
   /** Whether the connection is authenticated and the clock is sampled. */

@@ -1,5 +1,6 @@
 package io.leglock.client;
 
+import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.message.client.ClientReply;
@@ -48,6 +49,9 @@ abstract class Request {
   /** Whether its account had many open requests when it began; see {@link SendWindow}. */
   boolean isHeavy;
 
+  /** The token of the caller whom a gateway's request names, or null. */
+  @Nullable String callerToken;
+
   /** The position of the current attempt in its link's window. */
   long windowPosition;
 
@@ -66,6 +70,7 @@ abstract class Request {
   private long minDeadlineNs;
   private int attemptCount;
   private @Nullable NodeLink sentLink;
+  private @Nullable NodeLink previousLink;
 
   /** Null if empty. A call to this list would deoptimize the send path at the first failover. */
   private @Nullable LongArrayList unansweredAttemptIds;
@@ -183,7 +188,16 @@ abstract class Request {
     ClientRequest message = createMessage(getAttemptId(), link, nowNs);
     sentLink = link;
     windowPosition = link.window.addAttempt();
-    return message;
+    return callerToken != null && needsToken(link, callerToken)
+        ? new ForwardedRequest(callerToken, message)
+        : message;
+  }
+
+  /** A lane takes a name alone only for a submission, and may have missed the token before. */
+  private boolean needsToken(NodeLink link, String token) {
+    boolean isRepeated = link.equals(previousLink);
+    previousLink = link;
+    return link.presentedTokens.addToken(token) || isRepeated || !needsLookup();
   }
 
   /** Stops waiting for the current attempt, if there is one. Its answer can still arrive. */

@@ -1,5 +1,7 @@
 package io.leglock.coordinator;
 
+import io.leglock.protocol.access.AccessPolicy;
+import java.util.List;
 import io.leglock.coordinator.leader.LeaderMetrics;
 import io.leglock.coordinator.path.TunnelNetwork;
 import io.leglock.coordinator.state.ShardState;
@@ -47,7 +49,10 @@ import org.jspecify.annotations.Nullable;
  * authorized requests to the shards. Traders connect to gateways.
  */
 final class ClientConnections {
-  private record Credential(String token, Grant grant) {}
+  /** {@code callers} has, by name, the valid tokens that the connection has forwarded. */
+  private record Credential(String token, Grant grant, Map<String, Caller> callers) {}
+
+  private record Caller(String tokenHash, Grant grant) {}
 
   private final LaneContext lane;
   private final Int2ObjectHashMap<ShardReplica> shards;
@@ -70,15 +75,17 @@ final class ClientConnections {
     } else if (credential == null) {
       requester.sendError(ErrorCode.UNAUTHENTICATED, "this connection has no valid token");
     } else if (request instanceof ForwardedRequest forwarded) {
-      Grant caller = lane.policy.findGrant(forwarded.token());
+      String tokenHash = AccessPolicy.hashToken(forwarded.token());
+      Grant caller = lane.policy.grantsByTokenHash().get(tokenHash);
       if (caller == null) {
         // The gateway may have a new token before this node, so its client tries again.
         requester.sendError(ErrorCode.NO_QUORUM, "the node does not know the token");
       } else {
-        serveRequest(requester, caller, forwarded.body());
+        credential.callers().put(caller.name(), new Caller(tokenHash, caller));
+        serveRequest(requester, caller, Map.of(), forwarded.body());
       }
     } else {
-      serveRequest(requester, credential.grant(), request);
+      serveRequest(requester, credential.grant(), credential.callers(), request);
     }
   }
 
@@ -117,12 +124,12 @@ final class ClientConnections {
     return credentials.keySet().stream().filter(client -> !TunnelNetwork.isTunnel(client)).toList();
   }
 
-  private void serveRequest(Requester requester, Grant grant, ClientRequest received) {
+  private void serveRequest(Requester requester, Grant grant, Map<String, Caller> callers, ClientRequest received) {
     ClientRequest request = received;
     try {
       // An envelope's body is a record, whose ID can be too long to encode again.
       request = received instanceof Submit ? SubmitView.of(received) : received;
-      routeRequest(requester, grant, request);
+      routeRequest(requester, grant, callers, request);
     } catch (InvalidGroupException e) {
       requester.sendError(ErrorCode.INVALID, Objects.requireNonNull(e.getMessage()));
     } catch (CorruptLogException e) {
@@ -154,6 +161,18 @@ final class ClientConnections {
   void refreshGrants() {
     new HashMap<>(credentials)
         .forEach((client, credential) -> applyToken(client, credential.token()));
+    credentials.values().forEach(credential -> refreshCallers(credential.callers()));
+  }
+
+  private void refreshCallers(Map<String, Caller> callers) {
+    List<Caller> previous = List.copyOf(callers.values());
+    callers.clear();
+    for (Caller caller : previous) {
+      Grant grant = lane.policy.grantsByTokenHash().get(caller.tokenHash());
+      if (grant != null) {
+        callers.put(grant.name(), new Caller(caller.tokenHash(), grant));
+      }
+    }
   }
 
   /** Sends the topology without waiting for each client's next Hello. */
@@ -195,11 +214,14 @@ final class ClientConnections {
       return false;
     }
     lane.getNetwork().identifyClient(client, grant.name());
-    credentials.put(client, new Credential(token, grant));
+    Credential previous = credentials.get(client);
+    credentials.put(
+        client,
+        new Credential(token, grant, previous == null ? new HashMap<>() : previous.callers()));
     return true;
   }
 
-  private void routeRequest(Requester requester, Grant grant, ClientRequest request) {
+  private void routeRequest(Requester requester, Grant grant, Map<String, Caller> callers, ClientRequest request) {
     Catalog catalog = lane.topology.catalog();
     if (request instanceof SubmitView submit) {
       if (isPolicyExpired()) {
@@ -210,7 +232,7 @@ final class ClientConnections {
       lane.policy.markets().validateDefinitions(submit.getGroup());
       ShardReplica shard = findShardOrReply(requester, grant, submit.getGroup().id());
       if (shard != null) {
-        submitGroup(shard, requester, grant, submit);
+        submitGroup(shard, requester, grant, callers, submit);
       }
     } else if (request instanceof StatusQuery query) {
       if (!isPolicyExpired()) {
@@ -242,7 +264,7 @@ final class ClientConnections {
       }
     } else if (request instanceof MarketTableQuery query) {
       sendMarketTable(requester, grant, query);
-    } else if (!grant.admin() && !isForwardedHalt(grant, request)) {
+    } else if (!grant.admin() && !isGatewayHaltRead(grant, request)) {
       sendAdminError(requester, grant);
     } else if (request instanceof RecoveryRequest recovery) {
       ShardReplica shard = findReplicaOrRedirect(requester, recovery.shard());
@@ -271,13 +293,8 @@ final class ClientConnections {
     }
   }
 
-  /** A gateway may read the kill switches, and change one under the name of an admin token. */
-  private boolean isForwardedHalt(Grant grant, ClientRequest request) {
-    if (!grant.gateway() || !(request instanceof HaltRequest halt)) {
-      return false;
-    }
-    Grant author = lane.policy.findGrantByName(halt.author());
-    return halt.action().isRead() || (author != null && author.admin());
+  private static boolean isGatewayHaltRead(Grant grant, ClientRequest request) {
+    return grant.gateway() && request instanceof HaltRequest halt && halt.action().isRead();
   }
 
   private static boolean mayReadTail(Grant grant) {
@@ -300,30 +317,28 @@ final class ClientConnections {
     return id.computeShard(lane.topology.shards().size());
   }
 
-  /** A gateway names the token of its caller. */
+  /** A gateway names the token of its caller, which must be one of {@code callers}. */
   private void submitGroup(
-      ShardReplica shard, Requester requester, Grant grant, SubmitView submit) {
+      ShardReplica shard, Requester requester, Grant grant, Map<String, Caller> callers, SubmitView submit) {
     String tokenName = submit.getTokenName();
     if (grant.gateway()) {
-      Grant caller = lane.policy.findGrantByName(tokenName);
+      Caller caller = callers.get(tokenName);
       GroupKey id = submit.getGroup().id();
       if (caller == null) {
-        // The gateway may have a new token before this node, so it tries again.
+        // The gateway tries again, with the token.
         redirectSubmission(requester, grant, id);
-      } else if (caller.allowsAccount(id.account())) {
+      } else if (caller.grant().allowsAccount(id.account())) {
         shard.submitGroup(requester, submit);
       } else {
-        sendAccountError(requester, caller, id);
+        sendAccountError(requester, caller.grant(), id);
       }
     } else if (tokenName.isEmpty()) {
       shard.submitGroup(requester, submit.setTokenName(grant.name()));
-    } else if (grant.admin()) {
+    } else if (grant.admin() || tokenName.equals(grant.name())) {
       requireInRange("the length of tokenName", tokenName.length(), 1, Submitter.MAX_NAME_LENGTH);
       shard.submitGroup(requester, submit);
     } else {
-      requester.sendError(
-          ErrorCode.FORBIDDEN,
-          "token \"" + grant.name() + "\" may not submit on behalf of another token");
+      requester.sendError(ErrorCode.FORBIDDEN, grant.describeForbiddenName());
     }
   }
 

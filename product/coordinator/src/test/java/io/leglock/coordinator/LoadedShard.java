@@ -1,5 +1,7 @@
 package io.leglock.coordinator;
 
+import io.leglock.protocol.message.client.TradeDateRequest;
+import io.leglock.protocol.message.client.ForwardedRequest;
 import com.sun.management.ThreadMXBean;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
@@ -156,6 +158,11 @@ final class LoadedShard implements AutoCloseable {
     }
     leader = nodes.get(nodes.get(0).lane.getShardStatuses().get(0).leaderNode());
     leader.getInput(0).addMessage(GATEWAY, new Hello(0, ShardWorkload.GATEWAY_TOKEN, 0));
+    for (int index = 0; index < ShardWorkload.ACCOUNT_COUNT; index++) {
+      leader
+          .getInput(0)
+          .addMessage(GATEWAY, new ForwardedRequest("token-" + index, new TradeDateRequest(0, 0, null, 0)));
+    }
   }
 
   Cost runLoad(int groupsPerMs, int durationMs) {

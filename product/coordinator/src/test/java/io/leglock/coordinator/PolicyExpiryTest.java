@@ -1,5 +1,6 @@
 package io.leglock.coordinator;
 
+import java.util.HashMap;
 import static io.leglock.coordinator.ScriptedShard.CLIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,7 +85,49 @@ class PolicyExpiryTest {
   }
 
   @Test
+  void aGatewayActsOnlyForTheTokensThatItsConnectionHasPresented() {
+    submitGroup(script, clients, 1);
+    assertThat(script.takeMessages(CLIENT)).containsExactly(new Redirect(1, 0, -1));
+
+    presentToken("trader");
+    Address otherConnection = Address.ofClient(1);
+    Submit submit =
+        new Submit(1, ScriptedShard.createGroup(1, "a"), Long.MAX_VALUE, false, new Submitter("desk", 1));
+    clients.onRequest(otherConnection, new Hello(-1, "secret", 1));
+    clients.onRequest(otherConnection, SubmitView.of(submit));
+    // A caller with a gateway's token does not inherit the tokens of the gateway that it uses.
+    clients.onRequest(CLIENT, new ForwardedRequest("secret", submit));
+    script.commitLog();
+    assertThat(script.takeVenueMessages(0)).isEmpty();
+
+    clients.onRequest(CLIENT, new Hello(-2, "secret", 1));
+    clients.refreshGrants();
+    submitGroup(script, clients, 1);
+    assertThat(script.takeVenueMessages(0)).hasExactlyElementsOfTypes(Reserve.class);
+  }
+
+  @Test
+  void aPresentedTokenDoesNotCoverTheNextTokenOfItsName() {
+    presentToken("trader");
+    Map<String, Grant> grants = new HashMap<>(script.lane.policy.grantsByTokenHash());
+    grants.put(AccessPolicy.hashToken("next"), grants.remove(AccessPolicy.hashToken("trader")));
+    script.lane.policy = new AccessPolicy(grants, List.of());
+    clients.refreshGrants();
+    submitGroup(script, clients, 1);
+
+    assertThat(script.takeMessages(CLIENT)).containsExactly(new Redirect(1, 0, -1));
+    assertThat(script.takeVenueMessages(0)).isEmpty();
+  }
+
+  private void presentToken(String token) {
+    StatusQuery query = new StatusQuery(9, ScriptedShard.createGroup(2, "a").id());
+    clients.onRequest(CLIENT, new ForwardedRequest(token, query));
+    script.discardMessages();
+  }
+
+  @Test
   void neitherAcceptsNorRejectsATokenUnderAnExpiredPolicy() {
+    presentToken("trader");
     script.lane.policyExpiryNs = script.lane.nowNs;
     Address newClient = Address.ofClient(1);
     clients.onRequest(newClient, new Hello(-1, "newer token", 1));

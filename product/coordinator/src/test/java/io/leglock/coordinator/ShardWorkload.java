@@ -36,7 +36,7 @@ final class ShardWorkload {
   static final String GATEWAY_TOKEN = "gateway";
 
   private static final int SYMBOL_COUNT = 1_000;
-  private static final int ACCOUNT_COUNT = 3_000;
+  static final int ACCOUNT_COUNT = 3_000;
   private static final long REFERENCE_TICKS = 10_000;
 
   /** What a real user sends beyond the reference workload. */
@@ -70,7 +70,7 @@ final class ShardWorkload {
         AccessPolicy.hashToken(GATEWAY_TOKEN), new Grant("service-G0", List.of(), false, true));
     for (int index = 0; index < ACCOUNT_COUNT; index++) {
       AccountRange range = new AccountRange(firstIndex + index, firstIndex + index);
-      grants.put("hash-" + index, new Grant("desk-" + index, List.of(range), false));
+      grants.put(AccessPolicy.hashToken("token-" + index), new Grant("desk-" + index, List.of(range), false));
     }
     boolean hasLimits = features.contains(Feature.LIMITS);
     AccountLimits limits =

@@ -1,5 +1,7 @@
 package io.leglock.cli;
 
+import io.leglock.protocol.group.OrderDetails;
+import io.leglock.client.Caller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,7 +66,7 @@ class GatewayEndToEndTest {
         .isEqualTo(403);
     assertThat(cluster.sendRequest("C0", serviceToken, "/v1/config/pull", "").statusCode())
         .isEqualTo(403);
-    assertLaneChecksTheCaller(serviceToken);
+    assertLaneChecksTheCaller(serviceToken, deskToken);
     String adminToken = cluster.directory.readAdminToken();
     assertThat(cluster.sendUntilAnswered("G0", adminToken, "/v1/kill-switch", null).statusCode())
         .isEqualTo(200);
@@ -119,17 +121,24 @@ class GatewayEndToEndTest {
         .contains("Cluster version 7. Supported: 7 at C0 G2.", "The cluster is healthy");
   }
 
-  private void assertLaneChecksTheCaller(String serviceToken) {
+  private void assertLaneChecksTheCaller(String serviceToken, String deskToken) {
     Group group =
         new Group(
             new GroupId(8, "forged"),
             List.of(new Leg(0, 1, Side.BUY, 1, 10_025), new Leg(1, 1, Side.SELL, 1, 9_975)));
     try (LeglockClient client =
         cluster.directory.connectToShards(cluster.directory.readConfig(), serviceToken)) {
-      for (String name : List.of("desk", "service-G0")) {
-        assertThat(client.trySubmitOnBehalfOf(name, group, CliCluster.TIMEOUT).join().errorCode())
-            .isEqualTo(ErrorCode.FORBIDDEN);
+      for (String name : List.of("desk", "service-G0", "admin")) {
+        assertThat(client.trySubmitOnBehalfOf(name, group, Duration.ofMillis(200)).join().outcome())
+            .isNull();
         assertThatThrownBy(client.haltTradingOnBehalfOf(name, 7)::join)
+            .hasMessageContaining("FORBIDDEN");
+      }
+      long deadlineNs = System.nanoTime() + CliCluster.TIMEOUT.toNanos();
+      for (Caller caller : List.of(new Caller("desk", deskToken), new Caller("admin", deskToken))) {
+        assertThat(client.trySubmitBefore(caller, group, OrderDetails.NONE, deadlineNs).join().errorCode())
+            .isEqualTo(ErrorCode.FORBIDDEN);
+        assertThatThrownBy(client.haltTradingOnBehalfOf(caller, 7, null)::join)
             .hasMessageContaining("FORBIDDEN");
       }
       assertThat(client.trySubmit(group, Duration.ofMillis(200)).join().outcome()).isNull();

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  * @param name identifies the holder in errors and logs
  * @param admin whether the holder may use the kill switch and read cluster-wide state
  * @param gateway whether the holder is a gateway process. It reads for every account, but trades
- *     and halts only under the name of a token that it has checked.
+ *     and halts only for a caller whose token it presents.
  */
 public record Grant(String name, List<AccountRange> accounts, boolean admin, boolean gateway) {
   /** Starts the name of each token with which a node or a gateway acts for its callers. */
@@ -58,6 +58,11 @@ public record Grant(String name, List<AccountRange> accounts, boolean admin, boo
   /** Returns the detail of the error for a request that needs an admin token. */
   public String describeMissingAdminRight() {
     return "token \"" + name + "\" is not an admin token";
+  }
+
+  /** Returns the detail of the error for a submission that names a token. */
+  public String describeForbiddenName() {
+    return "token \"" + name + "\" may not submit on behalf of another token";
   }
 
   /** Returns whether the holder may read the name and the outcomes of {@code account}. */

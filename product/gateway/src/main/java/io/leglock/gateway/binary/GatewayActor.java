@@ -209,7 +209,12 @@ public final class GatewayActor implements Actor {
     }
     topology.catalog().validateGroup(group);
     policy.markets().validateDefinitions(group);
-    if (isAccountAllowed(session, submit, group.id())) {
+    if (!isAccountAllowed(session, submit, group.id())) {
+      return;
+    }
+    if (nameLength > 0 && !session.grant.admin()) {
+      sendError(session.client, submit, ErrorCode.FORBIDDEN, session.grant.describeForbiddenName());
+    } else {
       forwarder.forwardSubmit(session.connection, submit, nowNs);
     }
   }

@@ -1,5 +1,6 @@
 package io.leglock.gateway.fix;
 
+import io.leglock.client.Caller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.leglock.client.ClientSettings;
@@ -69,6 +70,7 @@ final class ListService {
   private final OpenRequests openRequests = new OpenRequests();
 
   private final Grant grant;
+  private final Caller caller;
   private final BooleanSupplier isGrantCurrent;
   private final LeaseWaiter leaseWaiter;
   private final FixSettings settings;
@@ -77,12 +79,14 @@ final class ListService {
 
   ListService(
       Grant grant,
+      String token,
       BooleanSupplier isGrantCurrent,
       FixSettings settings,
       LeglockClient client,
       Metrics metrics) {
     this.noLeaderCount = metrics.getNoLeaderCounter();
     this.grant = grant;
+    caller = new Caller(grant.name(), token);
     this.isGrantCurrent = isGrantCurrent;
     this.leaseWaiter = new LeaseWaiter(settings.accessPolicy());
     this.settings = settings;
@@ -162,7 +166,7 @@ final class ListService {
                                   }
                                   return isFresh
                                       ? client.trySubmitBefore(
-                                          grant.name(), group, details, startDeadlineNs)
+                                          caller, group, details, startDeadlineNs)
                                       : findOutcome(id, terms);
                                 })))
         .thenCompose(
@@ -413,7 +417,7 @@ final class ListService {
               Group expected = status.group() == null ? null : terms.readGroup(status.group());
               return expected != null && needsResubmission(status, expected)
                   ? client.trySubmitBefore(
-                      grant.name(), expected, System.nanoTime() + START_TIMEOUT.toNanos())
+                      caller, expected, OrderDetails.NONE, System.nanoTime() + START_TIMEOUT.toNanos())
                   : completedFuture(status);
             });
   }

@@ -56,9 +56,9 @@ final class SessionRegistry {
 
   private FixSession findOrCreateSession(Message logon, String compId)
       throws FieldNotFound, RejectLogon {
-    String tokenHash =
-        AccessPolicy.hashToken(logon.getOptionalString(Password.FIELD).orElse("").strip());
-    TokenSessions owner = authenticateToken(tokenHash);
+    String token = logon.getOptionalString(Password.FIELD).orElse("").strip();
+    String tokenHash = AccessPolicy.hashToken(token);
+    TokenSessions owner = authenticateToken(token, tokenHash);
     SessionKey key = new SessionKey(compId, DropCopy.isRequestedBy(logon));
     FixSession session = owner.byCompId().get(key);
     if (session != null) {
@@ -94,7 +94,7 @@ final class SessionRegistry {
                 () -> new RejectLogon("the token already has " + sessions.size() + " sessions")));
   }
 
-  private TokenSessions authenticateToken(String tokenHash) throws RejectLogon {
+  private TokenSessions authenticateToken(String token, String tokenHash) throws RejectLogon {
     if (!settings.accessPolicy().hasLease()) {
       throw new RejectLogon(PolicySource.NO_LEASE_REASON);
     }
@@ -112,7 +112,7 @@ final class SessionRegistry {
             new TokenSessions(
                 grant,
                 new ListService(
-                    grant, () -> isGrantCurrent(tokenHash, grant), settings, client, metrics),
+                    grant, token, () -> isGrantCurrent(tokenHash, grant), settings, client, metrics),
                 new LinkedHashMap<>()));
   }
 

@@ -1,5 +1,7 @@
 package io.leglock.gateway.http;
 
+import io.leglock.protocol.group.OrderDetails;
+import io.leglock.client.Caller;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
@@ -130,8 +132,9 @@ final class TradingRoutes {
                           }
                           // Submitting an ID that has begun starts nothing.
                           return client.trySubmitBefore(
-                              request.grant.name(),
+                              getCaller(request),
                               group,
+                              OrderDetails.NONE,
                               System.nanoTime() + ClientSettings.DEFAULT_START_TIMEOUT.toNanos());
                         }))
         .thenApply(this::toSubmissionResponse);
@@ -162,8 +165,12 @@ final class TradingRoutes {
     authorizeAccount(policy, grant, group.id().account());
     return groupQuota.runRequest(
         grant,
-        () -> client.trySubmitBefore(grant.name(), group, startDeadlineNs),
+        () -> client.trySubmitBefore(new Caller(grant.name(), token), group, OrderDetails.NONE, startDeadlineNs),
         detail -> refuseGroup(group, ErrorCode.RATE_LIMITED, detail));
+  }
+
+  private static Caller getCaller(ApiRequest request) {
+    return new Caller(request.grant.name(), request.token);
   }
 
   private static CompletableFuture<GroupResult> refuseGroup(
@@ -212,7 +219,7 @@ final class TradingRoutes {
     request.validateParameters("account");
     return client
         .haltTradingOnBehalfOf(
-            request.grant.name(),
+            getCaller(request),
             parseSwitchAccount(request),
             request.headers.get("Idempotency-Key"))
         .thenApply(halt -> ApiResponse.ofJson(out -> writeHalt(out, halt, true)))
@@ -239,7 +246,7 @@ final class TradingRoutes {
     }
     Halt halt = new Halt(account, Long.parseLong(haltId));
     return client
-        .liftHaltOnBehalfOf(request.grant.name(), halt)
+        .liftHaltOnBehalfOf(getCaller(request), halt)
         .thenApply(unused -> ApiResponse.ofJson(out -> writeHalt(out, halt, false)));
   }
 

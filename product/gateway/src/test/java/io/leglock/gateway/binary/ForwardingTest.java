@@ -60,6 +60,42 @@ class ForwardingTest {
   }
 
   @Test
+  void presentsATokenOnceAndAgainAfterARedirect() {
+    fixture.responder = request -> new SubmitReply(request.requestId(), ABORT);
+    client.submitGroup(GROUP);
+    client.submitGroup(TierFixture.createGroup("A0001", "basket-2"));
+    fixture.advanceTime(10);
+    assertThat(fixture.arrivals).hasSize(2);
+    assertThat(fixture.submitTokens).containsExactly("trader");
+
+    fixture.responder =
+        request ->
+            fixture.submitTokens.size() == 1
+                ? new Redirect(request.requestId(), 0, -1)
+                : new SubmitReply(request.requestId(), ABORT);
+    client.submitGroup(TierFixture.createGroup("A0001", "basket-3"));
+    fixture.advanceTime(900);
+
+    assertThat(fixture.submitTokens).containsExactly("trader", "trader");
+    assertThat(client.results).extracting(GroupResult::outcome).containsExactly(ABORT, ABORT, ABORT);
+  }
+
+  @Test
+  void aTraderMayNotNameASubmitter() {
+    List<Message> replies = recordReplies();
+    client.send(
+        client.getGateway().address,
+        new Submit(1, GROUP, Long.MAX_VALUE, false, new Submitter("desk", 0)));
+    fixture.advanceTime(10);
+
+    assertThat(fixture.arrivals).isEmpty();
+    assertThat(replies)
+        .contains(
+            new Rejection(
+                1, ErrorCode.FORBIDDEN, "token \"desk\" may not submit on behalf of another token"));
+  }
+
+  @Test
   void passesOnARefusalWithItsLookup() {
     fixture.responder = request -> new Rejection(request.requestId(), ErrorCode.HALTED, "on", true);
     GroupResult result = submitAndWait(10);

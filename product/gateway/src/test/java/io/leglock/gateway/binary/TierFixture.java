@@ -1,5 +1,7 @@
 package io.leglock.gateway.binary;
 
+import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
@@ -65,6 +67,10 @@ final class TierFixture {
 
   final List<Peer> gateways = new ArrayList<>();
   final List<Arrival> arrivals = new ArrayList<>();
+
+  /** The tokens of the submissions that had an envelope, which {@code arrivals} omits. */
+  final List<String> submitTokens = new ArrayList<>();
+
   final Peer lane = new Peer(Address.ofCoordinator(0, 0));
 
   /** Returns the lane's reply, or null for none. */
@@ -321,6 +327,10 @@ final class TierFixture {
         return;
       }
       ClientRequest request = (ClientRequest) message.toRecord();
+      if (request instanceof ForwardedRequest forwarded && forwarded.body() instanceof Submit) {
+        submitTokens.add(forwarded.token());
+        request = forwarded.body();
+      }
       arrivals.add(new Arrival(sender.index() - 100, request, laneNs));
       ClientReply reply = responder.apply(request);
       if (reply != null) {

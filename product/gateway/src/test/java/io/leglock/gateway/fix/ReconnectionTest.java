@@ -16,7 +16,7 @@ class ReconnectionTest extends FixGatewayFixture {
   void replyThatWasQueuedOnTheOldEventLoopIsSentFromTheNewOne() throws Exception {
     Metrics metrics = new Metrics();
     Grant grant = settings.accessPolicy().getPolicy().findGrant("secret");
-    ListService lists = new ListService(grant, () -> true, settings, client, metrics);
+    ListService lists = new ListService(grant, "token", () -> true, settings, client, metrics);
     FixSession session = new FixSession("A", () -> true, lists, null, metrics);
     EmbeddedChannel channel = new EmbeddedChannel();
     FixConnection connection =

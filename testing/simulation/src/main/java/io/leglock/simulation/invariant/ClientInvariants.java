@@ -1,5 +1,6 @@
 package io.leglock.simulation.invariant;
 
+import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
 import io.leglock.protocol.actor.Address;
@@ -124,7 +125,8 @@ public final class ClientInvariants implements MessageObserver {
   /** No hop may give a submission more time than its caller did. */
   @Override
   public void onDelivery(Address origin, Address receiver, Message body, long localNs) {
-    if (checksStartDeadlines && body instanceof Submit submit) {
+    Message request = body instanceof ForwardedRequest forwarded ? forwarded.body() : body;
+    if (checksStartDeadlines && request instanceof Submit submit) {
       GroupHistory group = history.getGroup(submit.group().id());
       long remainingNs = submit.startDeadlineNs() - localNs;
       long allowedNs = Math.max(0, group.lastStartDeadlineNs - scheduler.getNowNs());

@@ -6,7 +6,7 @@ import io.leglock.protocol.message.MessageType;
 
 /**
  * A request that a gateway sends with its caller's {@code token}, so that the gateway's own token
- * gives no admin's rights. A trader's {@link Submit} has only the token's name, and no envelope.
+ * gives no admin's rights. Later {@link Submit}s of the connection need only the token's name.
  */
 public record ForwardedRequest(String token, ClientRequest body) implements ClientRequest {
   @Override
