@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -17,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares a process's buffer memory and connections among tokens, over all its listeners. Past a
- * limit it closes a connection of the token that holds the most, so one token can neither exhaust
- * the memory nor keep others out. Connections without a token count as one more. It is thread-safe.
+ * memory limit it closes a connection of the token that holds the most. Connections without a token
+ * count as one more. It is thread-safe.
  */
 public final class ClientQuotas {
   public static final ClientQuotas PROCESS =
@@ -47,7 +46,9 @@ public final class ClientQuotas {
     return addConnection(channel, metrics, /* isEvictable= */ true);
   }
 
-  /** {@link ConnectionLimits} bounds these, so {@link #evictConnection} never closes one. */
+  /**
+   * {@link ConnectionLimits} bounds these, so {@link #evictAnonymousConnection} never closes one.
+   */
   ConnectionUsage addBinaryConnection(Channel channel, Metrics metrics) {
     return addConnection(channel, metrics, /* isEvictable= */ false);
   }
@@ -67,21 +68,15 @@ public final class ClientQuotas {
     return usage;
   }
 
-  /**
-   * Closes the oldest HTTP or FIX connection in {@code scope} of the token that has the most there.
-   */
-  public void evictConnection(Predicate<Channel> scope) {
+  /** Closes the oldest HTTP or FIX connection in {@code scope} that has shown no token, if any. */
+  public void evictAnonymousConnection(Predicate<Channel> scope) {
     Optional<ConnectionUsage> oldest;
     synchronized (this) {
       oldest =
-          usageByTokenName.values().stream()
-              .map(
-                  token ->
-                      token.connections.stream()
-                          .filter(usage -> usage.isEvictable && scope.test(usage.channel))
-                          .toList())
-              .max(Comparator.comparingInt(List::size))
-              .flatMap(connections -> connections.stream().findFirst());
+          Optional.ofNullable(usageByTokenName.get(NO_TOKEN)).stream()
+              .flatMap(token -> token.connections.stream())
+              .filter(usage -> usage.isEvictable && scope.test(usage.channel))
+              .findFirst();
       oldest.ifPresent(ConnectionUsage::stopCounting);
     }
     oldest.ifPresent(usage -> usage.closeChannel("client_connection_limit"));
@@ -185,7 +180,7 @@ public final class ClientQuotas {
       return Sockets.getUnsentBytes(channel);
     }
 
-    boolean hasToken() {
+    public boolean hasToken() {
       return !token.name.equals(NO_TOKEN);
     }
 

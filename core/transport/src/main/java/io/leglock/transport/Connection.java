@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One established TCP or Unix socket connection, on the thread of its host. */
@@ -61,19 +62,21 @@ final class Connection extends ByteToMessageDecoder {
     userTimeoutMs = Sockets.configureForPeer(channel, peerAddress.role());
   }
 
-  /** Returns false if the token may have no further connection. No message is sent then. */
-  boolean trySetTokenName(String tokenName) {
+  /** Returns why the token may have no further connection. No message is sent then. */
+  Optional<String> trySetTokenName(String tokenName) {
     if (usage == null) {
-      return true;
+      return Optional.empty();
     }
-    if (isTrader
-        && !usage.hasToken()
-        && ClientQuotas.PROCESS.countConnections(tokenName) >= router.limits.maxTokenClientCount) {
+    Optional<String> refusal =
+        isTrader && !usage.hasToken()
+            ? router.limits.findTokenRefusal(tokenName)
+            : Optional.empty();
+    if (refusal.isPresent()) {
       isRefused = true;
-      return false;
+    } else {
+      usage.setTokenName(tokenName);
     }
-    usage.setTokenName(tokenName);
-    return true;
+    return refusal;
   }
 
   boolean isDialed() {

@@ -3,18 +3,21 @@ package io.leglock.transport;
 import io.netty.channel.Channel;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Bounds the binary connections that a process accepts. At a limit the new connection is refused,
- * and those that work stay. Nodes and venues are never refused. It is thread-safe.
+ * Bounds the connections that a process accepts. At a limit the new connection is refused, and
+ * those that work stay. Nodes and venues are never refused. It is thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // addListener returns the future that it observes.
-final class ConnectionLimits {
-  static final ConnectionLimits PROCESS =
+public final class ConnectionLimits {
+  public static final ConnectionLimits PROCESS =
       new ConnectionLimits((int) Math.min(ClientSocketBudget.PROCESS.getMaxSocketCount(), 1 << 16));
 
+  private static final String CLIENT_LIMIT_FORMAT =
+      "the process has its limit of %d client connections: add a gateway, or raise its ulimit -n";
   private static final int MAX_GATEWAYS_PER_LANE = 4_096;
   private static final long REFUSAL_MEMORY_NS = 10_000_000_000L;
 
@@ -23,6 +26,7 @@ final class ConnectionLimits {
   /** Leaves room for the clients of other tokens. */
   final int maxTokenClientCount;
 
+  private final int maxTextClientCount;
   private final int maxGatewayCount;
   private final int maxClientAndHandshakeCount;
   private final AtomicInteger clientCount = new AtomicInteger();
@@ -30,10 +34,14 @@ final class ConnectionLimits {
   private final Set<Handshaker> queuedHandshakes = new HashSet<>();
   private volatile long lastRefusalNs;
 
-  /** An eighth of {@code maxSocketCount} is always left to HTTP and FIX. */
+  /**
+   * A sixteenth of {@code maxSocketCount} is always left to the clients of HTTP and FIX, and an
+   * eighth to their connections that have no token yet.
+   */
   ConnectionLimits(int maxSocketCount) {
     maxClientCount = maxSocketCount / 4 * 3;
     maxTokenClientCount = maxClientCount - Math.max(1, maxClientCount / 16);
+    maxTextClientCount = maxClientCount + maxSocketCount / 16;
     maxGatewayCount = Math.min(MAX_GATEWAYS_PER_LANE, maxSocketCount / 8);
     maxClientAndHandshakeCount = maxSocketCount / 8 * 7;
   }
@@ -47,7 +55,7 @@ final class ConnectionLimits {
       if (clientCount.get() + queuedHandshakes.size() + handshakes.size()
           <= maxClientAndHandshakeCount) {
         if (ClientSocketBudget.PROCESS.isExceeded()) {
-          ClientQuotas.PROCESS.evictConnection(channel -> true);
+          ClientQuotas.PROCESS.evictAnonymousConnection(channel -> true);
         }
         return;
       }
@@ -81,11 +89,30 @@ final class ConnectionLimits {
   }
 
   void admitClient(Channel channel) {
-    admitChannel(
-        channel,
-        clientCount,
-        maxClientCount,
-        "the process has its limit of %d client connections: add a gateway, or raise its ulimit -n");
+    admitChannel(channel, clientCount, maxClientCount, CLIENT_LIMIT_FORMAT);
+  }
+
+  /** Counts an HTTP or FIX connection until it closes, or returns why it is refused. */
+  public Optional<String> tryAdmitTextClient(Channel channel, String tokenName) {
+    Optional<String> tokenRefusal = findTokenRefusal(tokenName);
+    if (tokenRefusal.isPresent()) {
+      return tokenRefusal;
+    }
+    try {
+      admitChannel(channel, clientCount, maxTextClientCount, CLIENT_LIMIT_FORMAT);
+      return Optional.empty();
+    } catch (LinkException e) {
+      return Optional.of(e.getDetail());
+    }
+  }
+
+  /** Returns why the token may have no further connection of any protocol. */
+  Optional<String> findTokenRefusal(String tokenName) {
+    return ClientQuotas.PROCESS.countConnections(tokenName) < maxTokenClientCount
+        ? Optional.empty()
+        : Optional.of(
+            "token \"%s\" has its limit of %d connections to this process"
+                .formatted(tokenName, maxTokenClientCount));
   }
 
   /** {@code gatewayCount} belongs to one lane. */

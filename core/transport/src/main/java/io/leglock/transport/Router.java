@@ -242,12 +242,14 @@ final class Router {
 
   void identifyClient(Address client, String tokenName) {
     Connection connection = findActiveConnection(client);
-    if (connection != null && !connection.trySetTokenName(tokenName)) {
-      String detail =
-          "token \"%s\" has its limit of %d connections to this process"
-              .formatted(tokenName, limits.maxTokenClientCount);
+    if (connection != null) {
       // As a task, so that the actor is not called back from within its own call.
-      host.execute(() -> connection.closeWithError(LinkError.TOO_MANY_CONNECTIONS, detail));
+      connection
+          .trySetTokenName(tokenName)
+          .ifPresent(
+              detail ->
+                  host.execute(
+                      () -> connection.closeWithError(LinkError.TOO_MANY_CONNECTIONS, detail)));
     }
   }
 

@@ -26,7 +26,7 @@ final class TlsAcceptor extends AbstractSniHandler<Boolean> {
 
   @Override
   protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String serverName) {
-    if (TlsSettings.PRIORITY_SERVER_NAME.equals(serverName)) {
+    if (tls.isMemberName(serverName)) {
       return context.executor().newSucceededFuture(true);
     }
     if (!queueAdmission.getAsBoolean()) {

@@ -1,5 +1,6 @@
 package io.leglock.transport;
 
+import io.leglock.protocol.codec.Sha256;
 import io.leglock.protocol.group.NameFormat;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.OpenSsl;
@@ -28,12 +29,16 @@ import org.jspecify.annotations.Nullable;
  * common name is its process name. The handshake checks that name, so host names play no part.
  */
 public final class TlsSettings {
-  static final String PRIORITY_SERVER_NAME = "member.leglock.invalid";
+  private static final int MEMBER_NAME_HEX_DIGITS = 32;
 
   private final Supplier<SslContext> dialerContext;
   private final @Nullable ServerCredentials serverCredentials;
 
+  /** The server name with which members skip the clients' queue, or null for a trader. */
+  private final @Nullable String memberName;
+
   private TlsSettings(SslContext clientContext) {
+    memberName = null;
     dialerContext = () -> clientContext;
     serverCredentials = null;
   }
@@ -41,6 +46,13 @@ public final class TlsSettings {
   private TlsSettings(ServerCredentials credentials) {
     dialerContext = () -> credentials.getSnapshot().dialerContext();
     serverCredentials = credentials;
+    memberName = computeMemberName(credentials.getAuthority(/* isCoordinator= */ false));
+  }
+
+  private TlsSettings(TlsSettings settings, String memberName) {
+    dialerContext = settings.dialerContext;
+    serverCredentials = settings.serverCredentials;
+    this.memberName = memberName;
   }
 
   /** Loads the credentials of a server process. {@code keyFile} is unencrypted PKCS #8. */
@@ -63,6 +75,29 @@ public final class TlsSettings {
     return new TlsSettings(buildContext(SslContextBuilder.forClient(), trustedFiles));
   }
 
+  /**
+   * Returns settings whose dials skip the queue of clients' handshakes, for an operator's tool or a
+   * gateway. Without a readable {@code venueCaFile} it returns these, whose dials only wait longer.
+   */
+  public TlsSettings withMemberPriority(Path venueCaFile) {
+    try {
+      return new TlsSettings(
+          this, computeMemberName(TlsIdentity.readFirstCertificate(venueCaFile)));
+    } catch (IOException | CertificateException e) {
+      return this;
+    }
+  }
+
+  boolean isMemberName(@Nullable String serverName) {
+    return memberName != null && memberName.equals(serverName);
+  }
+
+  /** Every server has the venues' CA, a renewal keeps its key, and no trader is given it. */
+  private static String computeMemberName(X509Certificate venueCa) {
+    String hash = Sha256.computeHex(venueCa.getPublicKey().getEncoded());
+    return hash.substring(0, MEMBER_NAME_HEX_DIGITS) + ".leglock.invalid";
+  }
+
   public ServerCredentials getServerCredentials() {
     if (serverCredentials == null) {
       throw new IllegalStateException("a listener needs TlsSettings.forNode, not forClient");
@@ -73,9 +108,9 @@ public final class TlsSettings {
   /** A dialer that {@code hasPriority} does not wait behind the handshakes of clients. */
   SslHandler createDialerHandler(ByteBufAllocator allocator, boolean hasPriority) {
     SslHandler handler = createHandler(dialerContext.get(), allocator);
-    if (hasPriority) {
+    if (hasPriority && memberName != null) {
       SSLParameters parameters = handler.engine().getSSLParameters();
-      parameters.setServerNames(List.of(new SNIHostName(PRIORITY_SERVER_NAME)));
+      parameters.setServerNames(List.of(new SNIHostName(memberName)));
       handler.engine().setSSLParameters(parameters);
     }
     return handler;

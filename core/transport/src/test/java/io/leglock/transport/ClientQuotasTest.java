@@ -36,14 +36,18 @@ class ClientQuotasTest {
   }
 
   @Test
-  void connectionLimitEvictsFromTheTokenWithTheMostConnections() {
+  void connectionLimitEvictsOnlyConnectionsWithoutAToken() {
     Channel other = openChannel("other", 1);
-    Channel oldest = openChannel("desk", 0);
-    Channel latest = openChannel("desk", 0);
-    quotas.evictConnection(channel -> true);
+    Channel oldest = openChannel("", 0);
+    Channel latest = openChannel("", 0);
+    quotas.evictAnonymousConnection(channel -> true);
     assertThat(List.of(other, oldest, latest))
         .filteredOn(Channel::isOpen)
         .containsExactly(other, latest);
+
+    quotas.evictAnonymousConnection(channel -> true);
+    quotas.evictAnonymousConnection(channel -> true);
+    assertThat(List.of(other, latest)).filteredOn(Channel::isOpen).containsExactly(other);
   }
 
   private Channel openChannel(String tokenName, int heldMib) {

@@ -12,12 +12,19 @@ import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.transport.RecordingActor.Delivery;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.ReferenceCountUtil;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SNIServerName;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +66,59 @@ class ConnectionBurstTest {
         assertThat(takeNext(peer.deliveries).message()).isEqualTo(INQUIRY);
       }
     }
+  }
+
+  @Test
+  void dialsArePacedOnlyWhileAHandshakeIsOpen() throws Exception {
+    RecordingActor venue = hosts.startNode(V00);
+    try (RawPeer unused = RawPeer.connectTo(hosts.getEndpoint(V00))) {
+      waitUntil(() -> venue.host.router.listener.hasOpenHandshakes());
+      assertThat(countFlushesUntilDialed(venue.host, List.of(C0, C1, V01))).isEqualTo(3);
+    }
+    assertThat(countFlushesUntilDialed(hosts.startNode(V01).host, List.of(C0, C1))).isOne();
+  }
+
+  /** Flushes at each deadline of a virtual clock, until only the tick's deadline remains. */
+  private static int countFlushesUntilDialed(ActorHost host, List<Address> addresses) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              addresses.forEach(address -> host.send(address, INQUIRY));
+              long startNs = ActorHost.getNowNs() + TimeUnit.SECONDS.toNanos(1);
+              int flushCount = 0;
+              for (long nowNs = startNs;
+                  nowNs < startNs + TimeUnit.MILLISECONDS.toNanos(100);
+                  flushCount++) {
+                nowNs = host.router.flushOutput(nowNs);
+              }
+              return flushCount;
+            },
+            host)
+        .join();
+  }
+
+  @Test
+  void onlyTheVenueAuthorityGivesTheNameThatSkipsTheQueue(@TempDir Path directory)
+      throws Exception {
+    TestAuthority authority = new TestAuthority(directory);
+    TlsSettings serverTls = authority.issueCredentials("C0", authority.caFile);
+    TlsSettings clientTls = TlsSettings.forClient(authority.caFile);
+    Path otherCaFile = new TestAuthority(directory).caFile;
+
+    assertThat(
+            Stream.of(
+                    clientTls,
+                    clientTls.withMemberPriority(directory.resolve("missing.pem")),
+                    clientTls.withMemberPriority(otherCaFile),
+                    clientTls.withMemberPriority(authority.caFile))
+                .map(tls -> serverTls.isMemberName(findServerName(tls))))
+        .containsExactly(false, false, false, true);
+  }
+
+  private static String findServerName(TlsSettings tls) {
+    SSLEngine engine = tls.createDialerHandler(ByteBufAllocator.DEFAULT, true).engine();
+    List<SNIServerName> names = engine.getSSLParameters().getServerNames();
+    ReferenceCountUtil.release(engine);
+    return names == null || names.isEmpty() ? "" : ((SNIHostName) names.get(0)).getAsciiName();
   }
 
   @Test

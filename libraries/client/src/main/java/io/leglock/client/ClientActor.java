@@ -110,7 +110,8 @@ public final class ClientActor implements Actor {
   /** Starts {@code group} within {@code startTimeoutNs}, or waits for it if its ID is known. */
   public void submit(Group group, long startTimeoutNs, ResultCallback callback, long nowNs) {
     startIfWithinLimit(
-        createSubmitRequest(group, Caller.SELF, OrderDetails.NONE, startTimeoutNs, callback, nowNs), nowNs);
+        createSubmitRequest(group, Caller.SELF, OrderDetails.NONE, startTimeoutNs, callback, nowNs),
+        nowNs);
   }
 
   /**
@@ -250,15 +251,16 @@ public final class ClientActor implements Actor {
       ResultCallback callback,
       long nowNs) {
     int callId = 1 + (int) (callCounter.getAndIncrement() % Submitter.MAX_CALL_ID);
-    Request request = new SubmitRequest(
-        group,
-        new Submitter(caller.tokenName(), callId, details),
-        startTimeoutNs,
-        resultTimeoutNs,
-        statusReads,
-        clientStage,
-        callback,
-        nowNs);
+    Request request =
+        new SubmitRequest(
+            group,
+            new Submitter(caller.tokenName(), callId, details),
+            startTimeoutNs,
+            resultTimeoutNs,
+            statusReads,
+            clientStage,
+            callback,
+            nowNs);
     request.callerToken = caller.token();
     return request;
   }

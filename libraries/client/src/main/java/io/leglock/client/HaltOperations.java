@@ -30,7 +30,8 @@ final class HaltOperations {
     }
     return halted
         ? haltTradingOnBehalfOf(Caller.SELF, account, null).thenAccept(halt -> {})
-        : sendHaltRequest(HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs, Caller.SELF)
+        : sendHaltRequest(
+                HaltRequest.Action.OFF_BY_TIME, new Halt(account, 0), issuedNs, Caller.SELF)
             .thenAccept(halts -> {});
   }
 
@@ -47,7 +48,10 @@ final class HaltOperations {
 
   CompletableFuture<List<HaltChange>> listHaltChanges() {
     return sendHaltRequest(
-            HaltRequest.Action.READ_HISTORY, new Halt(LeglockClient.ALL_ACCOUNTS, 0), 0, Caller.SELF)
+            HaltRequest.Action.READ_HISTORY,
+            new Halt(LeglockClient.ALL_ACCOUNTS, 0),
+            0,
+            Caller.SELF)
         .thenApplyAsync(ShardHalts::mergeHistories);
   }
 
@@ -86,7 +90,8 @@ final class HaltOperations {
   }
 
   private CompletableFuture<ShardHalts> readHalts() {
-    return sendHaltRequest(HaltRequest.Action.READ, new Halt(LeglockClient.ALL_ACCOUNTS, 0), 0, Caller.SELF);
+    return sendHaltRequest(
+        HaltRequest.Action.READ, new Halt(LeglockClient.ALL_ACCOUNTS, 0), 0, Caller.SELF);
   }
 
   private CompletableFuture<ShardHalts> sendHaltRequest(

@@ -22,7 +22,12 @@ final class KillSwitchRequest extends ClusterRequest {
         shard,
         (attemptId, link) ->
             new HaltRequest(
-                attemptId, shard, action, halt, link.clock.toNodeDeadlineNs(issuedNs), author.tokenName()),
+                attemptId,
+                shard,
+                action,
+                halt,
+                link.clock.toNodeDeadlineNs(issuedNs),
+                author.tokenName()),
         resultDeadlineNs);
     this.action = action;
     callerToken = author.token();

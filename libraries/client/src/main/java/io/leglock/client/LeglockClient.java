@@ -134,7 +134,8 @@ public final class LeglockClient implements AutoCloseable {
    * On the client's own thread it acts as {@link #trySubmit}.
    */
   public CompletableFuture<GroupResult> submit(Group group, Duration startTimeout) {
-    return submitGroup(group, Caller.SELF, OrderDetails.NONE, ActorHost.getNowNs(), startTimeout, true);
+    return submitGroup(
+        group, Caller.SELF, OrderDetails.NONE, ActorHost.getNowNs(), startTimeout, true);
   }
 
   /** Never blocks: while {@code maxInFlight} requests are open, it refuses with OVERLOADED. */
@@ -180,8 +181,7 @@ public final class LeglockClient implements AutoCloseable {
     // In this order, a pause between the two readings can only make the deadline earlier.
     long nowNs = ActorHost.getNowNs();
     Duration startTimeout = Duration.ofNanos(Math.max(0, startDeadlineNs - System.nanoTime()));
-    return submitGroup(
-        group, adaptCaller(caller), details, nowNs, startTimeout, false);
+    return submitGroup(group, adaptCaller(caller), details, nowNs, startTimeout, false);
   }
 
   /** Reads a group's status. It never blocks: at {@code maxInFlight} the status is UNKNOWN. */

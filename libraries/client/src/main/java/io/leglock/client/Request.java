@@ -1,11 +1,11 @@
 package io.leglock.client;
 
-import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.cluster.Topology;
 import io.leglock.protocol.group.InvalidGroupException;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.ForwardedRequest;
 import java.util.Set;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;

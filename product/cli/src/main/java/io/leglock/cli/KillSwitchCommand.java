@@ -88,7 +88,9 @@ final class KillSwitchCommand implements Runnable {
             .toList();
     return LeglockClient.connectToShards(
         HostSettings.forOperator(config.listSeeds())
-            .withTls(TlsSettings.forPinningClient(directory.getCaFile(), certificateFiles)),
+            .withTls(
+                TlsSettings.forPinningClient(directory.getCaFile(), certificateFiles)
+                    .withMemberPriority(directory.getAuthorityFiles().venueCaFile())),
         ClientSettings.of(directory.readCallerToken()));
   }
 

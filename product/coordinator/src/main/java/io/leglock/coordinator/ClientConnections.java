@@ -1,10 +1,9 @@
 package io.leglock.coordinator;
 
-import io.leglock.protocol.access.AccessPolicy;
-import java.util.List;
 import io.leglock.coordinator.leader.LeaderMetrics;
 import io.leglock.coordinator.path.TunnelNetwork;
 import io.leglock.coordinator.state.ShardState;
+import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.access.AccountRange;
 import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.access.PolicySource;
@@ -124,7 +123,8 @@ final class ClientConnections {
     return credentials.keySet().stream().filter(client -> !TunnelNetwork.isTunnel(client)).toList();
   }
 
-  private void serveRequest(Requester requester, Grant grant, Map<String, Caller> callers, ClientRequest received) {
+  private void serveRequest(
+      Requester requester, Grant grant, Map<String, Caller> callers, ClientRequest received) {
     ClientRequest request = received;
     try {
       // An envelope's body is a record, whose ID can be too long to encode again.
@@ -221,7 +221,8 @@ final class ClientConnections {
     return true;
   }
 
-  private void routeRequest(Requester requester, Grant grant, Map<String, Caller> callers, ClientRequest request) {
+  private void routeRequest(
+      Requester requester, Grant grant, Map<String, Caller> callers, ClientRequest request) {
     Catalog catalog = lane.topology.catalog();
     if (request instanceof SubmitView submit) {
       if (isPolicyExpired()) {
@@ -319,7 +320,11 @@ final class ClientConnections {
 
   /** A gateway names the token of its caller, which must be one of {@code callers}. */
   private void submitGroup(
-      ShardReplica shard, Requester requester, Grant grant, Map<String, Caller> callers, SubmitView submit) {
+      ShardReplica shard,
+      Requester requester,
+      Grant grant,
+      Map<String, Caller> callers,
+      SubmitView submit) {
     String tokenName = submit.getTokenName();
     if (grant.gateway()) {
       Caller caller = callers.get(tokenName);

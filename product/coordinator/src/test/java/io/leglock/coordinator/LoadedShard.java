@@ -1,7 +1,5 @@
 package io.leglock.coordinator;
 
-import io.leglock.protocol.message.client.TradeDateRequest;
-import io.leglock.protocol.message.client.ForwardedRequest;
 import com.sun.management.ThreadMXBean;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.cluster.Endpoint;
@@ -16,9 +14,11 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageBuffer;
 import io.leglock.protocol.message.MessageFraming;
 import io.leglock.protocol.message.MessageReader;
+import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.message.client.Hello;
 import io.leglock.protocol.message.client.Rejection;
 import io.leglock.protocol.message.client.SubmitReply;
+import io.leglock.protocol.message.client.TradeDateRequest;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Resolved;
@@ -161,7 +161,8 @@ final class LoadedShard implements AutoCloseable {
     for (int index = 0; index < ShardWorkload.ACCOUNT_COUNT; index++) {
       leader
           .getInput(0)
-          .addMessage(GATEWAY, new ForwardedRequest("token-" + index, new TradeDateRequest(0, 0, null, 0)));
+          .addMessage(
+              GATEWAY, new ForwardedRequest("token-" + index, new TradeDateRequest(0, 0, null, 0)));
     }
   }
 

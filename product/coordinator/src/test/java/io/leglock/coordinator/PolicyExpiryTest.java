@@ -1,6 +1,5 @@
 package io.leglock.coordinator;
 
-import java.util.HashMap;
 import static io.leglock.coordinator.ScriptedShard.CLIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitView;
 import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.commit.Reserve;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -92,7 +92,8 @@ class PolicyExpiryTest {
     presentToken("trader");
     Address otherConnection = Address.ofClient(1);
     Submit submit =
-        new Submit(1, ScriptedShard.createGroup(1, "a"), Long.MAX_VALUE, false, new Submitter("desk", 1));
+        new Submit(
+            1, ScriptedShard.createGroup(1, "a"), Long.MAX_VALUE, false, new Submitter("desk", 1));
     clients.onRequest(otherConnection, new Hello(-1, "secret", 1));
     clients.onRequest(otherConnection, SubmitView.of(submit));
     // A caller with a gateway's token does not inherit the tokens of the gateway that it uses.

@@ -70,7 +70,9 @@ final class ShardWorkload {
         AccessPolicy.hashToken(GATEWAY_TOKEN), new Grant("service-G0", List.of(), false, true));
     for (int index = 0; index < ACCOUNT_COUNT; index++) {
       AccountRange range = new AccountRange(firstIndex + index, firstIndex + index);
-      grants.put(AccessPolicy.hashToken("token-" + index), new Grant("desk-" + index, List.of(range), false));
+      grants.put(
+          AccessPolicy.hashToken("token-" + index),
+          new Grant("desk-" + index, List.of(range), false));
     }
     boolean hasLimits = features.contains(Feature.LIMITS);
     AccountLimits limits =

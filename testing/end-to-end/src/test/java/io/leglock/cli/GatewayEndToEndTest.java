@@ -1,16 +1,16 @@
 package io.leglock.cli;
 
-import io.leglock.protocol.group.OrderDetails;
-import io.leglock.client.Caller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.leglock.client.Caller;
 import io.leglock.client.GroupStatus;
 import io.leglock.client.LeglockClient;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.runtime.config.AtomicFiles;
@@ -136,7 +136,11 @@ class GatewayEndToEndTest {
       }
       long deadlineNs = System.nanoTime() + CliCluster.TIMEOUT.toNanos();
       for (Caller caller : List.of(new Caller("desk", deskToken), new Caller("admin", deskToken))) {
-        assertThat(client.trySubmitBefore(caller, group, OrderDetails.NONE, deadlineNs).join().errorCode())
+        assertThat(
+                client
+                    .trySubmitBefore(caller, group, OrderDetails.NONE, deadlineNs)
+                    .join()
+                    .errorCode())
             .isEqualTo(ErrorCode.FORBIDDEN);
         assertThatThrownBy(client.haltTradingOnBehalfOf(caller, 7, null)::join)
             .hasMessageContaining("FORBIDDEN");

@@ -225,7 +225,9 @@ public record ClusterDirectory(Path root, Path configFile, @Nullable String call
   }
 
   public @Nullable TlsSettings findClientTls(ClusterConfig config) {
-    return config.usesTls() ? TlsSettings.forClient(getCaFile()) : null;
+    return config.usesTls()
+        ? TlsSettings.forClient(getCaFile()).withMemberPriority(getAuthorityFiles().venueCaFile())
+        : null;
   }
 
   public Path getAdminTokenFile() {

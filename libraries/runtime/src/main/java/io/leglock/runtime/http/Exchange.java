@@ -1,6 +1,7 @@
 package io.leglock.runtime.http;
 
 import io.leglock.protocol.access.AccessPolicy;
+import io.leglock.protocol.message.client.ErrorCode;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -71,6 +72,13 @@ final class Exchange {
   /** Returns the name of the request's token, or null if none was verified. */
   @Nullable String findTokenName() {
     return match.route().access() == Route.Access.PUBLIC ? null : match.grant().name();
+  }
+
+  /** Answers with OVERLOADED, and then closes the connection. */
+  void refuseConnection(String detail) {
+    failRequest(
+        RequestRouter.markNotLookedUp(
+            new ProblemException(ErrorCode.OVERLOADED, detail), match.route()));
   }
 
   boolean isRequestComplete() {

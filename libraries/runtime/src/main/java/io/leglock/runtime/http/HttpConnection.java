@@ -1,6 +1,7 @@
 package io.leglock.runtime.http;
 
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.tcp.ListenerQuota;
 import io.leglock.runtime.tcp.ReadGate;
 import io.leglock.transport.ClientQuotas;
 import io.netty.channel.ChannelFuture;
@@ -97,7 +98,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       exchangeBytes += partialExchange.getHeldBytes();
       String tokenName = partialExchange.findTokenName();
       if (tokenName != null) {
-        usage.setTokenName(tokenName);
+        ListenerQuota.tryAdmitToken(channel, usage, tokenName)
+            .ifPresent(partialExchange::refuseConnection);
       }
     }
     Exchange exchange = partialExchange;

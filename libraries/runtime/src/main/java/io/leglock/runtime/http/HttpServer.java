@@ -64,11 +64,20 @@ public final class HttpServer implements AutoCloseable {
 
   public void bindPort(
       HttpSettings settings, PolicySource accessPolicy, Metrics metrics, List<Route> routes) {
+    bindPort(settings, accessPolicy, metrics, routes, MAX_CONNECTIONS);
+  }
+
+  void bindPort(
+      HttpSettings settings,
+      PolicySource accessPolicy,
+      Metrics metrics,
+      List<Route> routes,
+      int maxConnections) {
     RequestRouter router = new RequestRouter(routes, accessPolicy, metrics);
     server.bindPort(
         settings.listen(),
         settings.serverTls(),
-        MAX_CONNECTIONS,
+        maxConnections,
         metrics,
         (channel, usage) -> {
           channel.config().setAllowHalfClosure(true);

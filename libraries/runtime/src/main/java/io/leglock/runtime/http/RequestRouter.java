@@ -101,7 +101,7 @@ final class RequestRouter {
   }
 
   /** An exception ends a submission before any leader has looked its ID up. */
-  private static ProblemException markNotLookedUp(ProblemException problem, Route route) {
+  static ProblemException markNotLookedUp(ProblemException problem, Route route) {
     if (route.access() == Route.Access.TOKEN_WITHOUT_LEASE) {
       problem.setLookedUp(false);
     }

@@ -58,6 +58,7 @@ public final class TcpServer implements AutoCloseable {
       Metrics metrics,
       BiConsumer<SocketChannel, ClientQuotas.ConnectionUsage> initializer) {
     AtomicLong connectionCount = metrics.getGauge(protocol + "_connections");
+    ListenerQuota quota = new ListenerQuota(protocol, maxConnections, metrics);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
@@ -69,11 +70,12 @@ public final class TcpServer implements AutoCloseable {
                   protected void initChannel(SocketChannel channel) {
                     channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
                     if (connectionCount.incrementAndGet() > maxConnections) {
-                      ClientQuotas.PROCESS.evictConnection(
+                      ClientQuotas.PROCESS.evictAnonymousConnection(
                           other -> channel.parent().equals(other.parent()));
                     } else if (ClientSocketBudget.PROCESS.isExceeded()) {
-                      ClientQuotas.PROCESS.evictConnection(other -> true);
+                      ClientQuotas.PROCESS.evictAnonymousConnection(other -> true);
                     }
+                    channel.attr(ListenerQuota.KEY).set(quota);
                     ClientQuotas.ConnectionUsage usage =
                         ClientQuotas.PROCESS.addConnection(channel, metrics);
                     channel

@@ -49,6 +49,7 @@ final class DropCopy implements FeedSink {
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final ArrayDeque<FinalGroup> unsentGroups = new ArrayDeque<>();
   private final EventLoopFeeds feeds;
+  private final String tokenName;
   private final FeedFilter filter;
   private final PolicySource accessPolicy;
 
@@ -76,6 +77,7 @@ final class DropCopy implements FeedSink {
   DropCopy(EventLoopFeeds feeds, Grant grant, PolicySource accessPolicy) {
     this.feeds = feeds;
     this.accessPolicy = accessPolicy;
+    tokenName = grant.name();
     filter = FeedFilter.ALL.withAccounts(AccountSet.ofReadable(grant));
   }
 
@@ -195,6 +197,7 @@ final class DropCopy implements FeedSink {
         stream =
             feeds.openStream(
                 connection.getEventLoop(),
+                tokenName,
                 Objects.requireNonNullElse(requestedCursor, cursor),
                 filter,
                 this);

@@ -1,6 +1,7 @@
 package io.leglock.gateway.fix;
 
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.tcp.ListenerQuota;
 import io.leglock.runtime.tcp.ReadGate;
 import io.leglock.transport.ClientQuotas;
 import io.netty.buffer.ByteBuf;
@@ -14,6 +15,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +83,6 @@ final class FixConnection extends SimpleChannelInboundHandler<String> {
     if (session == null) {
       try {
         session = sessions.attachSession(text, this, channel.eventLoop());
-        usage.setTokenName(session.getTokenName());
       } catch (RejectLogon e) {
         rejectLogon(text, String.valueOf(e.getMessage()));
         return;
@@ -144,6 +145,14 @@ final class FixConnection extends SimpleChannelInboundHandler<String> {
     messages.forEach(buffer::writeBytes);
     channel.writeAndFlush(buffer);
     recordUsage();
+  }
+
+  /** Precedes any change of a session, which a refused connection must not disturb. */
+  void admitToken(String tokenName) throws RejectLogon {
+    Optional<String> refusal = ListenerQuota.tryAdmitToken(channel, usage, tokenName);
+    if (refusal.isPresent()) {
+      throw new RejectLogon(refusal.get());
+    }
   }
 
   void disconnect() {

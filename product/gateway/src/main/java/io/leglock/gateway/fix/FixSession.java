@@ -84,10 +84,6 @@ final class FixSession extends ApplicationAdapter {
     return 16L * outOfSequenceBytes;
   }
 
-  String getTokenName() {
-    return lists.getTokenName();
-  }
-
   synchronized boolean isDropCopy() {
     return dropCopy != null;
   }

@@ -1,8 +1,8 @@
 package io.leglock.gateway.fix;
 
-import io.leglock.client.Caller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.leglock.client.Caller;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
@@ -194,10 +194,6 @@ final class ListService {
               return answerFailure(list, terms, /* isValid= */ true, result, eventLoop);
             },
             eventLoop);
-  }
-
-  String getTokenName() {
-    return grant.name();
   }
 
   /** Returns the reply to a ListStatusRequest or a ListCancelRequest. */
@@ -417,7 +413,10 @@ final class ListService {
               Group expected = status.group() == null ? null : terms.readGroup(status.group());
               return expected != null && needsResubmission(status, expected)
                   ? client.trySubmitBefore(
-                      caller, expected, OrderDetails.NONE, System.nanoTime() + START_TIMEOUT.toNanos())
+                      caller,
+                      expected,
+                      OrderDetails.NONE,
+                      System.nanoTime() + START_TIMEOUT.toNanos())
                   : completedFuture(status);
             });
   }

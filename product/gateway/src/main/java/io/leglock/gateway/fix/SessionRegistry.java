@@ -49,16 +49,17 @@ final class SessionRegistry {
     Message logon = new Message(logonText, FixEngines.getDictionary());
     String compId = logon.getHeader().getOptionalString(SenderCompID.FIELD).orElse("");
     LogonValidator.validateLogon(logon, compId);
-    FixSession session = findOrCreateSession(logon, compId);
+    FixSession session = findOrCreateSession(logon, compId, connection);
     session.attachConnection(connection, eventLoop);
     return session;
   }
 
-  private FixSession findOrCreateSession(Message logon, String compId)
+  private FixSession findOrCreateSession(Message logon, String compId, FixConnection connection)
       throws FieldNotFound, RejectLogon {
     String token = logon.getOptionalString(Password.FIELD).orElse("").strip();
     String tokenHash = AccessPolicy.hashToken(token);
     TokenSessions owner = authenticateToken(token, tokenHash);
+    connection.admitToken(owner.grant().name());
     SessionKey key = new SessionKey(compId, DropCopy.isRequestedBy(logon));
     FixSession session = owner.byCompId().get(key);
     if (session != null) {
@@ -112,7 +113,12 @@ final class SessionRegistry {
             new TokenSessions(
                 grant,
                 new ListService(
-                    grant, token, () -> isGrantCurrent(tokenHash, grant), settings, client, metrics),
+                    grant,
+                    token,
+                    () -> isGrantCurrent(tokenHash, grant),
+                    settings,
+                    client,
+                    metrics),
                 new LinkedHashMap<>()));
   }
 

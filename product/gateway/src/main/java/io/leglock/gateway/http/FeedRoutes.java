@@ -74,7 +74,7 @@ final class FeedRoutes {
         () ->
             pageReads.runRead(
                 () ->
-                    hub.readBatch(cursor, filter, workers)
+                    hub.readBatch(request.grant.name(), cursor, filter, workers)
                         .thenApplyAsync(
                             batch ->
                                 ApiResponse.ofJson(
@@ -104,7 +104,8 @@ final class FeedRoutes {
               request.grant,
               () -> {
                 events.attachFeed(
-                    feeds.openStream(response.getEventLoop(), cursor, filter, events));
+                    feeds.openStream(
+                        response.getEventLoop(), request.grant.name(), cursor, filter, events));
                 return response.getCloseFuture();
               });
     } catch (RuntimeException e) {

@@ -1,8 +1,7 @@
 package io.leglock.gateway.http;
 
-import io.leglock.protocol.group.OrderDetails;
-import io.leglock.client.Caller;
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.leglock.client.Caller;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
@@ -18,6 +17,7 @@ import io.leglock.protocol.access.PolicySource;
 import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.InvalidGroupException;
+import io.leglock.protocol.group.OrderDetails;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.client.ErrorCode;
@@ -165,7 +165,9 @@ final class TradingRoutes {
     authorizeAccount(policy, grant, group.id().account());
     return groupQuota.runRequest(
         grant,
-        () -> client.trySubmitBefore(new Caller(grant.name(), token), group, OrderDetails.NONE, startDeadlineNs),
+        () ->
+            client.trySubmitBefore(
+                new Caller(grant.name(), token), group, OrderDetails.NONE, startDeadlineNs),
         detail -> refuseGroup(group, ErrorCode.RATE_LIMITED, detail));
   }
 
@@ -219,9 +221,7 @@ final class TradingRoutes {
     request.validateParameters("account");
     return client
         .haltTradingOnBehalfOf(
-            getCaller(request),
-            parseSwitchAccount(request),
-            request.headers.get("Idempotency-Key"))
+            getCaller(request), parseSwitchAccount(request), request.headers.get("Idempotency-Key"))
         .thenApply(halt -> ApiResponse.ofJson(out -> writeHalt(out, halt, true)))
         .exceptionallyCompose(this::answerUnconfirmedHalt);
   }

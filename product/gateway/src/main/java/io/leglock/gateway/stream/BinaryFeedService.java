@@ -114,8 +114,7 @@ public final class BinaryFeedService implements ConnectionService {
   }
 
   private Connection getConnection(Address client, Grant grant) {
-    return connections.computeIfAbsent(
-        client, unused -> new Connection(client, AccountSet.ofReadable(grant)));
+    return connections.computeIfAbsent(client, unused -> new Connection(client, grant));
   }
 
   private void executeTask(Runnable task) {
@@ -127,13 +126,15 @@ public final class BinaryFeedService implements ConnectionService {
     final Map<Long, FeedStream> streamsByRequestId = new LinkedHashMap<>(2);
 
     private final Address client;
+    private final String tokenName;
     private final AccountSet accounts;
     private long lastSubscribeId;
     private int openPageCount;
 
-    Connection(Address client, AccountSet accounts) {
+    Connection(Address client, Grant grant) {
       this.client = client;
-      this.accounts = accounts;
+      tokenName = grant.name();
+      accounts = AccountSet.ofReadable(grant);
     }
 
     void openStream(FeedSubscribe request) {
@@ -153,6 +154,7 @@ public final class BinaryFeedService implements ConnectionService {
         streamsByRequestId.put(
             requestId,
             fanOut.openStream(
+                tokenName,
                 request.cursor(),
                 request.filter().restrictAccounts(accounts),
                 new PushSink(this, requestId)));
@@ -186,6 +188,7 @@ public final class BinaryFeedService implements ConnectionService {
         openPageCount++;
         var unused =
             hub.readPage(
+                    tokenName,
                     query.shard(),
                     query.position(),
                     query.filter().restrictAccounts(accounts),

@@ -30,11 +30,15 @@ public final class EventLoopFeeds {
 
   /** Like {@link FeedFanOut#openStream}. It must be called on {@code eventLoop}. */
   public FeedStream openStream(
-      ScheduledExecutorService eventLoop, String cursor, FeedFilter filter, FeedSink sink) {
+      ScheduledExecutorService eventLoop,
+      String tokenName,
+      String cursor,
+      FeedFilter filter,
+      FeedSink sink) {
     return driversByEventLoop
         .computeIfAbsent(eventLoop, Driver::new)
         .fanOut
-        .openStream(cursor, filter, sink);
+        .openStream(tokenName, cursor, filter, sink);
   }
 
   private final class Driver {

@@ -94,7 +94,7 @@ public final class FeedFanOut {
    *
    * @throws io.leglock.client.RequestFailedException if {@code cursor} is not of this cluster
    */
-  public FeedStream openStream(String cursor, FeedFilter filter, FeedSink sink) {
+  public FeedStream openStream(String tokenName, String cursor, FeedFilter filter, FeedSink sink) {
     long[] positions = new long[shards.length];
     if (cursor.equals(LeglockClient.LATEST_CURSOR)) {
       Arrays.fill(positions, FeedStream.LATEST);
@@ -104,7 +104,7 @@ public final class FeedFanOut {
     if (streams.isEmpty()) {
       Arrays.setAll(shards, shard -> new ShardProgress());
     }
-    FeedStream stream = new FeedStream(this, positions, filter, sink);
+    FeedStream stream = new FeedStream(this, tokenName, positions, filter, sink);
     streams.add(stream);
     hub.streamCount.incrementAndGet();
     index.addStream(stream);

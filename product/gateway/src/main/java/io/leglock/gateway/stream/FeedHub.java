@@ -65,7 +65,7 @@ public final class FeedHub {
 
   /** Merges pages of all shards, as {@code LeglockClient.readFeed} does. */
   public CompletableFuture<FeedBatch> readBatch(
-      String cursor, FeedFilter filter, Executor executor) {
+      String tokenName, String cursor, FeedFilter filter, Executor executor) {
     return CompletableFuture.completedFuture(cursor)
         .thenComposeAsync(
             start ->
@@ -73,22 +73,22 @@ public final class FeedHub {
                         start,
                         clusterId,
                         tails.size(),
-                        (shard, position) -> readPage(shard, position, filter, executor))
+                        (shard, position) -> readPage(tokenName, shard, position, filter, executor))
                     .readBatch(),
             executor);
   }
 
   /** Returns a page with request ID 0. {@code executor} does the work that grows with its size. */
   CompletableFuture<FeedPage> readPage(
-      int shard, long position, FeedFilter filter, Executor executor) {
+      String tokenName, int shard, long position, FeedFilter filter, Executor executor) {
     ShardTail tail = tails.get(shard);
     TailBuffer.State state = tail.buffer.getState();
     CompletableFuture<FeedPage> page =
         state.isOpen() && position >= state.startPosition()
             ? tail.readEnd()
                 .thenComposeAsync(
-                    end -> readBuffer(shard, position, filter, end, executor), executor)
-            : readHistory(shard, position, filter, executor);
+                    end -> readBuffer(tokenName, shard, position, filter, end, executor), executor)
+            : readHistory(tokenName, shard, position, filter, executor);
     return page.exceptionallyCompose(
         failure -> CompletableFuture.failedFuture(FeedFailures.unwrapFailure(failure)));
   }
@@ -105,7 +105,12 @@ public final class FeedHub {
 
   /** The shard itself answers for a position or a trade date that it would reject. */
   private CompletableFuture<FeedPage> readBuffer(
-      int shard, long position, FeedFilter filter, ShardTail.End end, Executor executor) {
+      String tokenName,
+      int shard,
+      long position,
+      FeedFilter filter,
+      ShardTail.End end,
+      Executor executor) {
     TailBuffer buffer = tails.get(shard).buffer;
     EntryCopier copier = new EntryCopier(filter);
     long nextPosition =
@@ -114,17 +119,17 @@ public final class FeedHub {
             ? TailBuffer.MISSING
             : copier.copyRange(buffer, end.generation(), position, end.position());
     return nextPosition == TailBuffer.MISSING
-        ? readHistory(shard, position, filter, executor)
+        ? readHistory(tokenName, shard, position, filter, executor)
         : CompletableFuture.completedFuture(
             new FeedPage(0, nextPosition, nextPosition == end.position(), copier.takeEntries()));
   }
 
   /** A first page is not shared, because a client compares the ends of two to find old outcomes. */
   private CompletableFuture<FeedPage> readHistory(
-      int shard, long position, FeedFilter filter, Executor executor) {
+      String tokenName, int shard, long position, FeedFilter filter, Executor executor) {
     return histories
         .get(shard)
-        .readPage(position, filter, /* isShared= */ position != 0)
+        .readPage(tokenName, position, filter, /* isShared= */ position != 0)
         .thenApplyAsync(
             page -> {
               if (page.atEnd()) {

@@ -36,6 +36,7 @@ public final class FeedStream {
   long lastInterruptionNs;
 
   private final FeedFanOut fanOut;
+  private final String tokenName;
   private final EntryCopier copier;
 
   /** On a live shard, the fan-out's position counts if it is higher. */
@@ -53,8 +54,10 @@ public final class FeedStream {
   private boolean isDirty;
   private boolean isClosed;
 
-  FeedStream(FeedFanOut fanOut, long[] positions, FeedFilter filter, FeedSink sink) {
+  FeedStream(
+      FeedFanOut fanOut, String tokenName, long[] positions, FeedFilter filter, FeedSink sink) {
     this.fanOut = fanOut;
+    this.tokenName = tokenName;
     this.positions = positions;
     this.filter = filter;
     this.sink = sink;
@@ -238,7 +241,7 @@ public final class FeedStream {
       if (historyReadCount < MAX_HISTORY_READS) {
         historyReadCount++;
         catchUp.historyRead =
-            stepAfter(fanOut.hub.histories.get(shard).readPage(position, filter, true));
+            stepAfter(fanOut.hub.histories.get(shard).readPage(tokenName, position, filter, true));
       }
       return 0;
     }

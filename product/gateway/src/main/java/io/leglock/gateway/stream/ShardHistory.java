@@ -7,17 +7,22 @@ import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.FeedPage;
 import io.leglock.protocol.message.client.FeedQuery;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the outcomes of one shard that precede the tail buffer, one page at a time. Readers at
- * nearby positions share each page, so a crowd that resumes together costs the shard one scan. It
- * is thread-safe.
+ * nearby positions share each page, so a crowd that resumes together costs the shard one scan.
+ * Tokens take turns. It is thread-safe.
  */
 final class ShardHistory {
-  private static final int MAX_WAITER_COUNT = 16_384;
+  static final int MAX_WAITER_COUNT = 16_384;
+
+  /** Past half of the limit, only the tokens with fewer waiters get more. */
+  private static final int RESERVED_WAITERS_PER_TOKEN = 4;
 
   /** The oldest waiter lets readers that are this close behind it catch up, and then joins them. */
   private static final long MAX_JOIN_DISTANCE = 32L * FeedPage.MAX_SCANNED_COUNT;
@@ -56,7 +61,11 @@ final class ShardHistory {
 
   private final int shard;
   private final ShardClient client;
-  private final List<Waiter> waiters = new ArrayList<>();
+
+  /** In the order of the tokens' turns. */
+  private final Map<String, List<Waiter>> waitersByTokenName = new LinkedHashMap<>();
+
+  private int waiterCount;
   private boolean isReading;
   private int deferralCount;
 
@@ -72,14 +81,16 @@ final class ShardHistory {
    * @param isShared false if the page's end must not depend on other readers
    */
   synchronized CompletableFuture<Page> readPage(
-      long position, FeedFilter filter, boolean isShared) {
-    if (waiters.size() >= MAX_WAITER_COUNT) {
+      String tokenName, long position, FeedFilter filter, boolean isShared) {
+    int tokenCount = waitersByTokenName.getOrDefault(tokenName, List.of()).size();
+    if (waiterCount >= MAX_WAITER_COUNT / (tokenCount < RESERVED_WAITERS_PER_TOKEN ? 1 : 2)) {
       return CompletableFuture.failedFuture(
           new RequestFailedException(
-              ErrorCode.OVERLOADED, MAX_WAITER_COUNT + " feed reads wait for shard " + shard));
+              ErrorCode.OVERLOADED, waiterCount + " feed reads wait for shard " + shard));
     }
     Waiter waiter = new Waiter(position, filter, isShared);
-    waiters.add(waiter);
+    waitersByTokenName.computeIfAbsent(tokenName, unused -> new ArrayList<>()).add(waiter);
+    waiterCount++;
     startRead();
     return waiter.result;
   }
@@ -88,11 +99,14 @@ final class ShardHistory {
     if (isReading) {
       return;
     }
-    waiters.removeIf(waiter -> waiter.result.isDone());
+    waitersByTokenName.values().forEach(list -> list.removeIf(waiter -> waiter.result.isDone()));
+    waitersByTokenName.values().removeIf(List::isEmpty);
+    List<Waiter> waiters = listWaiters();
+    waiterCount = waiters.size();
     if (waiters.isEmpty()) {
       return;
     }
-    Waiter first = selectWaiter();
+    Waiter first = selectWaiter(waiters);
     List<Waiter> members =
         waiters.stream()
             .filter(
@@ -116,7 +130,12 @@ final class ShardHistory {
     return union.listRanges().size() <= MAX_RANGE_COUNT ? union : AccountSet.ALL;
   }
 
-  private Waiter selectWaiter() {
+  /** Starts with the oldest waiter of the token whose turn it is. */
+  private List<Waiter> listWaiters() {
+    return waitersByTokenName.values().stream().flatMap(List::stream).toList();
+  }
+
+  private Waiter selectWaiter(List<Waiter> waiters) {
     Waiter oldest = waiters.get(0);
     Waiter selected = oldest;
     if (deferralCount < MAX_DEFERRAL_COUNT) {
@@ -127,6 +146,10 @@ final class ShardHistory {
       }
     }
     deferralCount = selected.equals(oldest) ? 0 : deferralCount + 1;
+    if (deferralCount == 0) {
+      String tokenName = waitersByTokenName.keySet().iterator().next();
+      waitersByTokenName.put(tokenName, waitersByTokenName.remove(tokenName));
+    }
     return selected;
   }
 
@@ -154,7 +177,7 @@ final class ShardHistory {
   private void failWaiters(Waiter first, RequestFailedException failure) {
     boolean concernsQuery =
         failure.getCode() == ErrorCode.INVALID || failure.getCode() == ErrorCode.TRADE_DATE_DROPPED;
-    for (Waiter waiter : new ArrayList<>(waiters)) {
+    for (Waiter waiter : listWaiters()) {
       if (!concernsQuery || waiter.equals(first) || waiter.canJoin(first, 1)) {
         waiter.result.completeExceptionally(failure);
       }

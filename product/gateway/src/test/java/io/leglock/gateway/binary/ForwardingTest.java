@@ -77,7 +77,9 @@ class ForwardingTest {
     fixture.advanceTime(900);
 
     assertThat(fixture.submitTokens).containsExactly("trader", "trader");
-    assertThat(client.results).extracting(GroupResult::outcome).containsExactly(ABORT, ABORT, ABORT);
+    assertThat(client.results)
+        .extracting(GroupResult::outcome)
+        .containsExactly(ABORT, ABORT, ABORT);
   }
 
   @Test
@@ -92,7 +94,9 @@ class ForwardingTest {
     assertThat(replies)
         .contains(
             new Rejection(
-                1, ErrorCode.FORBIDDEN, "token \"desk\" may not submit on behalf of another token"));
+                1,
+                ErrorCode.FORBIDDEN,
+                "token \"desk\" may not submit on behalf of another token"));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.leglock.gateway.binary;
 
-import io.leglock.protocol.message.client.Submit;
-import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.client.ClientActor;
 import io.leglock.client.ClientSettings;
 import io.leglock.client.GroupResult;
@@ -27,7 +25,9 @@ import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.client.ClientReply;
 import io.leglock.protocol.message.client.ClientRequest;
+import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.message.client.Hello;
+import io.leglock.protocol.message.client.Submit;
 import io.leglock.protocol.message.client.SubmitReply;
 import io.leglock.protocol.message.client.Welcome;
 import io.leglock.protocol.metrics.Metrics;

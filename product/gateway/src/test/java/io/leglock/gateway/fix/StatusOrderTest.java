@@ -21,7 +21,8 @@ class StatusOrderTest extends FixGatewayFixture {
   @Test
   void pendingStatusThatTheOutcomeOvertakesReportsTheOutcome() throws Exception {
     Grant grant = settings.accessPolicy().getPolicy().findGrant("secret");
-    ListService lists = new ListService(grant, "token", () -> true, settings, client, new Metrics());
+    ListService lists =
+        new ListService(grant, "token", () -> true, settings, client, new Metrics());
     ListStatusRequest request = new ListStatusRequest(new ListID("hold"));
     BlockingQueue<Runnable> replyTasks = new LinkedBlockingQueue<>();
     List<Leg> legs = List.of(new Leg(0, 1, Side.BUY, 1, 1), new Leg(1, 1, Side.SELL, 1, 1));

@@ -277,7 +277,8 @@ class FeedStreamTest extends StreamFixture {
                 .mapToObj(half -> new AccountRange(2 * half, 2 * half))
                 .toList());
     CompletableFuture<FeedBatch> read =
-        hub.readBatch(FIRST_CURSOR, FeedFilter.ALL.withAccounts(evenAccounts), Runnable::run);
+        hub.readBatch(
+            "desk", FIRST_CURSOR, FeedFilter.ALL.withAccounts(evenAccounts), Runnable::run);
     assertThat(shards.openQueries)
         .isNotEmpty()
         .allMatch(query -> new Encoder().write(query.request()).getLength() < 16 << 10);
@@ -314,7 +315,7 @@ class FeedStreamTest extends StreamFixture {
   private List<FeedBatch> readBatches(String cursor, int readerCount) {
     List<CompletableFuture<FeedBatch>> reads = new ArrayList<>();
     for (int count = 0; count < readerCount; count++) {
-      reads.add(hub.readBatch(cursor, FeedFilter.ALL, Runnable::run));
+      reads.add(hub.readBatch("desk", cursor, FeedFilter.ALL, Runnable::run));
     }
     assertThat(shards.openQueries).hasSizeLessThanOrEqualTo(2 * SHARD_COUNT);
     runFor(5);

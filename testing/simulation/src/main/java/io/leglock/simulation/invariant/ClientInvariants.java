@@ -1,6 +1,5 @@
 package io.leglock.simulation.invariant;
 
-import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
 import io.leglock.protocol.actor.Address;
@@ -9,6 +8,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Outcome;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ErrorCode;
+import io.leglock.protocol.message.client.ForwardedRequest;
 import io.leglock.protocol.message.client.Submit;
 import io.leglock.simulation.runtime.MessageObserver;
 import io.leglock.simulation.runtime.Scheduler;
