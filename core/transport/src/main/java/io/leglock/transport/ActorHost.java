@@ -363,6 +363,7 @@ public final class ActorHost implements Network, Executor, AutoCloseable {
         nextDeadlineNs = Math.min(actorDeadlineNs, flushOutput());
         taskDelayNs = batchEndTask.getAsLong();
       } while (taskDelayNs == 0 && getNowNs() < nextDeadlineNs);
+      actor.finishIteration(getNowNs());
       return taskDelayNs == Actor.NO_DEADLINE
           ? nextDeadlineNs
           : Math.min(nextDeadlineNs, getNowNs() + taskDelayNs);

@@ -3,6 +3,7 @@ package io.leglock.transport;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.actor.ConnectionRefusal;
+import io.leglock.protocol.actor.LoopMeter;
 import io.leglock.protocol.message.Message;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GuardedActor implements Actor {
   private final Runnable eventListener;
+  private final LoopMeter loopMeter = new LoopMeter();
   private @Nullable Actor delegate;
   private @Nullable Throwable failure;
 
@@ -35,6 +37,7 @@ final class GuardedActor implements Actor {
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
     eventListener.run();
+    loopMeter.onEvent(nowNs);
     try {
       if (delegate != null) {
         delegate.onMessage(sender, message, nowNs);
@@ -63,6 +66,7 @@ final class GuardedActor implements Actor {
 
   @Override
   public void onInputEnd(long nowNs) {
+    loopMeter.onEvent(nowNs);
     if (delegate != null) {
       delegate.onInputEnd(nowNs);
     }
@@ -72,6 +76,13 @@ final class GuardedActor implements Actor {
   @Override
   public long poll(long nowNs) {
     return delegate == null ? NO_DEADLINE : delegate.poll(nowNs);
+  }
+
+  /** Call it once the output of a batch of events is written. */
+  void finishIteration(long nowNs) {
+    if (delegate != null) {
+      delegate.onStandingDelay(loopMeter.finishIteration(nowNs));
+    }
   }
 
   void runTask(Runnable task) {

@@ -210,6 +210,11 @@ public final class Participant implements Actor {
   }
 
   @Override
+  public void onStandingDelay(long delayNs) {
+    backlog.setStandingDelay(delayNs);
+  }
+
+  @Override
   public void onMessage(Address sender, Message message, long nowNs) {
     if (sender.role() == Address.Role.VENUE && message instanceof PeerHeartbeat heartbeat) {
       peerPacer.onHeartbeat(sender, heartbeat, nowNs);

@@ -22,6 +22,11 @@ final class InputDelayMeter implements Actor {
   }
 
   @Override
+  public void onStandingDelay(long delayNs) {
+    engine.onStandingDelay(delayNs);
+  }
+
+  @Override
   public void onMessage(Address sender, Message message, long frameNs) {
     if (!isInBatch) {
       isInBatch = true;

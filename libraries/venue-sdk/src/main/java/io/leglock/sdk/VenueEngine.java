@@ -90,6 +90,11 @@ public final class VenueEngine implements Actor {
   }
 
   @Override
+  public void onStandingDelay(long delayNs) {
+    participant.onStandingDelay(delayNs);
+  }
+
+  @Override
   public void onMessage(Address sender, Message message, long nowNs) {
     if (nowNs != hostNs) {
       setTime(nowNs);

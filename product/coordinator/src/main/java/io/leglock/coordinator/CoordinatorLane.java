@@ -151,6 +151,11 @@ public final class CoordinatorLane implements Actor {
   }
 
   @Override
+  public void onStandingDelay(long delayNs) {
+    context.standingDelayNs = delayNs;
+  }
+
+  @Override
   public void onMessage(Address sender, Message message, long nowNs) {
     context.nowNs = nowNs;
     ShardMessage shardMessage = message.asShardMessage();

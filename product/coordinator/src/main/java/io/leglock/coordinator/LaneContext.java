@@ -56,6 +56,7 @@ public final class LaneContext {
   long policyExpiryNs = Long.MAX_VALUE;
   IntFunction<List<Integer>> formerNodes = shard -> List.of();
   long nowNs;
+  long standingDelayNs;
   boolean shuttingDown;
   boolean isPlacementConfirmed;
   @Nullable Consumer<ConfigRead> configReadListener;
@@ -217,6 +218,10 @@ public final class LaneContext {
    */
   public long getUnixTimeMs() {
     return unixTimeMs.getAsLong();
+  }
+
+  public long getStandingDelayNs() {
+    return standingDelayNs;
   }
 
   public boolean isShuttingDown() {

@@ -138,13 +138,13 @@ class StartSchedulingTest {
     for (int index = 0; index < 12; index++) {
       advanceIdleShard(100);
       script.discardMessages();
-      submitGroups(1, 1);
+      submitGroups(index, 30);
     }
-    assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.OVERLOADED);
+    assertThat(script.takeErrorCodes()).hasSizeBetween(1, 30).containsOnly(ErrorCode.OVERLOADED);
 
-    advanceIdleShard(1_000);
+    advanceIdleShard(1_010);
     script.discardMessages();
-    submitGroups(1, 1);
+    submitGroups(1, 300);
     assertThat(script.takeErrorCodes()).isEmpty();
   }
 
@@ -171,17 +171,18 @@ class StartSchedulingTest {
   }
 
   @Test
-  void backlogDrainsSlowlyWhileAVenueReportsAnInputDelay() {
+  void backlogDrainsSlowlyWhileAVenueReportsAStandingDelay() {
     submitGroups(1, 1);
     takeStartedAccounts();
+    advanceIdleShard(1_000);
     setWindowLimit(1);
     submitGroups(2, 100);
     setWindowLimit(500);
     script.receiveFrom(0, new Vote(0, 0, null, List.of(ScriptedShard.createFill(0)), 35));
     advanceWithHeartbeats(10);
-    assertThat(takeStartedAccounts()).hasSizeBetween(1, 20);
-    advanceWithHeartbeats(25);
-    assertThat(takeStartedAccounts()).hasSizeGreaterThanOrEqualTo(80);
+    assertThat(takeStartedAccounts()).hasSizeBetween(1, 30);
+    advanceIdleShard(80);
+    assertThat(takeStartedAccounts()).hasSizeGreaterThanOrEqualTo(70);
   }
 
   @Test

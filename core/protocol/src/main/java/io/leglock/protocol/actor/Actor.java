@@ -17,6 +17,9 @@ public interface Actor {
   /** Hints that the next messages have waited {@code delayNs} for this actor's thread. */
   default void onInputDelay(long delayNs, long nowNs) {}
 
+  /** Hints after each batch of events what {@link LoopMeter} measures for this actor's thread. */
+  default void onStandingDelay(long delayNs) {}
+
   void onMessage(Address sender, Message message, long nowNs);
 
   /**

@@ -23,6 +23,7 @@ public final class InputBacklog {
   private static final int MAX_DRAIN_TTL_COUNT = 3;
 
   private long delayNs;
+  private long standingDelayNs;
   private long sampleTimeNs;
   private long highSinceNs;
 
@@ -40,8 +41,13 @@ public final class InputBacklog {
     }
   }
 
+  public void setStandingDelay(long newDelayNs) {
+    standingDelayNs = newDelayNs;
+  }
+
+  /** Returns the delay that each vote reports. */
   int getDelayMs() {
-    return (int) TimeUnit.NANOSECONDS.toMillis(delayNs);
+    return (int) TimeUnit.NANOSECONDS.toMillis(standingDelayNs);
   }
 
   /** Returns a lower bound on the time since the earliest arrival of {@code reserve}. */

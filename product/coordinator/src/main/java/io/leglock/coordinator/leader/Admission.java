@@ -161,10 +161,9 @@ final class Admission {
     }
   }
 
-  /** {@code tickDelayNs} is how late the leader's timer ran. */
-  void poll(long tickDelayNs) {
+  void poll() {
     floodDetector.poll(lane.getNowNs());
-    scheduler.poll(tickDelayNs);
+    scheduler.poll();
   }
 
   private void admitNewGroup(

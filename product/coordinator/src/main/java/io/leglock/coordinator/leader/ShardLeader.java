@@ -74,7 +74,6 @@ public final class ShardLeader implements GroupListener {
   private final AnswerBatch answers;
   private long nextTickNs;
   private long nextHeartbeatNs;
-  private long pollDeadlineNs = Long.MAX_VALUE;
 
   /**
    * Takes over the shard.
@@ -324,13 +323,12 @@ public final class ShardLeader implements GroupListener {
   public long poll() {
     handleAnswers();
     if (lane.getNowNs() >= nextTickNs) {
-      long tickDelayNs = Math.max(0, lane.getNowNs() - pollDeadlineNs);
       nextTickNs = lane.getNowNs() + TIMER_TICK_NS;
       nextHeartbeatNs = venueLinks.poll(log.getDelayNs(), this::addGroups);
       rollbackDetector.poll();
       controlEvidence.poll();
       ratePermits.poll();
-      admission.poll(tickDelayNs);
+      admission.poll();
       voting.poll();
       settlement.poll();
       handover.poll();
@@ -342,7 +340,7 @@ public final class ShardLeader implements GroupListener {
             && !controlEvidence.hasPendingChanges()
             && log.isEmpty()
             && !handover.isInProgress();
-    pollDeadlineNs = isIdle ? Math.max(nextTickNs, nextHeartbeatNs) : nextTickNs;
+    long pollDeadlineNs = isIdle ? Math.max(nextTickNs, nextHeartbeatNs) : nextTickNs;
     return Math.min(pollDeadlineNs, log.getDeadlineNs());
   }
 

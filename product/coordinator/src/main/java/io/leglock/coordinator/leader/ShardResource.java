@@ -19,11 +19,6 @@ final class ShardResource implements Resource {
   /** Refusals and reads alone can saturate the thread, which must not stop all trading. */
   private static final int MIN_STARTS_PER_MS = 8;
 
-  /** A longer tick is a pause, which says little about the load. */
-  private static final long MAX_TICK_NS = TimeUnit.MILLISECONDS.toNanos(8);
-
-  private static final long TICK_AVERAGING_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(40);
-
   private static final Refusal LOG_DELAYED =
       new Refusal(ErrorCode.OVERLOADED, "the shard's log is delayed", "LOG_DELAYED");
   static final Refusal SHARD_CONGESTED =
@@ -38,7 +33,6 @@ final class ShardResource implements Resource {
   private final RollbackDetector rollbackDetector;
   private final StartRateLimit rateLimit;
   private double usualLogDelayNs;
-  private double meanTickDelayNs;
   private long lastPollNs;
 
   ShardResource(
@@ -77,14 +71,9 @@ final class ShardResource implements Resource {
     rateLimit.countStart();
   }
 
-  /** {@code tickDelayNs} is how late the leader's timer ran. */
-  void poll(long tickDelayNs) {
+  void poll() {
     long nowNs = context.lane().getNowNs();
-    double tickWeight =
-        (double) Math.min(nowNs - lastPollNs, MAX_TICK_NS) / TICK_AVERAGING_PERIOD_NS;
-    meanTickDelayNs += tickWeight * (Math.min(tickDelayNs, MAX_TICK_NS) - meanTickDelayNs);
-    // A message waits for one iteration of a busy loop, and its answer for the end of the next.
-    rateLimit.refillTokens((long) (2 * meanTickDelayNs), nowNs);
+    rateLimit.refillTokens(context.lane().getStandingDelayNs(), nowNs);
     if (!log.isEmpty()) {
       double weight = Math.min(1, (double) (nowNs - lastPollNs) / LOG_AVERAGING_PERIOD_NS);
       usualLogDelayNs +=

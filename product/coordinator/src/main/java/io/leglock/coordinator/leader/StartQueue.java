@@ -2,43 +2,42 @@ package io.leglock.coordinator.leader;
 
 import io.leglock.coordinator.throttle.Priority;
 import io.leglock.protocol.message.client.ErrorCode;
-import java.util.Comparator;
-import java.util.TreeSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of one priority that wait for one resource. The newest starts first, because it can
  * still be on time.
  *
  * <p>A queue that has not been empty for {@link #MAX_BACKLOG_NS} shows a lasting overload, in which
- * a group would only wait for its timeout. It then takes no group until none has asked for {@link
- * #RECOVERY_NS}.
+ * most groups would only wait for their timeout. Until it is empty again, it is therefore short.
  */
 final class StartQueue {
   private static final int CAPACITY = 32_768;
   private static final int FLOOD_CAPACITY = 2_048;
+  private static final int OVERLOAD_CAPACITY = 256;
   private static final long MAX_BACKLOG_NS = TimeUnit.SECONDS.toNanos(1);
-  private static final long RECOVERY_NS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /** Bounds the time that searches for expired groups take, to 1% at about 10 ns a group. */
+  private static final long SEARCH_INTERVAL_NS_PER_GROUP = 1_000;
+
   private static final Refusal FAIR_SHARE =
       new Refusal(
           ErrorCode.RATE_LIMITED,
           "the account exceeds its share of a full shard or venue",
           "FAIR_SHARE");
 
-  private static final Comparator<Submission> BY_ARRIVAL =
-      Comparator.comparingLong(submission -> submission.arrivalIndex);
-  private static final Comparator<Submission> BY_DEADLINE =
-      Comparator.comparingLong(submission -> submission.startDeadlineNs);
-
-  private final TreeSet<Submission> submissions = new TreeSet<>(BY_ARRIVAL);
-  private final TreeSet<Submission> submissionsByDeadline =
-      new TreeSet<>(BY_DEADLINE.thenComparing(BY_ARRIVAL));
+  private final ArrayDeque<Submission> submissions = new ArrayDeque<>();
   private final Resource resource;
   private final Priority priority;
   private Refusal lastShortage = ShardResource.SHARD_CONGESTED;
   private long lastEmptyNs;
-  private long closedUntilNs = Long.MIN_VALUE;
+  private long lastSearchNs;
+
+  /** No group's start deadline is earlier. */
+  private long minDeadlineNs = Long.MAX_VALUE;
 
   StartQueue(Resource resource, Priority priority) {
     this.resource = resource;
@@ -46,16 +45,10 @@ final class StartQueue {
   }
 
   /** Returns whether a new group may wait here. */
-  boolean requestEntry(long nowNs) {
-    boolean isOverloaded =
-        nowNs < closedUntilNs
-            || submissions.size()
-                >= (priority == Priority.FLOODING_ACCOUNT ? FLOOD_CAPACITY : CAPACITY)
-            || (!submissions.isEmpty() && nowNs - lastEmptyNs > MAX_BACKLOG_NS);
-    if (isOverloaded) {
-      closedUntilNs = nowNs + RECOVERY_NS;
-    }
-    return !isOverloaded;
+  boolean hasRoom(long nowNs) {
+    int capacity = priority == Priority.FLOODING_ACCOUNT ? FLOOD_CAPACITY : CAPACITY;
+    return submissions.size()
+        < (nowNs - lastEmptyNs > MAX_BACKLOG_NS ? OVERLOAD_CAPACITY : capacity);
   }
 
   void addSubmission(Submission submission, long nowNs) {
@@ -64,7 +57,7 @@ final class StartQueue {
       updateShortage();
     }
     submissions.add(submission);
-    submissionsByDeadline.add(submission);
+    minDeadlineNs = Math.min(minDeadlineNs, submission.startDeadlineNs);
   }
 
   Priority getPriority() {
@@ -84,19 +77,33 @@ final class StartQueue {
   }
 
   Submission takeNewestSubmission() {
-    return removeSubmission(submissions.last());
+    return submissions.removeLast();
   }
 
-  @Nullable Submission takeExpiredSubmission(long maxDeadlineNs) {
-    return isEmpty() || submissionsByDeadline.first().startDeadlineNs > maxDeadlineNs
-        ? null
-        : removeSubmission(submissionsByDeadline.first());
+  List<Submission> takeAllSubmissions() {
+    List<Submission> taken = List.copyOf(submissions);
+    submissions.clear();
+    return taken;
   }
 
-  private Submission removeSubmission(Submission submission) {
-    submissions.remove(submission);
-    submissionsByDeadline.remove(submission);
-    return submission;
+  /** A long queue returns a group up to 33 ms after its start deadline. */
+  List<Submission> takeExpiredSubmissions(long nowNs) {
+    if (nowNs < minDeadlineNs
+        || nowNs - lastSearchNs < submissions.size() * SEARCH_INTERVAL_NS_PER_GROUP) {
+      return List.of();
+    }
+    lastSearchNs = nowNs;
+    minDeadlineNs = Long.MAX_VALUE;
+    List<Submission> expired = new ArrayList<>();
+    for (int count = submissions.size(); count > 0; count--) {
+      Submission submission = submissions.remove();
+      if (submission.startDeadlineNs <= nowNs) {
+        expired.add(submission);
+      } else {
+        addSubmission(submission, lastEmptyNs);
+      }
+    }
+    return expired;
   }
 
   /** Returns the error for a group that may not wait here, or whose timeout passed here. */

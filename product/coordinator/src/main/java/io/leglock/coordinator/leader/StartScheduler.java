@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +25,9 @@ final class StartScheduler {
   private final FloodDetector floodDetector;
   private final BiConsumer<Submission, @Nullable Refusal> waitEndHandler;
   private final ShardResource shard;
-  private final Int2ObjectHashMap<VenueResource> venues = new Int2ObjectHashMap<>();
+  private final List<VenueResource> venues = new ArrayList<>();
   private final Map<Resource, StartQueue> ordinaryQueues = new LinkedHashMap<>();
   private final Map<Resource, StartQueue> floodQueues = new LinkedHashMap<>();
-  private long nextArrivalIndex;
   private int queuedCount;
 
   /**
@@ -73,13 +71,12 @@ final class StartScheduler {
 
   /** Returns null if a new group may wait in {@code queue}. */
   @Nullable Refusal requestEntry(StartQueue queue) {
-    return queue.requestEntry(lane.getNowNs()) && queuedCount < MAX_QUEUED_GROUPS
+    return queue.hasRoom(lane.getNowNs()) && queuedCount < MAX_QUEUED_GROUPS
         ? null
         : queue.getRefusal();
   }
 
   void enqueueSubmission(StartQueue queue, Submission submission) {
-    submission.arrivalIndex = nextArrivalIndex++;
     queuedCount++;
     queue.addSubmission(submission, lane.getNowNs());
   }
@@ -92,24 +89,27 @@ final class StartScheduler {
     }
   }
 
-  void poll(long tickDelayNs) {
-    shard.poll(tickDelayNs);
+  void poll() {
+    shard.poll();
     if (queuedCount == 0) {
       return;
     }
     for (StartQueue queue : listQueues()) {
-      endWaits(queue, queue.hasOutage() ? Long.MAX_VALUE : lane.getNowNs());
+      endWaits(
+          queue,
+          queue.hasOutage()
+              ? queue.takeAllSubmissions()
+              : queue.takeExpiredSubmissions(lane.getNowNs()));
       drainQueue(queue);
     }
   }
 
   void endAllWaits() {
-    listQueues().forEach(queue -> endWaits(queue, Long.MAX_VALUE));
+    listQueues().forEach(queue -> endWaits(queue, queue.takeAllSubmissions()));
   }
 
-  private void endWaits(StartQueue queue, long maxDeadlineNs) {
-    Submission submission;
-    while ((submission = queue.takeExpiredSubmission(maxDeadlineNs)) != null) {
+  private void endWaits(StartQueue queue, List<Submission> submissions) {
+    for (Submission submission : submissions) {
       endWait(submission, queue.getRefusal());
     }
   }
@@ -164,11 +164,9 @@ final class StartScheduler {
   }
 
   private VenueResource getVenue(int venue) {
-    VenueResource resource = venues.get(venue);
-    if (resource == null) {
-      resource = new VenueResource(venueLinks.getLink(venue), venueLinks.formatVenue(venue));
-      venues.put(venue, resource);
+    for (int index = venues.size(); index <= venue; index++) {
+      venues.add(new VenueResource(venueLinks.getLink(index), venueLinks.formatVenue(index)));
     }
-    return resource;
+    return venues.get(venue);
   }
 }

@@ -20,9 +20,6 @@ final class Submission {
   /** For each requester, the first request of its call, with which its retries are refused. */
   private final List<SubmitView> firstSubmits = new ArrayList<>(1);
 
-  /** Orders the submissions that wait to start. */
-  long arrivalIndex;
-
   Submission(Requester requester, SubmitView request, long nowNs) {
     submit = request.copy();
     id = submit.getGroup().id().toId();

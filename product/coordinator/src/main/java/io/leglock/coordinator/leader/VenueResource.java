@@ -56,6 +56,9 @@ final class VenueResource implements Resource {
     if (!link.hasGroupBudget(priority)) {
       return noBudget;
     }
-    return link.allowsStart(priority) ? null : congested;
+    if (link.getRateLimit().allowsStart(priority)) {
+      return null;
+    }
+    return link.getRateLimit().isAtMaxRate() ? noBudget : congested;
   }
 }

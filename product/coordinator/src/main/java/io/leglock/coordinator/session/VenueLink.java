@@ -37,9 +37,13 @@ public final class VenueLink {
   /** Messages go round the sessions in turn. The rest of the capacity absorbs their reordering. */
   private static final double USABLE_SHARE = 0.98;
 
+  /** A message occupies the budget for a round trip more than a window, so no more is sustained. */
+  private static final double PACED_SHARE = 0.9;
+
   private static final int MAX_BACKLOG_MESSAGES = 8_192;
   private static final long UNREAD_INPUT_NS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long UNREACHABLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long REPORT_LIFETIME_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long NOT_AWAITING = Long.MAX_VALUE;
 
   /** One step of recovery. With a long lease, {@link #silent} comes too late to choose a route. */
@@ -132,8 +136,8 @@ public final class VenueLink {
         <= capacity * priority.budgetShare;
   }
 
-  public boolean allowsStart(Priority priority) {
-    return rateLimit.allowsStart(priority);
+  public StartRateLimit getRateLimit() {
+    return rateLimit;
   }
 
   /** Takes a token, and sets aside the budget for both messages of a group. */
@@ -182,7 +186,7 @@ public final class VenueLink {
   public boolean shouldRepeatReserve(long sentNs) {
     return answerTimes.canOvertake(sentNs)
         && hasGroupBudget(Priority.REPEATED_RESERVE)
-        && allowsStart(Priority.REPEATED_RESERVE);
+        && rateLimit.allowsStart(Priority.REPEATED_RESERVE);
   }
 
   /** {@link #shouldRepeatReserve} must just have returned true. */
@@ -231,6 +235,7 @@ public final class VenueLink {
     answerTimes.onAnswered(reply.logonSentNs(), nowNs);
     sessionCount = reply.sessionCount();
     capacity = (long) sessionCount * reply.windowLimit();
+    rateLimit.setMaxRate(PACED_SHARE * capacity / MESSAGES_PER_GROUP * 1e6 / LogonReply.WINDOW_NS);
     accepting = reply.accepting();
   }
 
@@ -280,8 +285,8 @@ public final class VenueLink {
   void poll(long logDelayNs) {
     long nowNs = lane.getNowNs();
     budget.setLogDelay(logDelayNs);
-    // With no later vote, the reported queue is assumed to drain.
-    rateLimit.refillTokens(Math.max(0, inputDelayNs - (nowNs - inputDelayReportNs)), nowNs);
+    boolean hasRecentReport = nowNs - inputDelayReportNs < REPORT_LIFETIME_NS;
+    rateLimit.refillTokens(hasRecentReport ? inputDelayNs : 0, nowNs);
     // A later poll confirms the timeout, since after this node's own pause the answer may be
     // unread.
     silent |= nowNs - overdueSinceNs >= UNREAD_INPUT_NS;

@@ -11,7 +11,7 @@ public enum Priority {
   /** The part of a {@link SessionBudget} that may be in use. */
   public final double budgetShare;
 
-  /** The part of a {@link StartRateLimit}'s tokens, and of its target delay, that may be in use. */
+  /** The part of a {@link StartRateLimit}'s tokens that may be in use. */
   final double burstShare;
 
   Priority(double budgetShare, double burstShare) {

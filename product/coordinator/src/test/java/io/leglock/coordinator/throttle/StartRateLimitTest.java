@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.Collections;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +52,21 @@ class StartRateLimitTest {
     assertThat(runLoad(1_000, 2 * capacityPerMs, capacityPerMs))
         .isGreaterThan(0.97 * capacityPerMs);
     assertThat(maxDelayMs).isLessThan(12);
+  }
+
+  @Test
+  void stallWithoutAStandingDelayLeavesTheRateUnchanged() {
+    runLoad(1_000, 50, 100);
+    runLoad(500, 0, 100);
+    assertThat(runLoad(100, 50, 100)).isEqualTo(50);
+  }
+
+  @Test
+  void spreadsABurstAtTheThrottlesRate() {
+    limit.setMaxRate(30);
+    assertThat(runLoad(1, 10_000, 10_000)).isEqualTo(300);
+    assertThat(runLoad(100, 10_000, 10_000)).isEqualTo(30);
+    assertThat(limit.isAtMaxRate()).isTrue();
   }
 
   /** Returns the starts per millisecond. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Venue to shard: yes with the locked {@code fills} if {@code refusal} is null, and otherwise no. A
  * no vote permits an ABORT decision, but is not an outcome.
  *
- * @param inputDelayMs how long messages now wait for the venue's thread, which paces admission
+ * @param inputDelayMs the standing delay of the venue's thread, which paces admission
  * @param lockStartNs a lower bound of the lock's start on the leader's clock, or {@link
  *     #NO_LOCK_START}
  * @param grantedTtlMs the lock's TTL, or {@link LeaseTerms#CLUSTER_TTL} for that of the RESERVE
