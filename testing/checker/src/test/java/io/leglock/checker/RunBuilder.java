@@ -39,6 +39,7 @@ public final class RunBuilder {
   private List<String> replicas = List.of("C0", "C1", "C2");
   boolean hasWitnesses = true;
   private int toleranceMs;
+private long decidedMicros = Request.NO_TIME;
   private int followedAccount = Request.NO_ACCOUNT;
 
   static long toMicros(int atMs) {
@@ -50,7 +51,19 @@ public final class RunBuilder {
     return this;
   }
 
-  RunBuilder setReplicas(String names) {
+  /** Sets the decision time of later requests and stream events. */
+ RunBuilder setDecidedMs(int atMs) {
+ decidedMicros = toMicros(atMs);
+ return this;
+ }
+
+ RunBuilder addLock(int venue, int atMs, int ttlMs) {
+ List<OrderLeg> legs = List.of(LEGS.get(venue).withoutLimit());
+ events.add(new VenueEvent(KEY, VenueEvent.Type.RESERVED, venue, 0, 1, legs, List.of(), toMicros(atMs), 0, ttlMs));
+ return this;
+ }
+
+ RunBuilder setReplicas(String names) {
     replicas = splitNames(names);
     return this;
   }
@@ -84,8 +97,7 @@ public final class RunBuilder {
             result,
             "",
             result == Request.Result.COMMITTED ? FILLS : List.of(),
-            lookedUp,
-            followedAccount));
+            lookedUp, followedAccount, decidedMicros));
     return this;
   }
 
@@ -117,8 +129,7 @@ public final class RunBuilder {
             result,
             "",
             fills,
-            false,
-            followedAccount));
+            false, followedAccount, decidedMicros));
     return this;
   }
 
@@ -150,8 +161,7 @@ public final class RunBuilder {
                     1,
                     event.legs(),
                     event.fills(),
-                    event.hostMicros(),
-                    1)
+                    event.hostMicros(), 1, event.ttlMs())
                 : event);
     return addFault(Fault.Kind.DISK_LOSS, Names.formatVenue(venue), startMs, endMs);
   }
@@ -189,8 +199,7 @@ public final class RunBuilder {
             toMicros(60_000),
             List.of(replicas),
             List.of(),
-            faults,
-            hasWitnesses);
+            faults, hasWitnesses, 0);
     AuditInput input =
         partitioner -> {
           requests.forEach(partitioner::addRequest);

@@ -67,8 +67,7 @@ class StreamRulesTest {
               result,
               "",
               List.of(),
-              false,
-              KEY.account()));
+              false, KEY.account(), Request.NO_TIME));
     }
     assertThat(run.findBrokenRules()).isEmpty();
   }

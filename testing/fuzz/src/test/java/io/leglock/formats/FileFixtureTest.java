@@ -292,8 +292,7 @@ class FileFixtureTest {
                 300,
                 legs,
                 fills,
-                120,
-                1)),
+                120, 1, VenueEvent.CLUSTER_TTL)),
         events);
 
     Fixtures.assertBytes("checker-history", Files.readAllBytes(file));

@@ -46,9 +46,8 @@ public final class LockDeadlines {
     }
   }
 
-  /** Returns the deadline that holds without any fault. */
-  public long computeNormalDeadline(long firstReservedMicros) {
-    return firstReservedMicros + settings.lockTtlMs() * 1000L + RECOVERY_MICROS + toleranceMicros;
+  /** Returns the deadline that holds without any fault. {@link VenueEvent} describes {@code ttlMs}. */
+public long computeNormalDeadline(long firstReservedMicros, int ttlMs) { return firstReservedMicros + settings.resolveTtlMicros(ttlMs) + RECOVERY_MICROS + toleranceMicros;
   }
 
   /**
@@ -57,7 +56,7 @@ public final class LockDeadlines {
    */
   public long computeExtendedDeadline(
       GroupRecords group, List<OrderLeg> legs, VenueLock lock, long firstReservedMicros) {
-    long contactMicros = firstReservedMicros + settings.lockTtlMs() * 1000L;
+    long contactMicros = firstReservedMicros + settings.resolveTtlMicros(lock.ttlMs());
     // An old disk may have lost the lock's first final event, so nothing before it is evidence.
     for (Fault fault : listRestarts(lock.venue())) {
       if (fault.kind() == Fault.Kind.DISK_LOSS

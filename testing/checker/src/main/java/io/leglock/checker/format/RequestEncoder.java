@@ -14,9 +14,11 @@ public final class RequestEncoder {
   static final int REQUEST_TAG = 0;
   static final int LOOKED_UP_FLAG = 1;
   static final int FOLLOWED_ACCOUNT_FLAG = 2;
+static final int DECISION_TIME_FLAG = 4;
 
   private final ByteWriter out;
   private long previousTicks;
+private long answeredMicros;
 
   RequestEncoder(ByteWriter out) {
     this.out = out;
@@ -34,7 +36,8 @@ public final class RequestEncoder {
   }
 
   public RequestEncoder writeTimes(long scheduledMicros, long sentMicros, long answeredMicros) {
-    out.putVarint(REQUEST_TAG).putVarint(scheduledMicros);
+    this.answeredMicros = answeredMicros;
+out.putVarint(REQUEST_TAG).putVarint(scheduledMicros);
     out.putSignedVarint(sentMicros - scheduledMicros).putSignedVarint(answeredMicros - sentMicros);
     return this;
   }
@@ -70,12 +73,18 @@ public final class RequestEncoder {
     previousTicks = LegCodec.writeNumberedFill(legIndex, quantity, priceTicks, previousTicks, out);
   }
 
-  public void writeFlags(boolean lookedUp, int followedAccount) {
+  public void writeFlags(boolean lookedUp, int followedAccount, long decidedMicros) {
     int flags = lookedUp ? LOOKED_UP_FLAG : 0;
-    if (followedAccount != Request.NO_ACCOUNT) {
-      out.putVarint(flags | FOLLOWED_ACCOUNT_FLAG).putVarint(followedAccount);
-    } else if (flags != 0) {
-      out.putVarint(flags);
-    }
+ flags |= followedAccount == Request.NO_ACCOUNT ? 0 : FOLLOWED_ACCOUNT_FLAG;
+ flags |= decidedMicros == Request.NO_TIME ? 0 : DECISION_TIME_FLAG;
+ if (flags != 0) {
+ out.putVarint(flags);
+ }
+ if (followedAccount != Request.NO_ACCOUNT) {
+ out.putVarint(followedAccount);
+ }
+ if (decidedMicros != Request.NO_TIME) {
+ out.putSignedVarint(answeredMicros - decidedMicros);
+ }
   }
 }

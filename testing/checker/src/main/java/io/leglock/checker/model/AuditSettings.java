@@ -11,6 +11,8 @@ import java.util.List;
  *     {@code measuredEndMicros}. The promises are checked for every group.
  * @param shardReplicas for each shard, the names of the nodes that host it
  * @param hasWitnesses false if the cluster has only one venue
+ * @param maxClockCorrectionMs the most by which the input's times were corrected for a host's
+ *     offset. A decision time is on the clock of an unknown node, so it has no correction.
  */
 public record AuditSettings(
     int lockTtlMs,
@@ -21,7 +23,7 @@ public record AuditSettings(
     List<List<String>> shardReplicas,
     List<Split> splits,
     List<Fault> faults,
-    boolean hasWitnesses) {
+    boolean hasWitnesses, int maxClockCorrectionMs) {
 
   public static final int DEFAULT_MAX_RESTART_MS = 10_000;
 
@@ -56,11 +58,15 @@ public record AuditSettings(
         Fault.NEVER,
         List.of(),
         List.of(),
-        List.of(),
-        true);
+        List.of(), true, 0);
   }
 
-  /** Returns until when {@code fault} excuses a delay. A slow recovery does not excuse itself. */
+  /** Returns the TTL of a lock whose RESERVED event has {@code ttlMs}. */
+ public long resolveTtlMicros(int ttlMs) {
+ return (ttlMs == VenueEvent.CLUSTER_TTL ? lockTtlMs : ttlMs) * 1000L;
+ }
+
+ /** Returns until when {@code fault} excuses a delay. A slow recovery does not excuse itself. */
   public long computeExcusedEndMicros(Fault fault) {
     return Math.min(fault.endMicros(), fault.healMicros() + maxRestartMs * 1000L);
   }

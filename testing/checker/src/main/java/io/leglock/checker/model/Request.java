@@ -14,6 +14,7 @@ import java.util.List;
  * @param lookedUp whether a refusal claimed that the group had not begun
  * @param followedAccount the numbered account whose stream the client read from before it sent any
  *     group until after the last had ended, or {@link #NO_ACCOUNT}
+ * @param decidedMicros the {@code decidedAt} of a committed group, or {@link #NO_TIME}
  */
 public record Request(
     GroupKey key,
@@ -29,8 +30,9 @@ public record Request(
     String reason,
     List<LegFill> fills,
     boolean lookedUp,
-    int followedAccount) {
+    int followedAccount, long decidedMicros) {
   public static final int NO_ACCOUNT = -1;
+public static final long NO_TIME = 0;
 
   /** Creates a request whose answer claims no lookup, of a client that reads no stream. */
   public Request(
@@ -59,8 +61,7 @@ public record Request(
         result,
         reason,
         fills,
-        false,
-        NO_ACCOUNT);
+        false, NO_ACCOUNT, NO_TIME);
   }
 
   /** What the client sent. */

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * One venue's lock for one group.
  *
  * @param endMicros {@link Fault#NEVER} if a reserved leg has no final event
+ * @param ttlMs as in {@link VenueEvent}
  */
-public record VenueLock(int venue, long lots, long startMicros, long endMicros, boolean executed) {
+public record VenueLock(int venue, long lots, long startMicros, long endMicros, boolean executed, int ttlMs) {
   public boolean isOpen() {
     return endMicros == Fault.NEVER;
   }
@@ -50,6 +51,7 @@ public record VenueLock(int venue, long lots, long startMicros, long endMicros, 
     long reservedLegs = 0;
     long finalLegs = 0;
     boolean executed = false;
+int ttlMs = VenueEvent.CLUSTER_TTL;
     for (VenueEvent event : events) {
       if (event.venue() != venue) {
         continue;
@@ -60,6 +62,7 @@ public record VenueLock(int venue, long lots, long startMicros, long endMicros, 
           lots += leg.quantity().setScale(0, RoundingMode.CEILING).longValue();
           startMicros = Math.min(startMicros, event.hostMicros());
           reservedLegs |= 1L << leg.index();
+ttlMs = event.ttlMs();
         } else if (event.type().endsLock()) {
           endMicros = Math.max(endMicros, event.hostMicros());
           finalLegs |= 1L << leg.index();
@@ -71,7 +74,6 @@ public record VenueLock(int venue, long lots, long startMicros, long endMicros, 
         venue,
         lots,
         startMicros,
-        isOpen ? Fault.NEVER : Math.max(startMicros, endMicros),
-        executed);
+        isOpen ? Fault.NEVER : Math.max(startMicros, endMicros), executed, ttlMs);
   }
 }

@@ -15,5 +15,7 @@ public enum Count {
   LOCKS,
   OPEN_LOCKS,
   EXCUSED_LOCKS,
-  EXECUTIONS_AFTER_TTL
+  EXECUTIONS_AFTER_TTL,
+/** The committed groups whose decision time was compared with their locks. */
+DECISION_TIMES
 }

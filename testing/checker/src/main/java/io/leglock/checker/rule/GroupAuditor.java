@@ -17,7 +17,8 @@ public final class GroupAuditor {
   private final AtomicityRules atomicity;
   private final OutcomeRules outcomes;
   private final TerminationRules termination;
-  private final QuorumRules quorum;
+  private final LeaseRules leases;
+private final QuorumRules quorum;
   private final StartedGroupRules startedGroups;
   private final CoverageRecorder coverage;
   private final StatisticsRecorder statistics;
@@ -28,7 +29,8 @@ public final class GroupAuditor {
     atomicity = new AtomicityRules(deadlines);
     outcomes = new OutcomeRules(settings);
     termination = new TerminationRules(deadlines);
-    quorum = new QuorumRules(settings);
+    leases = new LeaseRules(settings);
+quorum = new QuorumRules(settings);
     FaultPeriods faults = new FaultPeriods(settings);
     startedGroups = new StartedGroupRules(settings, deadlines, faults);
     coverage = new CoverageRecorder(faults);
@@ -57,7 +59,8 @@ public final class GroupAuditor {
     for (VenueLock lock : termination.checkGroup(group, legs, locks, findings)) {
       result.addExcusedLock(lock);
     }
-    result.addCount(Count.REQUESTS_WITHOUT_QUORUM, quorum.checkGroup(group, shard, findings));
+    result.addCount(Count.DECISION_TIMES, leases.checkGroup(group, locks, findings) ? 1 : 0);
+result.addCount(Count.REQUESTS_WITHOUT_QUORUM, quorum.checkGroup(group, shard, findings));
     if (!findings.isEmpty()) {
       result.violations().addGroup(records, findings.getDetails());
     }
@@ -70,7 +73,8 @@ public final class GroupAuditor {
     List<OrderLeg> legs = atomicity.checkGroup(group, locks, findings);
     outcomes.checkGroup(group, legs, findings);
     quorum.checkGroup(group, shard, findings);
-    // A lock that is open only on a replaced disk ended with that disk.
+    leases.checkGroup(group, locks, findings);
+// A lock that is open only on a replaced disk ended with that disk.
     termination.checkGroup(
         group, legs, locks.stream().filter(lock -> !lock.isOpen()).toList(), findings);
   }

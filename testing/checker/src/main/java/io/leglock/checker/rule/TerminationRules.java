@@ -24,7 +24,7 @@ final class TerminationRules {
     long startMicros = VenueLock.findFirstStartMicros(locks);
     List<VenueLock> excusedLocks = new ArrayList<>();
     for (VenueLock lock : locks) {
-      if (lock.endMicros() <= deadlines.computeNormalDeadline(startMicros)) {
+      if (lock.endMicros() <= deadlines.computeNormalDeadline(startMicros, lock.ttlMs())) {
         continue;
       }
       long deadlineMicros = deadlines.computeExtendedDeadline(group, legs, lock, startMicros);

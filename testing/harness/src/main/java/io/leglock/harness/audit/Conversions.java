@@ -94,8 +94,7 @@ public final class Conversions {
         event.sequence(),
         legs,
         toLegFills(fills),
-        event.hostMicros() + clockOffsetMicros,
-        replacedDisk);
+        event.hostMicros() + clockOffsetMicros, replacedDisk, event.grantedTtlMs());
   }
 
   public static List<LegFill> toLegFills(List<Fill> fills) {

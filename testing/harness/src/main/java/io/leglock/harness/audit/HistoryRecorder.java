@@ -1,5 +1,6 @@
 package io.leglock.harness.audit;
 
+import java.util.Objects;
 import io.leglock.checker.format.HistoryWriter;
 import io.leglock.checker.format.RequestEncoder;
 import io.leglock.checker.model.Request;
@@ -149,11 +150,17 @@ public final class HistoryRecorder implements Closeable {
     } else {
       encoder.writeResult(Request.Result.PENDING, "", 0);
     }
-    encoder.writeFlags(lookedUp, followedAccount);
+    encoder.writeFlags(lookedUp, followedAccount, getDecidedMicros(outcome));
     writer.endRequest();
   }
 
-  private static void writeOutcome(RequestEncoder encoder, Outcome outcome) {
+  /** An outcome with no submitter was rebuilt from ledgers, and has the time of an execution. */
+ private static long getDecidedMicros(@Nullable Outcome outcome) {
+ return outcome == null || !outcome.isCommitted() || outcome.getSubmittedBy() == null
+ ? Request.NO_TIME : Objects.requireNonNull(outcome.provenance()).decidedAtMs() * 1_000;
+ }
+
+ private static void writeOutcome(RequestEncoder encoder, Outcome outcome) {
     AbortReason reason = outcome.abortReason();
     List<Fill> fills = outcome.fills();
     encoder.writeResult(

@@ -1,5 +1,6 @@
 package io.leglock.harness.audit;
 
+import io.leglock.protocol.message.commit.LeaseTerms;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.participant.ledger.LedgerEvent;
@@ -130,7 +131,10 @@ public final class LedgerExporter {
     json.writeEndArray();
     json.writeNumberField("venueMicros", event.venueMicros());
     json.writeNumberField("hostMicros", event.hostMicros());
-    json.writeNumberField("shard", event.shard());
+    if (event.grantedTtlMs() != LeaseTerms.CLUSTER_TTL) {
+json.writeNumberField("ttlMs", event.grantedTtlMs());
+}
+json.writeNumberField("shard", event.shard());
     json.writeNumberField("sequence", event.sequence());
     if (startedVenues.add(event.venue())) {
       writeLedgerSizes();
