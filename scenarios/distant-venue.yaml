@@ -4,4 +4,4 @@ cluster: {venueCount: 8}
 workload: {rate: 2000}
 venues:
   overrides:
-    V07: {latency: {minMs: 27, medianMs: 28, maxMs: 33}, minOneWayDelayMs: 26.5}
+    V07: {latency: {minMs: 27, medianMs: 28, maxMs: 33}, minOneWayDelayMs: 27}

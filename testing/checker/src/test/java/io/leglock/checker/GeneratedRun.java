@@ -37,7 +37,9 @@ public final class GeneratedRun {
           RunBuilder.toMicros(4_000),
           List.of(List.of("C0", "C1", "C2")),
           List.of(Split.ofAccounts("first accounts", 0, 4)),
-          new RunBuilder().addFault(Fault.Kind.KILL, "C0", 2_000, 3_000).faults, true, 0);
+          new RunBuilder().addFault(Fault.Kind.KILL, "C0", 2_000, 3_000).faults,
+          true,
+          0);
 
   public final List<Request> requests = new ArrayList<>();
   public final List<VenueEvent> events = new ArrayList<>();

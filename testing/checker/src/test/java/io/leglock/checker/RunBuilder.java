@@ -39,7 +39,7 @@ public final class RunBuilder {
   private List<String> replicas = List.of("C0", "C1", "C2");
   boolean hasWitnesses = true;
   private int toleranceMs;
-private long decidedMicros = Request.NO_TIME;
+  private long decidedMicros = Request.NO_TIME;
   private int followedAccount = Request.NO_ACCOUNT;
 
   static long toMicros(int atMs) {
@@ -52,18 +52,20 @@ private long decidedMicros = Request.NO_TIME;
   }
 
   /** Sets the decision time of later requests and stream events. */
- RunBuilder setDecidedMs(int atMs) {
- decidedMicros = toMicros(atMs);
- return this;
- }
+  RunBuilder setDecidedMs(int atMs) {
+    decidedMicros = toMicros(atMs);
+    return this;
+  }
 
- RunBuilder addLock(int venue, int atMs, int ttlMs) {
- List<OrderLeg> legs = List.of(LEGS.get(venue).withoutLimit());
- events.add(new VenueEvent(KEY, VenueEvent.Type.RESERVED, venue, 0, 1, legs, List.of(), toMicros(atMs), 0, ttlMs));
- return this;
- }
+  RunBuilder addLock(int venue, int atMs, int ttlMs) {
+    List<OrderLeg> legs = List.of(LEGS.get(venue).withoutLimit());
+    events.add(
+        new VenueEvent(
+            KEY, VenueEvent.Type.RESERVED, venue, 0, 1, legs, List.of(), toMicros(atMs), 0, ttlMs));
+    return this;
+  }
 
- RunBuilder setReplicas(String names) {
+  RunBuilder setReplicas(String names) {
     replicas = splitNames(names);
     return this;
   }
@@ -97,7 +99,9 @@ private long decidedMicros = Request.NO_TIME;
             result,
             "",
             result == Request.Result.COMMITTED ? FILLS : List.of(),
-            lookedUp, followedAccount, decidedMicros));
+            lookedUp,
+            followedAccount,
+            decidedMicros));
     return this;
   }
 
@@ -129,7 +133,9 @@ private long decidedMicros = Request.NO_TIME;
             result,
             "",
             fills,
-            false, followedAccount, decidedMicros));
+            false,
+            followedAccount,
+            decidedMicros));
     return this;
   }
 
@@ -161,7 +167,9 @@ private long decidedMicros = Request.NO_TIME;
                     1,
                     event.legs(),
                     event.fills(),
-                    event.hostMicros(), 1, event.ttlMs())
+                    event.hostMicros(),
+                    1,
+                    event.ttlMs())
                 : event);
     return addFault(Fault.Kind.DISK_LOSS, Names.formatVenue(venue), startMs, endMs);
   }
@@ -199,7 +207,9 @@ private long decidedMicros = Request.NO_TIME;
             toMicros(60_000),
             List.of(replicas),
             List.of(),
-            faults, hasWitnesses, 0);
+            faults,
+            hasWitnesses,
+            0);
     AuditInput input =
         partitioner -> {
           requests.forEach(partitioner::addRequest);

@@ -1,8 +1,5 @@
 package io.leglock.checker;
 
-import io.leglock.checker.result.Count;
-import io.leglock.checker.result.AuditResult;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.leglock.checker.RunBuilder.FILLS;
 import static io.leglock.checker.RunBuilder.KEY;
 import static io.leglock.checker.RunBuilder.LEGS;
@@ -37,6 +34,8 @@ import io.leglock.checker.model.Request;
 import io.leglock.checker.model.Rule;
 import io.leglock.checker.model.VenueEvent;
 import io.leglock.checker.model.Violation;
+import io.leglock.checker.result.AuditResult;
+import io.leglock.checker.result.Count;
 import io.leglock.checker.result.Violations;
 import java.math.BigDecimal;
 import java.util.List;
@@ -44,6 +43,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SafetyRulesTest {
@@ -161,30 +161,43 @@ class SafetyRulesTest {
               .addStreamEvent(1, 34, COMMITTED);
       case STREAM_WRONG_LEGS ->
           createFollowed(COMMITTED).addStreamEvent(0, 34, COMMITTED, OTHER_LEGS, FILLS);
- case LATE_DECISION -> createDecision(/* secondTtlMs= */ 0, /* decidedMs= */ 56); }; }
+      case LATE_DECISION -> createDecision(/* secondTtlMs= */ 0, /* decidedMs= */ 56);
+    };
+  }
 
- /** The first lock starts at 30 ms with the cluster's TTL of 50 ms, and the second at 5 ms. */
- private static RunBuilder createDecision(int secondTtlMs, int decidedMs) {
- return new RunBuilder().setDecidedMs(decidedMs).addRequest(0, LEGS, 0, Request.Result.UNKNOWN).addStatus(0, 100, COMMITTED)
- .addLock(0, 30, VenueEvent.CLUSTER_TTL).addLock(1, 5, secondTtlMs).addEvents(EXECUTED, 90);
- }
+  /** The first lock starts at 30 ms with the cluster's TTL of 50 ms, and the second at 5 ms. */
+  private static RunBuilder createDecision(int secondTtlMs, int decidedMs) {
+    return new RunBuilder()
+        .setDecidedMs(decidedMs)
+        .addRequest(0, LEGS, 0, Request.Result.UNKNOWN)
+        .addStatus(0, 100, COMMITTED)
+        .addLock(0, 30, VenueEvent.CLUSTER_TTL)
+        .addLock(1, 5, secondTtlMs)
+        .addEvents(EXECUTED, 90);
+  }
 
- @ParameterizedTest
- @CsvSource({"0, 55, 0", "0, 56, 1", "100, 80, 0", "100, 81, 1", "30, 35, 0", "30, 36, 1"})
- void comparesADecisionWithTheTtlOfEachLock(int secondTtlMs, int decidedMs, int expectedCount) {
- AuditResult result = createDecision(secondTtlMs, decidedMs).runAudit();
+  @ParameterizedTest
+  @CsvSource({"0, 55, 0", "0, 56, 1", "100, 80, 0", "100, 81, 1", "30, 35, 0", "30, 36, 1"})
+  void comparesADecisionWithTheTtlOfEachLock(int secondTtlMs, int decidedMs, int expectedCount) {
+    AuditResult result = createDecision(secondTtlMs, decidedMs).runAudit();
 
- assertThat(result.getCount(Count.DECISION_TIMES)).isOne();
- assertThat(result.violations().countsByRule().keySet()).isSubsetOf(Rule.LATE_DECISION).hasSize(expectedCount);
- }
+    assertThat(result.getCount(Count.DECISION_TIMES)).isOne();
+    assertThat(result.violations().countsByRule().keySet())
+        .isSubsetOf(Rule.LATE_DECISION)
+        .hasSize(expectedCount);
+  }
 
- @ParameterizedTest
- @CsvSource({"0, 2055, 0", "0, 2056, 1", "500, 2505, 0", "500, 2506, 1"})
- void givesEachLockItsOwnTtlToEnd(int ttlMs, int endMs, int expectedCount) {
- RunBuilder run = new RunBuilder().addSubmit(0, Request.Result.UNKNOWN).addLock(1, 5, ttlMs).addEvent(1, VenueEvent.Type.EXPIRED, endMs);
+  @ParameterizedTest
+  @CsvSource({"0, 2055, 0", "0, 2056, 1", "500, 2505, 0", "500, 2506, 1"})
+  void givesEachLockItsOwnTtlToEnd(int ttlMs, int endMs, int expectedCount) {
+    RunBuilder run =
+        new RunBuilder()
+            .addSubmit(0, Request.Result.UNKNOWN)
+            .addLock(1, 5, ttlMs)
+            .addEvent(1, VenueEvent.Type.EXPIRED, endMs);
 
- assertThat(run.findBrokenRules()).isSubsetOf(Rule.LATE_LOCK).hasSize(expectedCount);
- }
+    assertThat(run.findBrokenRules()).isSubsetOf(Rule.LATE_LOCK).hasSize(expectedCount);
+  }
 
   @ParameterizedTest
   @EnumSource

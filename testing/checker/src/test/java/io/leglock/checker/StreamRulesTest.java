@@ -67,7 +67,9 @@ class StreamRulesTest {
               result,
               "",
               List.of(),
-              false, KEY.account(), Request.NO_TIME));
+              false,
+              KEY.account(),
+              Request.NO_TIME));
     }
     assertThat(run.findBrokenRules()).isEmpty();
   }

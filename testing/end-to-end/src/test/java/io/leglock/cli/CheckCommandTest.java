@@ -134,8 +134,9 @@ class CheckCommandTest {
       case STREAM_WRONG_ACCOUNT ->
           new Input(
               COMMITTED + STREAM_EVENT.replace("'follows':'A0007'", "'follows':'A0008'"), LEDGER);
-      case LATE_DECISION -> new Input(COMMITTED.replace("'legs'", "'decidedMicros':60000,'legs'"), LEDGER);
-case STREAM_WRONG_LEGS ->
+      case LATE_DECISION ->
+          new Input(COMMITTED.replace("'legs'", "'decidedMicros':60000,'legs'"), LEDGER);
+      case STREAM_WRONG_LEGS ->
           new Input(COMMITTED + STREAM_EVENT.replace("100.25", "100.26"), LEDGER);
     };
   }

@@ -292,7 +292,9 @@ class FileFixtureTest {
                 300,
                 legs,
                 fills,
-                120, 1, VenueEvent.CLUSTER_TTL)),
+                120,
+                1,
+                VenueEvent.CLUSTER_TTL)),
         events);
 
     Fixtures.assertBytes("checker-history", Files.readAllBytes(file));

@@ -3,6 +3,7 @@ package io.leglock.simulation;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.ClusterShape;
+import io.leglock.simulation.cluster.VenueProcess;
 import io.leglock.simulation.cluster.Workload;
 import io.leglock.simulation.fault.DataLoss;
 import io.leglock.simulation.fault.Faults;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a whole cluster, as a pure function of its seed. */
 public final class Simulation {
+  private static final int MAX_DISTANCE_MS = 25;
+
   private final long seed;
   private final RunContext context;
   private final Cluster cluster;
@@ -41,6 +44,12 @@ public final class Simulation {
     ClusterShape shape = ClusterShape.drawShape(context.random());
     context.trace().recordEvent(shape.toString());
     cluster = new Cluster(context, shape, new History(violationHandler));
+    int maxDistanceMs = Math.min(shape.lockTtlMs() / 2, MAX_DISTANCE_MS);
+    for (VenueProcess venue : cluster.getVenues()) {
+      if (context.random().nextBoolean(0.1)) {
+        venue.setDistanceMs(context.random().nextInt(1, maxDistanceMs + 1));
+      }
+    }
     workload = new Workload(cluster);
     faults = new Faults(cluster);
     liveness = new LivenessChecks(cluster, workload, faults);

@@ -46,8 +46,14 @@ public final class LockDeadlines {
     }
   }
 
-  /** Returns the deadline that holds without any fault. {@link VenueEvent} describes {@code ttlMs}. */
-public long computeNormalDeadline(long firstReservedMicros, int ttlMs) { return firstReservedMicros + settings.resolveTtlMicros(ttlMs) + RECOVERY_MICROS + toleranceMicros;
+  /**
+   * Returns the deadline that holds without any fault. {@link VenueEvent} describes {@code ttlMs}.
+   */
+  public long computeNormalDeadline(long firstReservedMicros, int ttlMs) {
+    return firstReservedMicros
+        + settings.resolveTtlMicros(ttlMs)
+        + RECOVERY_MICROS
+        + toleranceMicros;
   }
 
   /**

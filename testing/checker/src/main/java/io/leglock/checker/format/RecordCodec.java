@@ -19,7 +19,7 @@ public final class RecordCodec {
   private static final int NEW_FILLS_FLAG = 2;
   private static final int SAME_FILLS_FLAG = 4;
   private static final int REPLACED_DISK_FLAG = 8;
-private static final int TTL_FLAG = 16;
+  private static final int TTL_FLAG = 16;
 
   /** No group has this key, because an ID is printable. */
   private static final GroupKey LEDGER_SIZE_KEY = new GroupKey(0, "\0");
@@ -58,7 +58,7 @@ private static final int TTL_FLAG = 16;
     for (VenueEvent event : events) {
       int flags = event.legs().equals(legs) ? 0 : NEW_LEGS_FLAG;
       flags |= event.replacedDisk() == 0 ? 0 : REPLACED_DISK_FLAG;
-flags |= event.ttlMs() == VenueEvent.CLUSTER_TTL ? 0 : TTL_FLAG;
+      flags |= event.ttlMs() == VenueEvent.CLUSTER_TTL ? 0 : TTL_FLAG;
       if (!event.fills().isEmpty()) {
         flags |= event.fills().equals(fills) ? SAME_FILLS_FLAG : NEW_FILLS_FLAG;
       }
@@ -67,10 +67,11 @@ flags |= event.ttlMs() == VenueEvent.CLUSTER_TTL ? 0 : TTL_FLAG;
           .putSignedVarint(event.hostMicros() - previousMicros);
       previousMicros = event.hostMicros();
       if ((flags & REPLACED_DISK_FLAG) != 0) {
-        out.putVarint(event.replacedDisk()); }
-if ((flags & TTL_FLAG) != 0) {
-out.putVarint(event.ttlMs());
-}
+        out.putVarint(event.replacedDisk());
+      }
+      if ((flags & TTL_FLAG) != 0) {
+        out.putVarint(event.ttlMs());
+      }
       if ((flags & NEW_LEGS_FLAG) != 0) {
         legs = event.legs();
         out.putVarint(legs.size());
@@ -139,7 +140,10 @@ out.putVarint(event.ttlMs());
         reason,
         fills,
         (flags & RequestEncoder.LOOKED_UP_FLAG) != 0,
-        (flags & RequestEncoder.FOLLOWED_ACCOUNT_FLAG) == 0 ? Request.NO_ACCOUNT : in.readInt(), (flags & RequestEncoder.DECISION_TIME_FLAG) == 0 ? Request.NO_TIME : answeredMicros - in.readSignedVarint());
+        (flags & RequestEncoder.FOLLOWED_ACCOUNT_FLAG) == 0 ? Request.NO_ACCOUNT : in.readInt(),
+        (flags & RequestEncoder.DECISION_TIME_FLAG) == 0
+            ? Request.NO_TIME
+            : answeredMicros - in.readSignedVarint());
   }
 
   private static List<OrderLeg> readSubmittedLegs(ByteReader in) {
@@ -162,7 +166,7 @@ out.putVarint(event.ttlMs());
       int flags = in.readInt();
       hostMicros += in.readSignedVarint();
       int replacedDisk = (flags & REPLACED_DISK_FLAG) == 0 ? 0 : in.readInt();
-int ttlMs = (flags & TTL_FLAG) == 0 ? VenueEvent.CLUSTER_TTL : in.readInt();
+      int ttlMs = (flags & TTL_FLAG) == 0 ? VenueEvent.CLUSTER_TTL : in.readInt();
       if ((flags & NEW_LEGS_FLAG) != 0) {
         int legCount = in.readCount();
         legs = new ArrayList<>(legCount);
@@ -183,7 +187,9 @@ int ttlMs = (flags & TTL_FLAG) == 0 ? VenueEvent.CLUSTER_TTL : in.readInt();
               sequence,
               legs,
               hasFills ? fills : List.of(),
-              hostMicros, replacedDisk, ttlMs));
+              hostMicros,
+              replacedDisk,
+              ttlMs));
     }
   }
 }

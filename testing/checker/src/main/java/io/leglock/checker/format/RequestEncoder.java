@@ -14,11 +14,11 @@ public final class RequestEncoder {
   static final int REQUEST_TAG = 0;
   static final int LOOKED_UP_FLAG = 1;
   static final int FOLLOWED_ACCOUNT_FLAG = 2;
-static final int DECISION_TIME_FLAG = 4;
+  static final int DECISION_TIME_FLAG = 4;
 
   private final ByteWriter out;
   private long previousTicks;
-private long answeredMicros;
+  private long answeredMicros;
 
   RequestEncoder(ByteWriter out) {
     this.out = out;
@@ -37,7 +37,7 @@ private long answeredMicros;
 
   public RequestEncoder writeTimes(long scheduledMicros, long sentMicros, long answeredMicros) {
     this.answeredMicros = answeredMicros;
-out.putVarint(REQUEST_TAG).putVarint(scheduledMicros);
+    out.putVarint(REQUEST_TAG).putVarint(scheduledMicros);
     out.putSignedVarint(sentMicros - scheduledMicros).putSignedVarint(answeredMicros - sentMicros);
     return this;
   }
@@ -75,16 +75,16 @@ out.putVarint(REQUEST_TAG).putVarint(scheduledMicros);
 
   public void writeFlags(boolean lookedUp, int followedAccount, long decidedMicros) {
     int flags = lookedUp ? LOOKED_UP_FLAG : 0;
- flags |= followedAccount == Request.NO_ACCOUNT ? 0 : FOLLOWED_ACCOUNT_FLAG;
- flags |= decidedMicros == Request.NO_TIME ? 0 : DECISION_TIME_FLAG;
- if (flags != 0) {
- out.putVarint(flags);
- }
- if (followedAccount != Request.NO_ACCOUNT) {
- out.putVarint(followedAccount);
- }
- if (decidedMicros != Request.NO_TIME) {
- out.putSignedVarint(answeredMicros - decidedMicros);
- }
+    flags |= followedAccount == Request.NO_ACCOUNT ? 0 : FOLLOWED_ACCOUNT_FLAG;
+    flags |= decidedMicros == Request.NO_TIME ? 0 : DECISION_TIME_FLAG;
+    if (flags != 0) {
+      out.putVarint(flags);
+    }
+    if (followedAccount != Request.NO_ACCOUNT) {
+      out.putVarint(followedAccount);
+    }
+    if (decidedMicros != Request.NO_TIME) {
+      out.putSignedVarint(answeredMicros - decidedMicros);
+    }
   }
 }

@@ -50,7 +50,8 @@ final class JsonRecords {
         List.of(leg),
         fills,
         line.readLong("hostMicros"),
-        line.readOptionalInt("replacedDisk", 0), line.readOptionalInt("ttlMs", VenueEvent.CLUSTER_TTL));
+        line.readOptionalInt("replacedDisk", 0),
+        line.readOptionalInt("ttlMs", VenueEvent.CLUSTER_TTL));
   }
 
   static Request parseRequest(JsonFields line, List<String> venueNames) {
@@ -96,7 +97,8 @@ final class JsonRecords {
         line.readOptionalBoolean("lookedUp"),
         isStreamEvent || line.hasField("follows")
             ? line.readName("follows", 'A')
-            : Request.NO_ACCOUNT, line.hasField("decidedMicros") ? line.readLong("decidedMicros") : Request.NO_TIME);
+            : Request.NO_ACCOUNT,
+        line.hasField("decidedMicros") ? line.readLong("decidedMicros") : Request.NO_TIME);
   }
 
   static ObjectNode formatRequest(Request request) {
@@ -124,9 +126,9 @@ final class JsonRecords {
       line.put("reason", request.reason());
     }
     if (request.decidedMicros() != Request.NO_TIME) {
-line.put("decidedMicros", request.decidedMicros());
-}
-if (request.lookedUp()) {
+      line.put("decidedMicros", request.decidedMicros());
+    }
+    if (request.lookedUp()) {
       line.put("lookedUp", true);
     }
     if (request.followedAccount() != Request.NO_ACCOUNT) {

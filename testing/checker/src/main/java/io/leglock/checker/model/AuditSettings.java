@@ -23,7 +23,8 @@ public record AuditSettings(
     List<List<String>> shardReplicas,
     List<Split> splits,
     List<Fault> faults,
-    boolean hasWitnesses, int maxClockCorrectionMs) {
+    boolean hasWitnesses,
+    int maxClockCorrectionMs) {
 
   public static final int DEFAULT_MAX_RESTART_MS = 10_000;
 
@@ -58,15 +59,17 @@ public record AuditSettings(
         Fault.NEVER,
         List.of(),
         List.of(),
-        List.of(), true, 0);
+        List.of(),
+        true,
+        0);
   }
 
   /** Returns the TTL of a lock whose RESERVED event has {@code ttlMs}. */
- public long resolveTtlMicros(int ttlMs) {
- return (ttlMs == VenueEvent.CLUSTER_TTL ? lockTtlMs : ttlMs) * 1000L;
- }
+  public long resolveTtlMicros(int ttlMs) {
+    return (ttlMs == VenueEvent.CLUSTER_TTL ? lockTtlMs : ttlMs) * 1000L;
+  }
 
- /** Returns until when {@code fault} excuses a delay. A slow recovery does not excuse itself. */
+  /** Returns until when {@code fault} excuses a delay. A slow recovery does not excuse itself. */
   public long computeExcusedEndMicros(Fault fault) {
     return Math.min(fault.endMicros(), fault.healMicros() + maxRestartMs * 1000L);
   }

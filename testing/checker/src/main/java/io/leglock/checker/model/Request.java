@@ -30,9 +30,10 @@ public record Request(
     String reason,
     List<LegFill> fills,
     boolean lookedUp,
-    int followedAccount, long decidedMicros) {
+    int followedAccount,
+    long decidedMicros) {
   public static final int NO_ACCOUNT = -1;
-public static final long NO_TIME = 0;
+  public static final long NO_TIME = 0;
 
   /** Creates a request whose answer claims no lookup, of a client that reads no stream. */
   public Request(
@@ -61,7 +62,9 @@ public static final long NO_TIME = 0;
         result,
         reason,
         fills,
-        false, NO_ACCOUNT, NO_TIME);
+        false,
+        NO_ACCOUNT,
+        NO_TIME);
   }
 
   /** What the client sent. */

@@ -8,7 +8,8 @@ import java.util.List;
  * @param shard -1 if unknown
  * @param sequence the shard's number for the attempt, or -1 if unknown
  * @param replacedDisk 0 on the venue's current disk, and n on the nth disk that was replaced
- * @param ttlMs of a RESERVED lock whose venue grants its own TTL, and otherwise {@link #CLUSTER_TTL}
+ * @param ttlMs of a RESERVED lock whose venue grants its own TTL, and otherwise {@link
+ *     #CLUSTER_TTL}
  */
 public record VenueEvent(
     GroupKey key,
@@ -19,9 +20,11 @@ public record VenueEvent(
     List<OrderLeg> legs,
     List<LegFill> fills,
     long hostMicros,
-    int replacedDisk, int ttlMs) {
+    int replacedDisk,
+    int ttlMs) {
 
-public static final int CLUSTER_TTL = 0;
+  public static final int CLUSTER_TTL = 0;
+
   /** Creates an event of the venue's current disk, with the cluster's TTL. */
   public VenueEvent(
       GroupKey key,

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param endMicros {@link Fault#NEVER} if a reserved leg has no final event
  * @param ttlMs as in {@link VenueEvent}
  */
-public record VenueLock(int venue, long lots, long startMicros, long endMicros, boolean executed, int ttlMs) {
+public record VenueLock(
+    int venue, long lots, long startMicros, long endMicros, boolean executed, int ttlMs) {
   public boolean isOpen() {
     return endMicros == Fault.NEVER;
   }
@@ -51,7 +52,7 @@ public record VenueLock(int venue, long lots, long startMicros, long endMicros, 
     long reservedLegs = 0;
     long finalLegs = 0;
     boolean executed = false;
-int ttlMs = VenueEvent.CLUSTER_TTL;
+    int ttlMs = VenueEvent.CLUSTER_TTL;
     for (VenueEvent event : events) {
       if (event.venue() != venue) {
         continue;
@@ -62,7 +63,7 @@ int ttlMs = VenueEvent.CLUSTER_TTL;
           lots += leg.quantity().setScale(0, RoundingMode.CEILING).longValue();
           startMicros = Math.min(startMicros, event.hostMicros());
           reservedLegs |= 1L << leg.index();
-ttlMs = event.ttlMs();
+          ttlMs = event.ttlMs();
         } else if (event.type().endsLock()) {
           endMicros = Math.max(endMicros, event.hostMicros());
           finalLegs |= 1L << leg.index();
@@ -74,6 +75,8 @@ ttlMs = event.ttlMs();
         venue,
         lots,
         startMicros,
-        isOpen ? Fault.NEVER : Math.max(startMicros, endMicros), executed, ttlMs);
+        isOpen ? Fault.NEVER : Math.max(startMicros, endMicros),
+        executed,
+        ttlMs);
   }
 }

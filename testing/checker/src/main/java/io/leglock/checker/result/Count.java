@@ -16,6 +16,6 @@ public enum Count {
   OPEN_LOCKS,
   EXCUSED_LOCKS,
   EXECUTIONS_AFTER_TTL,
-/** The committed groups whose decision time was compared with their locks. */
-DECISION_TIMES
+  /** The committed groups whose decision time was compared with their locks. */
+  DECISION_TIMES
 }

@@ -18,7 +18,7 @@ public final class GroupAuditor {
   private final OutcomeRules outcomes;
   private final TerminationRules termination;
   private final LeaseRules leases;
-private final QuorumRules quorum;
+  private final QuorumRules quorum;
   private final StartedGroupRules startedGroups;
   private final CoverageRecorder coverage;
   private final StatisticsRecorder statistics;
@@ -30,7 +30,7 @@ private final QuorumRules quorum;
     outcomes = new OutcomeRules(settings);
     termination = new TerminationRules(deadlines);
     leases = new LeaseRules(settings);
-quorum = new QuorumRules(settings);
+    quorum = new QuorumRules(settings);
     FaultPeriods faults = new FaultPeriods(settings);
     startedGroups = new StartedGroupRules(settings, deadlines, faults);
     coverage = new CoverageRecorder(faults);
@@ -60,7 +60,7 @@ quorum = new QuorumRules(settings);
       result.addExcusedLock(lock);
     }
     result.addCount(Count.DECISION_TIMES, leases.checkGroup(group, locks, findings) ? 1 : 0);
-result.addCount(Count.REQUESTS_WITHOUT_QUORUM, quorum.checkGroup(group, shard, findings));
+    result.addCount(Count.REQUESTS_WITHOUT_QUORUM, quorum.checkGroup(group, shard, findings));
     if (!findings.isEmpty()) {
       result.violations().addGroup(records, findings.getDetails());
     }
@@ -74,7 +74,7 @@ result.addCount(Count.REQUESTS_WITHOUT_QUORUM, quorum.checkGroup(group, shard, f
     outcomes.checkGroup(group, legs, findings);
     quorum.checkGroup(group, shard, findings);
     leases.checkGroup(group, locks, findings);
-// A lock that is open only on a replaced disk ended with that disk.
+    // A lock that is open only on a replaced disk ended with that disk.
     termination.checkGroup(
         group, legs, locks.stream().filter(lock -> !lock.isOpen()).toList(), findings);
   }

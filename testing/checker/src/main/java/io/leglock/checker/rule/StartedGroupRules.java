@@ -60,10 +60,11 @@ final class StartedGroupRules {
       }
     }
     long deadlineMicros = deadlines.computeNormalDeadline(progressMicros, VenueEvent.CLUSTER_TTL);
- for (VenueEvent event : group.events()) {
- deadlineMicros = Math.max(deadlineMicros, deadlines.computeNormalDeadline(progressMicros, event.ttlMs()));
- }
- if (request.sentMicros() > deadlineMicros
+    for (VenueEvent event : group.events()) {
+      deadlineMicros =
+          Math.max(deadlineMicros, deadlines.computeNormalDeadline(progressMicros, event.ttlMs()));
+    }
+    if (request.sentMicros() > deadlineMicros
         && !faults.affectsShard(shard, request.sentMicros(), request.answeredMicros())
         && legs.stream()
             .noneMatch(

@@ -93,7 +93,9 @@ class InputFilesTest {
             Request.Result.REFUSED,
             "HALTED",
             List.of(),
-            true, 12_345, Request.NO_TIME));
+            true,
+            12_345,
+            Request.NO_TIME));
     requests.add(
         new Request(
             key,
@@ -108,7 +110,9 @@ class InputFilesTest {
             Request.Result.COMMITTED,
             "",
             requests.get(0).fills(),
-            false, 0, 1_000));
+            false,
+            0,
+            1_000));
     StringWriter json = new StringWriter();
 
     InputFiles.exportHistories(writeHistory(requests), json);

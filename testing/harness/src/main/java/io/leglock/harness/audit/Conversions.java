@@ -94,7 +94,9 @@ public final class Conversions {
         event.sequence(),
         legs,
         toLegFills(fills),
-        event.hostMicros() + clockOffsetMicros, replacedDisk, event.grantedTtlMs());
+        event.hostMicros() + clockOffsetMicros,
+        replacedDisk,
+        event.grantedTtlMs());
   }
 
   public static List<LegFill> toLegFills(List<Fill> fills) {

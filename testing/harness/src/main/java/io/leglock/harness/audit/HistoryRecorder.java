@@ -1,6 +1,5 @@
 package io.leglock.harness.audit;
 
-import java.util.Objects;
 import io.leglock.checker.format.HistoryWriter;
 import io.leglock.checker.format.RequestEncoder;
 import io.leglock.checker.model.Request;
@@ -19,6 +18,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -155,12 +155,13 @@ public final class HistoryRecorder implements Closeable {
   }
 
   /** An outcome with no submitter was rebuilt from ledgers, and has the time of an execution. */
- private static long getDecidedMicros(@Nullable Outcome outcome) {
- return outcome == null || !outcome.isCommitted() || outcome.getSubmittedBy() == null
- ? Request.NO_TIME : Objects.requireNonNull(outcome.provenance()).decidedAtMs() * 1_000;
- }
+  private static long getDecidedMicros(@Nullable Outcome outcome) {
+    return outcome == null || !outcome.isCommitted() || outcome.getSubmittedBy() == null
+        ? Request.NO_TIME
+        : Objects.requireNonNull(outcome.provenance()).decidedAtMs() * 1_000;
+  }
 
- private static void writeOutcome(RequestEncoder encoder, Outcome outcome) {
+  private static void writeOutcome(RequestEncoder encoder, Outcome outcome) {
     AbortReason reason = outcome.abortReason();
     List<Fill> fills = outcome.fills();
     encoder.writeResult(

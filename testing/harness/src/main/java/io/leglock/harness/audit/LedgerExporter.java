@@ -1,6 +1,5 @@
 package io.leglock.harness.audit;
 
-import io.leglock.protocol.message.commit.LeaseTerms;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.leglock.gateway.json.GroupJson;
 import io.leglock.participant.ledger.LedgerEvent;
@@ -11,6 +10,7 @@ import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.protocol.market.Contract;
 import io.leglock.protocol.market.Markets;
+import io.leglock.protocol.message.commit.LeaseTerms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -132,9 +132,9 @@ public final class LedgerExporter {
     json.writeNumberField("venueMicros", event.venueMicros());
     json.writeNumberField("hostMicros", event.hostMicros());
     if (event.grantedTtlMs() != LeaseTerms.CLUSTER_TTL) {
-json.writeNumberField("ttlMs", event.grantedTtlMs());
-}
-json.writeNumberField("shard", event.shard());
+      json.writeNumberField("ttlMs", event.grantedTtlMs());
+    }
+    json.writeNumberField("shard", event.shard());
     json.writeNumberField("sequence", event.sequence());
     if (startedVenues.add(event.venue())) {
       writeLedgerSizes();

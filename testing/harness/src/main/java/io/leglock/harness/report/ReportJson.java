@@ -84,7 +84,8 @@ final class ReportJson {
         .put("statusReads", result.getCount(Count.STATUS_READS))
         .put("streamEvents", result.getCount(Count.STREAM_EVENTS))
         .put("ledgerLines", result.getCount(Count.LEDGER_LINES))
-        .put("decisionTimes", result.getCount(Count.DECISION_TIMES)).put("requestsWithoutQuorum", result.getCount(Count.REQUESTS_WITHOUT_QUORUM))
+        .put("decisionTimes", result.getCount(Count.DECISION_TIMES))
+        .put("requestsWithoutQuorum", result.getCount(Count.REQUESTS_WITHOUT_QUORUM))
         .put("unreportedCommits", result.getCount(Count.UNREPORTED_COMMITS));
     if (result.streamDelayMicros().getTotalCount() > 0) {
       putPercentiles(

@@ -44,7 +44,8 @@ final class RunAudit {
   private static final Duration BASE_TRANSFER_TIMEOUT = Duration.ofMinutes(5);
 
   /** What one host contributes to the audit's settings. */
-  private record HostFacts(List<Fault> faults, long clockErrorMicros, long clockOffsetMicros, int processesPerCore) {}
+  private record HostFacts(
+      List<Fault> faults, long clockErrorMicros, long clockOffsetMicros, int processesPerCore) {}
 
   private final RunContext context;
   private final RunHosts hosts;
@@ -70,7 +71,9 @@ final class RunAudit {
                 "audit settings",
                 new HostFacts(
                     FaultFile.read(faultFile),
-                    measureClockError(), Math.abs(startReading.offsetMicros()), context.listLocalNames().size() / Runtime.getRuntime().availableProcessors()),
+                    measureClockError(),
+                    Math.abs(startReading.offsetMicros()),
+                    context.listLocalNames().size() / Runtime.getRuntime().availableProcessors()),
                 HostFacts.class);
     List<Fault> faults =
         facts.stream()
@@ -80,7 +83,7 @@ final class RunAudit {
     FaultFile.write(faultFile, faults);
     long errorMicros = facts.stream().mapToLong(HostFacts::clockErrorMicros).reduce(0, Math::max);
     long offsetMicros = facts.stream().mapToLong(HostFacts::clockOffsetMicros).reduce(0, Math::max);
-Scenario scenario = context.scenario();
+    Scenario scenario = context.scenario();
     return new AuditSettings(
         scenario.cluster().lockTtlMs(),
         (int) Math.ceil(2 * errorMicros / 1e3),
@@ -92,7 +95,8 @@ Scenario scenario = context.scenario();
         ClusterAudit.listShardReplicas(config.toTopology()),
         ReportSplits.listSplits(scenario, faults),
         faults,
-        config.toCatalog().venueCount() > 1, (int) Math.ceil(offsetMicros / 1e3));
+        config.toCatalog().venueCount() > 1,
+        (int) Math.ceil(offsetMicros / 1e3));
   }
 
   /** Returns the result of all groups on the first host, and an empty one on the others. */

@@ -52,7 +52,9 @@ class HistoryRecorderTest {
               Request.Result.COMMITTED,
               "",
               List.of(new LegFill(0, 10, 10_001), new LegFill(1, 200, 9_999)),
-              false, 7, Request.NO_TIME));
+              false,
+              7,
+              Request.NO_TIME));
     }
 
     assertThat(directory.resolve("actual")).hasSameBinaryContentAs(directory.resolve("expected"));

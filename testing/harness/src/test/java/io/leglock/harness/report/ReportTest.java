@@ -123,7 +123,9 @@ class ReportTest {
                 Split.ofAccounts("first account", 0, 0),
                 Split.ofVenue("uses", 1, true),
                 Split.ofVenue("avoids", 1, false)),
-            Stream.concat(Stream.of(kill), Stream.of(otherFaults)).toList(), true, 0);
+            Stream.concat(Stream.of(kill), Stream.of(otherFaults)).toList(),
+            true,
+            0);
     AuditResult result =
         Checker.audit(
             List.of(

@@ -5,6 +5,7 @@ import io.leglock.participant.ledger.LedgerEvent;
 import io.leglock.participant.ledger.LedgerReader;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.group.NameFormat;
+import io.leglock.runtime.config.VenueConfig;
 import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.EventLoop;
 import io.leglock.simulation.runtime.Scheduler;
@@ -38,6 +39,7 @@ public final class VenueProcess extends NodeProcess {
   private final ParticipantSettings participantSettings;
   private final List<LedgerEvent> durableEvents = new ArrayList<>();
   private VenueSettings settings = HEALTHY_SETTINGS;
+  private int distanceMs;
   private @Nullable SimulatedVenue venue;
 
   VenueProcess(Cluster cluster, int index) {
@@ -52,9 +54,26 @@ public final class VenueProcess extends NodeProcess {
     return settings;
   }
 
+  /** Adds a one-way delay to all settings, and states it as the minimum. Call it before a start. */
+  public void setDistanceMs(int newDistanceMs) {
+    distanceMs = newDistanceMs;
+  }
+
+  private VenueSettings getDistantSettings() {
+    VenueSettings.Latency latency = settings.latency();
+    return settings
+        .withLatency(
+            new VenueSettings.Latency(
+                latency.minMs() + distanceMs,
+                latency.medianMs() + distanceMs,
+                latency.maxMs() + distanceMs))
+        .withLeaseTerms(settings.lockTtlMs(), distanceMs);
+  }
+
   public void updateSettings(VenueSettings newSettings) {
     settings = newSettings;
-    submitToVenue(running -> running.updateSettings(newSettings.toConfig()));
+    VenueConfig config = getDistantSettings().toConfig();
+    submitToVenue(running -> running.updateSettings(config));
   }
 
   /** Steps the venue's wall clock in either direction. */
@@ -103,7 +122,7 @@ public final class VenueProcess extends NodeProcess {
         new SimulatedVenue(
             getIndex(),
             cluster.getTopology(),
-            settings,
+            getDistantSettings(),
             participantSettings,
             cluster.getNetwork().createLink(address),
             log,

@@ -189,6 +189,11 @@ public final class Faults {
         venue
             .getSettings()
             .withLatency(new VenueSettings.Latency(1, random.nextInt(2, 9), 40))
+            .withLeaseTerms(
+                random.nextBoolean()
+                    ? null
+                    : random.nextInt(10, cluster.getShape().lockTtlMs() + 50),
+                0)
             .withClock(
                 new VenueConfig.Clock(random.nextInt(-5_000, 5_001), random.nextInt(-500, 501)))
             .withThrottle(

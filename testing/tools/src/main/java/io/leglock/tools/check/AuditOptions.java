@@ -99,7 +99,8 @@ final class AuditOptions {
         config == null ? List.of() : ClusterAudit.listShardReplicas(config.toTopology()),
         listSplits(config),
         faults,
-        config == null || config.toCatalog().venueCount() > 1, /* maxClockCorrectionMs= */ 0);
+        config == null || config.toCatalog().venueCount() > 1,
+        /* maxClockCorrectionMs= */ 0);
   }
 
   Resources getResources() {

@@ -69,6 +69,10 @@ final class DelayLine {
     schedule.updateSettings(settings);
   }
 
+  void setMinDelayNs(long delayNs) {
+    schedule.setMinDelayNs(delayNs);
+  }
+
   /** Returns the delay that {@code message} got. */
   long addMessage(Address peer, Message message, long nowNs) {
     if (!schedule.hasDelay()) {

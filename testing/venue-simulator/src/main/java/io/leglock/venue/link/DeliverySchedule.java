@@ -15,6 +15,7 @@ final class DeliverySchedule {
   private final SplittableRandom roundingRandom;
   private VenueSettings.Latency settings;
   private LatencyDistribution distribution;
+  private long minDelayNs;
   private long episodeEndNs = Long.MIN_VALUE;
   private long episodeDelayNs;
   private int episodeOffsetNs;
@@ -33,6 +34,11 @@ final class DeliverySchedule {
     settings = newSettings;
     distribution = new LatencyDistribution(newSettings);
     episodeEndNs = Long.MIN_VALUE;
+  }
+
+  /** Rounds no delay down to less than {@code delayNs}. */
+  void setMinDelayNs(long delayNs) {
+    minDelayNs = delayNs;
   }
 
   boolean hasDelay() {
@@ -63,7 +69,7 @@ final class DeliverySchedule {
     if (sentNs + delayNs - offsetNs <= earlierTickNs) {
       excessTickCount = Math.min(excessTickCount + 1, MAX_EXCESS_TICKS);
     }
-    if (excessTickCount == 0 || earlierTickNs < sentNs) {
+    if (excessTickCount == 0 || earlierTickNs < sentNs + minDelayNs) {
       return laterTickNs;
     }
     excessTickCount--;

@@ -38,6 +38,8 @@ public final class LatencyInjector implements EngineDecorator {
   /** The mean time that the input now being read has waited for a sleeping host. */
   private long inputAgeNs;
 
+  private boolean hasStatedMinimum;
+
   /** Creates an injector that delivers messages and polls {@code engine} every {@code tickNs}. */
   public LatencyInjector(VenueSetup setup, int tickNs, Network network, Actor engine) {
     VenueSettings.Latency latency = VenueSettings.fromConfig(setup.settings()).latency();
@@ -73,6 +75,7 @@ public final class LatencyInjector implements EngineDecorator {
             metrics,
             MessageFraming::readEncodedMessage,
             (peer, unused) -> engine.onDisconnect(peer, deliveryNs));
+    applyStatedMinimum(setup.settings());
   }
 
   public int getTickNs() {
@@ -86,7 +89,7 @@ public final class LatencyInjector implements EngineDecorator {
 
   /** Stamps the next batch of input with the middle of a sleep that ended at {@code nowNs}. */
   public void recordSleep(long nowNs) {
-    inputAgeNs = Math.min(nowNs - lastReadNs, ticks.getTickNs()) / 2;
+    inputAgeNs = hasStatedMinimum ? 0 : Math.min(nowNs - lastReadNs, ticks.getTickNs()) / 2;
   }
 
   /** A delayed message waits as bytes, so it is decoded once, when it is due. */
@@ -154,5 +157,14 @@ public final class LatencyInjector implements EngineDecorator {
   public void updateSettings(VenueConfig config) {
     VenueSettings.Latency latency = VenueSettings.fromConfig(config).latency();
     List.of(outbound, inbound, disconnects).forEach(line -> line.updateSettings(latency));
+    applyStatedMinimum(config);
+  }
+
+  /** The lease rule relies on {@code minOneWayDelayMs}, so the ticks must not undercut it. */
+  private void applyStatedMinimum(VenueConfig config) {
+    long delayNs = (long) (config.minOneWayDelayMs() * 1e6);
+    hasStatedMinimum = delayNs > 0;
+    inbound.setMinDelayNs(delayNs);
+    outbound.setMinDelayNs(delayNs);
   }
 }

@@ -71,6 +71,18 @@ class DelayLineTest {
   }
 
   @Test
+  void roundsNoDelayBelowTheStatedMinimum() {
+    DelayLine line = createLine(new Latency(27, 28, 33));
+    line.setMinDelayNs(27_000_000);
+    long sendIntervalNs = 7_919;
+    for (long index = 0; index < SAMPLE_COUNT; index++) {
+      line.addMessage(PEER, new Confirm(0, index), index * sendIntervalNs);
+    }
+    assertThat(Arrays.stream(deliverAllMessages(line, sendIntervalNs)).min().orElseThrow())
+        .isBetween(27.0, 27.1);
+  }
+
+  @Test
   void episodesKeepTheOrderAndTheDistribution() {
     DelayLine line = createLine(new Latency(1, 4, 40, 100));
     long sendIntervalNs = 3_000_017;
