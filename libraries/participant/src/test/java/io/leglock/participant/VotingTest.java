@@ -19,6 +19,7 @@ import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.Release;
 import io.leglock.protocol.message.commit.Resolved;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class VotingTest extends GroupScript {
@@ -106,6 +107,23 @@ class VotingTest extends GroupScript {
     assertThat(venue.readEvents(GROUP)).containsExactly(RESERVED, RELEASED);
     assertThat(venue.readEvents(laterGroup)).containsExactly(RESERVED, EXECUTED);
     assertThat(venue.liquidity.heldCount).isZero();
+  }
+
+  @Test
+  void keepsEveryLockWhileTheRingGrows() {
+    int lockCount = 2 * OpenLocks.TOTAL_RING_SIZE / 16;
+    venue.participant.setPeerWindowLimit(Integer.MAX_VALUE / 100);
+    // Each lock shares its slot with 15 others.
+    LongUnaryOperator sequenceAt =
+        index -> GROUP + index / 16 + index % 16 * OpenLocks.TOTAL_RING_SIZE;
+    for (int index = 0; index < lockCount; index++) {
+      assertThat(venue.requestVote(sequenceAt.applyAsLong(index), 0, 1)).isNull();
+    }
+    assertThat(venue.liquidity.heldCount).isEqualTo(lockCount);
+    for (int index = 0; index < lockCount; index++) {
+      venue.deliver(LEADER, new Release(0, sequenceAt.applyAsLong(index)));
+      assertThat(venue.liquidity.heldCount).isEqualTo(lockCount - 1 - index);
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.leglock.participant.lock;
 
 import io.leglock.protocol.actor.Actor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -14,11 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's open locks, by sequence number. */
 public final class OpenLocks {
-  /** Shared by all shards: one TTL of 50 ms at 300,000 groups per second. */
+  /** Shared by all shards at first: one TTL of 50 ms at 300,000 groups per second. */
   public static final int TOTAL_RING_SIZE = 1 << 14;
 
+  private static final int MAX_RING_SIZE = 1 << 16;
+
+  /** The ring doubles once it has fewer slots than this for each lock that does not fit. */
+  private static final int SLOTS_PER_OVERFLOW_LOCK = 32;
+
   /** Indexed by the low bits of the sequence number, so recent groups share cache lines. */
-  private final @Nullable Lock[] ring;
+  private @Nullable Lock[] ring;
 
   /** The locks whose ring slot was occupied. */
   private final Long2ObjectHashMap<Lock> overflowLocks = new Long2ObjectHashMap<>();
@@ -39,6 +45,9 @@ public final class OpenLocks {
 
   /** The open locks whose TTL does not run. */
   private final Long2ObjectHashMap<Lock> expiredLocks = new Long2ObjectHashMap<>();
+
+  /** No lock of {@link #expiredLocks} has a later expiry, so most removals skip that map. */
+  private long lastExpiredNs = Long.MIN_VALUE;
 
   public OpenLocks(int shardCount) {
     ring = new Lock[BitUtil.findNextPositivePowerOfTwo(TOTAL_RING_SIZE / shardCount)];
@@ -66,13 +75,34 @@ public final class OpenLocks {
   /** Adds a lock whose TTL does not run. */
   void addRestoredLock(Lock lock) {
     addLock(lock);
+    addExpiredLock(lock);
+  }
+
+  private void addExpiredLock(Lock lock) {
     expiredLocks.put(lock.sequence, lock);
+    lastExpiredNs = Math.max(lastExpiredNs, lock.expiryNs);
   }
 
   private void addLock(Lock lock) {
     if (findLock(lock.sequence) != null) {
       throw new IllegalStateException("sequence " + lock.sequence + " already has a lock");
     }
+    if (overflowLocks.size() * SLOTS_PER_OVERFLOW_LOCK > ring.length
+        && ring.length < MAX_RING_SIZE) {
+      growRing();
+    }
+    insertLock(lock);
+  }
+
+  private void growRing() {
+    List<Lock> locks = new ArrayList<>(overflowLocks.values());
+    Arrays.stream(ring).filter(Objects::nonNull).forEach(locks::add);
+    ring = new Lock[2 * ring.length];
+    overflowLocks.clear();
+    locks.forEach(this::insertLock);
+  }
+
+  private void insertLock(Lock lock) {
     if (ring[getSlot(lock.sequence)] == null) {
       ring[getSlot(lock.sequence)] = lock;
     } else {
@@ -85,10 +115,12 @@ public final class OpenLocks {
   }
 
   void removeLock(Lock lock) {
-    if (overflowLocks.isEmpty() || overflowLocks.remove(lock.sequence) == null) {
+    if (lock.equals(ring[getSlot(lock.sequence)])) {
       ring[getSlot(lock.sequence)] = null;
+    } else {
+      overflowLocks.remove(lock.sequence);
     }
-    if (!expiredLocks.isEmpty()) {
+    if (lock.expiryNs <= lastExpiredNs) {
       expiredLocks.remove(lock.sequence);
     }
     if (!earlyLocks.isEmpty()) {
@@ -122,7 +154,7 @@ public final class OpenLocks {
     Lock lock =
         Objects.requireNonNull(
             findQueuedExpiryNs() <= nowNs ? findLock(ttlQueue.pollLong()) : earlyLocks.pollFirst());
-    expiredLocks.put(lock.sequence, lock);
+    addExpiredLock(lock);
     return lock;
   }
 

@@ -26,12 +26,20 @@ public final class BookQueue {
    * @param lots the total of its legs on this book
    * @param lockedPosition the position in the RESERVE of the leg that found its lots locked, or -1
    *     if no lock was tried yet
+   * @param arrivalNs like {@code deadlineNs}, a copy from {@code pending}. Each retry reads both
+   *     for every entry, and the RESERVE has left the cache by then.
    */
-  record Entry(PendingReserve pending, long lots, int lockedPosition) {}
+  record Entry(
+      PendingReserve pending, long lots, int lockedPosition, long arrivalNs, long deadlineNs) {
+    Entry(PendingReserve pending, long lots, int lockedPosition) {
+      this(pending, lots, lockedPosition, pending.arrivalNs(), pending.getWaitDeadlineNs());
+    }
+  }
 
   private static final Comparator<Entry> BY_ARRIVAL =
-      Comparator.comparingLong(entry -> entry.pending().arrivalNs());
-  private static final Comparator<Entry> BY_LOTS = Comparator.comparingLong(Entry::lots);
+      (first, second) -> Long.compare(first.arrivalNs, second.arrivalNs);
+  private static final Comparator<Entry> BY_LOTS =
+      (first, second) -> Long.compare(first.lots, second.lots);
 
   private List<Entry> entries = new ArrayList<>();
   private long smallestFirstUntilNs = Long.MIN_VALUE;
@@ -52,7 +60,7 @@ public final class BookQueue {
 
   /** Only a wait that began in arrival order shows that this order of service fails. */
   void recordTimeout(Entry entry, long nowNs) {
-    if (entry.pending().arrivalNs() >= smallestFirstUntilNs) {
+    if (entry.arrivalNs >= smallestFirstUntilNs) {
       smallestFirstUntilNs = nowNs + SMALLEST_FIRST_NS;
     }
   }

@@ -10,6 +10,7 @@ import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.commit.VoteView;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -31,12 +32,16 @@ public final class ReserveQueue {
   /** Holds only the books with a recent wait. */
   private final Int2ObjectHashMap<BookQueue> queuesByBook = new Int2ObjectHashMap<>();
 
+  /** The queues that the next retry serves. Hundreds of others may have had a recent wait. */
+  private List<BookQueue> activeQueues = new ArrayList<>();
+
   private final ReserveHandler reserveHandler;
   private final Liquidity liquidity;
   private final Outbox outbox;
   private final AtomicLong waitCounter;
   private int waitingCount;
   private long nextRetryNs;
+  private long nextPurgeNs;
 
   public ReserveQueue(VenueContext context, ReserveHandler reserveHandler, Liquidity liquidity) {
     this.reserveHandler = reserveHandler;
@@ -50,7 +55,7 @@ public final class ReserveQueue {
     if (tryAnswerWithoutLocking(pending, nowNs)) {
       return;
     }
-    if (waitingCount >= CAPACITY || isWaitOver(pending)) {
+    if (waitingCount >= CAPACITY || isWaitOver(pending.getWaitDeadlineNs())) {
       voteWithoutWait(pending, nowNs);
     } else if ((waitingCount > 0 && tryWaitBehindOthers(pending, nowNs))
         || waitOrVote(pending, NO_POSITION, nowNs)) {
@@ -69,13 +74,15 @@ public final class ReserveQueue {
       return;
     }
     nextRetryNs = nowNs + RETRY_INTERVAL_NS;
-    if (queuesByBook.isEmpty()) {
-      return;
+    if (nowNs >= nextPurgeNs) {
+      nextPurgeNs = nowNs + BookQueue.SMALLEST_FIRST_NS;
+      queuesByBook.values().removeIf(queue -> queue.isIdle(nowNs));
     }
-    queuesByBook.values().removeIf(queue -> queue.isIdle(nowNs));
-    // A copy, because a retry can move its RESERVE to a new queue.
-    for (BookQueue queue : new ArrayList<>(queuesByBook.values())) {
-      if (!queue.isEmpty()) {
+    if (waitingCount > 0) {
+      // A queue is listed again by the first entry that it gets after its turn.
+      List<BookQueue> dueQueues = activeQueues;
+      activeQueues = new ArrayList<>();
+      for (BookQueue queue : dueQueues) {
         retryBook(queue, nowNs);
       }
     }
@@ -84,7 +91,7 @@ public final class ReserveQueue {
   /** Serves {@code queue} up to the first entry that does not fit, and ends the overdue waits. */
   private void retryBook(BookQueue queue, long nowNs) {
     for (BookQueue.Entry entry : queue.takeEntries(nowNs)) {
-      boolean isLastTry = isWaitOver(entry.pending());
+      boolean isLastTry = isWaitOver(entry.deadlineNs());
       if (!queue.isEmpty() && !isLastTry) {
         queue.addEntry(entry, nowNs);
         continue;
@@ -101,8 +108,8 @@ public final class ReserveQueue {
     }
   }
 
-  private boolean isWaitOver(PendingReserve pending) {
-    return nextRetryNs > pending.getWaitDeadlineNs();
+  private boolean isWaitOver(long deadlineNs) {
+    return nextRetryNs > deadlineNs;
   }
 
   private boolean tryAnswerWithoutLocking(PendingReserve pending, long nowNs) {
@@ -167,9 +174,17 @@ public final class ReserveQueue {
       }
     }
     waitingCount++;
-    queuesByBook
-        .computeIfAbsent(bookKey, unused -> new BookQueue())
-        .addEntry(new BookQueue.Entry(pending.copyForWait(), lots, lockedPosition), nowNs);
+    addEntry(
+        queuesByBook.computeIfAbsent(bookKey, (int unused) -> new BookQueue()),
+        new BookQueue.Entry(pending.copyForWait(), lots, lockedPosition),
+        nowNs);
+  }
+
+  private void addEntry(BookQueue queue, BookQueue.Entry entry, long nowNs) {
+    if (queue.isEmpty()) {
+      activeQueues.add(queue);
+    }
+    queue.addEntry(entry, nowNs);
   }
 
   /** Returns the position of the leg with {@code legIndex}, or 0 if the books named none. */

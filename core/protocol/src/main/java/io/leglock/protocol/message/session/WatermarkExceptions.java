@@ -21,8 +21,13 @@ public record WatermarkExceptions(List<Long> unsettledSequences, List<Long> pend
   public static final WatermarkExceptions NONE = new WatermarkExceptions(List.of(), List.of());
 
   public WatermarkExceptions {
-    unsettledSequences = unsettledSequences.stream().sorted().toList();
-    pendingSequences = pendingSequences.stream().sorted().toList();
+    unsettledSequences = sortSequences(unsettledSequences);
+    pendingSequences = sortSequences(pendingSequences);
+  }
+
+  /** Both lists of almost every logon are empty. */
+  private static List<Long> sortSequences(List<Long> sequences) {
+    return sequences.isEmpty() ? List.of() : sequences.stream().sorted().toList();
   }
 
   public static WatermarkExceptions ofUnsettled(List<Long> unsettledSequences) {
