@@ -123,3 +123,11 @@ tests:
       - {expr: ALERTS, eval_time: 5m, exp_samples: []}
       - {expr: 'count by (alertname) (ALERTS)', eval_time: 7m, exp_samples: [{labels: '{alertname="LeglockProcessSlow"}', value: 1}]}
       - {expr: 'count by (target) (ALERTS{alertname="LeglockVenuePathSlow"})', eval_time: 10m, exp_samples: [{labels: '{target="V01"}', value: 1}]}
+  - name: a venue is switched off while it is closed, and stays off when it opens
+    interval: 15s
+    input_series:
+      - {series: 'up{job="leglock",instance="delta:7401"}', values: 0x40}
+      - {series: 'leglock_venue_closed{job="leglock",instance="node",venue="V00",address="delta:7401"}', values: 1x20 0x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - {expr: 'count by (alertname) (ALERTS)', eval_time: 8m, exp_samples: [{labels: '{alertname="LeglockProcessDown"}', value: 1}]}

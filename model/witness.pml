@@ -6,7 +6,8 @@
  * one venue. With UPGRADE=1 the venue's first process follows ledger format 1: it releases the lock
  * alone, and the witness's watermark ignores the group. No disk is lost in that instance.
  * With ADDED=1 the cluster gets the witness at any step, and the venue's config may lack it after
- * any restart.
+ * any restart. With SUBSTITUTE=1 the default witness is closed, so the RESERVE names another. A
+ * restarted venue still asks the default one, and the substitute only at the shard's query.
  *
  * A sent message is a flag that stays set, so delivery may be delayed, reordered, repeated or
  * omitted. The decision and the replay are one step each; decision.pml and replay.pml check them.
@@ -26,6 +27,9 @@
 #ifndef ADDED
 #define ADDED 0
 #endif
+#ifndef SUBSTITUTE
+#define SUBSTITUTE 0
+#endif
 #ifndef MUTANT
 #define MUTANT 0
 #endif
@@ -38,6 +42,7 @@
 #define FORGET_OPEN_INTENT 7    /* the witness forgets the intent of a group that is open */
 #define ADDED_STALE_REPORT 8    /* the shard trusts a venue whose config lacks the witness */
 #define ADDED_BEFORE_LOG 9      /* a new witness stores an intent before the shard knows of it */
+#define SUBSTITUTE_IGNORED 10   /* the shard trusts the report of the closed default witness */
 
 mtype = { BEGUN, COMMIT_DECIDED, COMMITTED, SETTLED, ABORTED };
 mtype = { UNKNOWN, LOCKED, EXECUTED, RELEASED };
@@ -52,6 +57,7 @@ bool restarted, hasAbortIntent, knowsWitness = !ADDED && HAS_WITNESS;
 /* Messages. Each report array is indexed by whether the report has an intent. */
 bool confirmSent, intentSent, querySent, executedSent, releasedSent, noWitnessSent;
 bool witnessReports[2], venueReports[2];
+bool witnessQuerySent, closedWitnessReported;
 
 #define HAS_COMMIT_OUTCOME (phase == COMMITTED || phase == SETTLED)
 #define IS_CLOSED (phase == SETTLED || phase == ABORTED)
@@ -82,7 +88,9 @@ active proctype Protocol() {
     :: restarted && HAS_NO_OUTCOME ->
       if
       :: !knowsWitness -> noWitnessSent = true
-      :: knowsWitness && MUTANT != COMMIT_WITHOUT_WITNESS -> querySent = true
+      :: SUBSTITUTE -> closedWitnessReported = true
+      :: knowsWitness && (!SUBSTITUTE || witnessQuerySent) && MUTANT != COMMIT_WITHOUT_WITNESS ->
+        querySent = true
       :: else -> venueReports[false] = true
       fi
     :: ADDED && !knowsWitness -> knowsWitness = true
@@ -109,6 +117,9 @@ active proctype Protocol() {
     :: phase == BEGUN -> phase = ABORTED
     :: phase == BEGUN -> phase = COMMIT_DECIDED; confirmSent = true
     :: phase == COMMIT_DECIDED && (executedSent || venueReports[false]) -> phase = COMMITTED
+    :: phase == COMMIT_DECIDED && SUBSTITUTE -> witnessQuerySent = true
+    :: phase == COMMIT_DECIDED && closedWitnessReported && MUTANT == SUBSTITUTE_IGNORED ->
+      phase = COMMITTED
     :: phase == COMMIT_DECIDED && noWitnessSent &&
         (!witnessLogged || MUTANT == ADDED_STALE_REPORT) ->
       phase = COMMITTED

@@ -57,8 +57,10 @@ groups:
         expr: leglock_overdue_locks > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} locks are overdue. `leglock cluster status` lists them."}
+      # A closed venue may be switched off. Its target must be its host and httpPort in cluster.yaml.
       - alert: LeglockProcessDown
-        expr: up{job=~"leglock.*"} == 0
+        expr: up{job=~"leglock.*"} == 0 unless on (job, instance)
+          label_replace(max by (job, address) (leglock_venue_closed) > 0, "instance", "$1", "address", "(.+)")
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} does not answer."}

@@ -33,14 +33,6 @@ public interface Replica {
   boolean hasLiveLeader();
 
   /**
-   * Returns whether another voter reported {@link ReplicatedStateMachine#isPastColdStart} in its
-   * last reply to this process's probe.
-   */
-  default boolean hasContinuousVoter() {
-    return false;
-  }
-
-  /**
    * Returns whether a majority of the voters gave this leader their vote while {@link
    * ReplicatedStateMachine#isPastColdStart}. Otherwise old disks may have elected it.
    */

@@ -44,6 +44,7 @@ import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.message.commit.ReserveView;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Throttled;
+import io.leglock.protocol.message.commit.WitnessQuery;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.PeerHeartbeat;
 import io.leglock.protocol.message.session.ReplayPage;
@@ -291,6 +292,9 @@ public final class Participant implements Actor {
       }
       verdictHandler.onWatermark(shard, logon, nowNs);
       return null;
+    } else if (message instanceof WitnessQuery query) {
+      witnessLink.onQuery(shard, query, nowNs);
+      return null;
     } else if (message instanceof ReplayPage page) {
       verdictHandler.onReplayPage(shard, sender, page, nowNs);
       return null;
@@ -310,7 +314,7 @@ public final class Participant implements Actor {
     } else if (message instanceof IntentRequest request) {
       return acceptor.answerIntentRequest(shard, sender, request);
     } else if (message instanceof IntentReport report) {
-      witnessLink.onReport(shard, report, nowNs);
+      witnessLink.onReport(shard, sender, report, nowNs);
     } else if (message instanceof Resolved resolved) {
       verdictHandler.adoptVerdict(shard, resolved.sequence(), resolved.verdict(), nowNs);
     } else if (message instanceof Forgotten forgotten) {

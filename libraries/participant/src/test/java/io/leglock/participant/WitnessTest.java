@@ -13,6 +13,9 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.IntentRequest;
+import io.leglock.protocol.message.commit.Reserve;
+import io.leglock.protocol.message.commit.WitnessQuery;
+import io.leglock.protocol.paxos.Witnesses;
 import io.leglock.storage.log.MemoryLog;
 import java.util.HexFormat;
 import java.util.List;
@@ -66,6 +69,30 @@ class WitnessTest extends GroupScript {
   }
 
   @Test
+  void usesTheWitnessOfItsReserveAndAfterARestartThatOfTheShardsQuery() {
+    Address substitute = Address.ofVenue(2);
+    long sequence = GROUP + 1;
+    venue.deliver(
+        LEADER,
+        new Reserve(
+            0, sequence, venue.createOrder(sequence), 50, venue.nowNs, 49, List.of(0), 0, 2));
+    List<ScriptedVenue.SentMessage> messages = venue.advanceMs(1000);
+    assertThat(selectMessages(messages, substitute))
+        .containsOnly(new IntentRequest(0, sequence, true));
+    assertThat(selectMessages(messages, PEER)).doesNotContain(new IntentRequest(0, sequence, true));
+
+    venue.restart(new MemoryLog());
+    venue.completeReplay(sequence + 1);
+
+    venue.participant.onMessage(LEADER, new WitnessQuery(0, sequence, 2), venue.nowNs);
+    assertThat(selectMessages(venue.pollAndSync(), substitute))
+        .containsExactly(new IntentRequest(0, sequence, false));
+    venue.participant.onMessage(substitute, new IntentReport(0, sequence, false), venue.nowNs);
+    assertThat(selectMessages(venue.pollAndSync(), LEADER))
+        .contains(new IntentReport(0, sequence, false, 2));
+  }
+
+  @Test
   void finishesALockFromLedgerFormat1() {
     MemoryLog log = new MemoryLog();
     for (String record : FORMAT_1_RECORDS) {
@@ -115,7 +142,8 @@ class WitnessTest extends GroupScript {
     venue.topology = createGrownTopology(1);
     venue.restart(new MemoryLog());
     venue.completeReplay(GROUP + 1);
-    assertThat(venue.deliver(LEADER, CONFIRM)).contains(new IntentReport(0, GROUP, false, true));
+    assertThat(venue.deliver(LEADER, CONFIRM))
+        .contains(new IntentReport(0, GROUP, false, Witnesses.NONE));
   }
 
   @Test

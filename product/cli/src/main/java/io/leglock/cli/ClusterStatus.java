@@ -10,6 +10,7 @@ import io.leglock.protocol.market.Markets;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterVersions;
 import io.leglock.runtime.config.ProcessConfig;
+import io.leglock.runtime.monitor.ClosedVenue;
 import io.leglock.runtime.monitor.DelayReport;
 import io.leglock.runtime.monitor.Diagnosis;
 import io.leglock.runtime.monitor.LockReport;
@@ -56,7 +57,9 @@ record ClusterStatus(
     /** It runs, but gives no status, as when it is paused or its certificate has expired. */
     UNRESPONSIVE,
     DOWN,
-    DRAINED
+    DRAINED,
+    /** A closed or retired venue that no shard needs, whether it runs or not. */
+    CLOSED
   }
 
   /**
@@ -129,9 +132,7 @@ record ClusterStatus(
         .reports()
         .forEach(
             (name, report) ->
-                processes.add(
-                    describeProcess(
-                        cluster, config.getProcess(name), report, health.isVoter(name))));
+                processes.add(describeProcess(cluster, config.getProcess(name), report, health)));
     Map<String, NodeStatus> statuses = new LinkedHashMap<>();
     health
         .reports()
@@ -182,7 +183,9 @@ record ClusterStatus(
     for (ProcessStatus process : processes) {
       lines.add(
           formatRow(process.name(), process.state(), process.pid(), formatAddresses(process)));
-      if (process.waitReason() != null && process.state() != State.DRAINED) {
+      if (process.waitReason() != null
+          && process.state() != State.DRAINED
+          && process.state() != State.CLOSED) {
         addProblem(processProblems, process.waitReason(), process.name());
       }
       if (process.configRevision() != 0 && process.configRevision() != configRevision) {
@@ -204,6 +207,11 @@ record ClusterStatus(
     }
     lines.add("");
     lines.add(formatVersions());
+    Map<String, List<Object>> venuesByClosure = new LinkedHashMap<>();
+    diagnosis
+        .closedVenues()
+        .forEach(venue -> addProblem(venuesByClosure, describeClosure(venue), venue.name()));
+    venuesByClosure.forEach((closure, names) -> lines.add("Venues " + names + ": " + closure));
     lines.addAll(formatLatency());
     processProblems.forEach((problem, names) -> lines.add("Processes " + names + ": " + problem));
     shardProblems.forEach((problem, indexes) -> lines.add("Shards " + indexes + ": " + problem));
@@ -234,6 +242,12 @@ record ClusterStatus(
                 .map(StageReport::formatText)
                 .collect(Collectors.joining("; ", "Longest stages: ", ".")),
             "Longest delays: " + DelayReport.formatReports(diagnosis.delays()) + ".");
+  }
+
+  private static String describeClosure(ClosedVenue venue) {
+    return "closed until "
+        + Objects.toString(venue.opensAt(), "an operator opens them")
+        + (venue.state() == ClosedVenue.State.CLOSING ? ", but a shard still needs them" : "");
   }
 
   /** Venues upgrade on their own schedule, so the line has only nodes and gateways. */
@@ -277,7 +291,7 @@ record ClusterStatus(
   }
 
   private static ProcessStatus describeProcess(
-      LocalCluster cluster, ProcessConfig process, ProcessReport report, boolean isVoter) {
+      LocalCluster cluster, ProcessConfig process, ProcessReport report, ClusterHealth health) {
     OptionalLong pid = cluster.findPid(process.name());
     return new ProcessStatus(
         process.name(),
@@ -288,7 +302,11 @@ record ClusterStatus(
         cluster.getDataDirectory(process.name()).toString(),
         process.getEndpoint().toString(),
         process.fixPort() == 0 ? null : process.fixPort(),
-        process.drained() && !isVoter ? State.DRAINED : getState(report, pid.isPresent()),
+        health.isClosed(process.name())
+            ? State.CLOSED
+            : process.drained() && !health.isVoter(process.name())
+                ? State.DRAINED
+                : getState(report, pid.isPresent()),
         report.waitReason(),
         report.configRevision(),
         report.findClusterVersions());

@@ -35,6 +35,7 @@ public final class LeglockCommand {
           TokenCommand.class,
           LimitCommand.class,
           MarketsCommand.class,
+          VenueCommand.class,
           KillSwitchCommand.class,
           TradeDateCommand.class,
           RecoveryCommand.BackupCommand.class,
@@ -78,7 +79,11 @@ public final class LeglockCommand {
   /** Returns the command {@code name}, or all if there is none: picocli inspects each at once. */
   private static List<Class<?>> selectCommands(String name) {
     List<Class<?>> commands = new ArrayList<>(COMMANDS);
-    Extension.findInstalled().ifPresent(tools -> commands.addAll(tools.listCommands()));
+    for (Class<?> added :
+        Extension.findInstalled().map(Extension::listCommands).orElse(List.of())) {
+      commands.remove(added.getSuperclass());
+      commands.add(added);
+    }
     for (Class<?> command : commands) {
       if (command.getAnnotation(Command.class).name().equals(name)
           && command != CommandLine.HelpCommand.class) {

@@ -2,6 +2,7 @@ package io.leglock.cli;
 
 import io.leglock.client.LeglockClient;
 import io.leglock.operations.ClusterException;
+import io.leglock.operations.VenueOperator;
 import io.leglock.protocol.group.NameFormat;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ClusterDirectory;
@@ -36,7 +37,8 @@ final class WaiveCommand implements Runnable {
   public void run() {
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config = directory.readConfigOrFallback();
-    List<Integer> venues = names.stream().map(name -> parseVenue(config, name)).distinct().toList();
+    List<Integer> venues =
+        VenueOperator.resolveVenues(config, names).stream().map(ProcessConfig::getIndex).toList();
     try (LeglockClient client = directory.connectToShards(config, directory.readCallerToken())) {
       List<Integer> awaitedVenues = client.waiveVenues(venues).join();
       System.err.printf("No shard waits for %s.%n", formatVenues(venues));
@@ -49,16 +51,6 @@ final class WaiveCommand implements Runnable {
               + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
           e);
     }
-  }
-
-  private static int parseVenue(ClusterConfig config, String name) {
-    ProcessConfig process = config.getProcess(name.strip());
-    if (!process.isVenue()) {
-      throw new IllegalArgumentException(
-          "VENUE \"%s\" is a %s: expected a venue, such as V00"
-              .formatted(name, process.isGateway() ? "gateway" : "coordinator node"));
-    }
-    return process.getIndex();
   }
 
   private static String formatVenues(List<Integer> venues) {

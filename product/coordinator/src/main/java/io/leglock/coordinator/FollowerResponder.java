@@ -2,6 +2,7 @@ package io.leglock.coordinator;
 
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.coordinator.state.ShardState;
+import io.leglock.coordinator.state.VenueVerifications;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.message.ShardMessage;
 import io.leglock.protocol.message.commit.Accept;
@@ -11,8 +12,6 @@ import io.leglock.protocol.message.commit.GroupMessage;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.Prepare;
-import java.util.Collections;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,12 +55,9 @@ record FollowerResponder(int shard, LaneContext lane, ShardState state) {
    * also give.
    */
   private boolean canSendOutcome(int venue, GroupMessage outcome) {
-    List<Integer> unverifiedVenues = state.getVenueBounds().listVenues();
-    return unverifiedVenues.isEmpty()
-        || (!unverifiedVenues.contains(venue)
-            && (outcome instanceof Execution
-                || state.getVenueBounds().hasLoggedVerification(venue)
-                || venue < lane.topology.catalog().manifest().initialVenueCount()
-                || venue < Collections.max(unverifiedVenues)));
+    VenueVerifications verifications = state.getVerifications();
+    return outcome instanceof Execution
+        ? !verifications.hasBound(venue)
+        : verifications.isVerified(venue, lane.topology.catalog().manifest().initialVenueCount());
   }
 }

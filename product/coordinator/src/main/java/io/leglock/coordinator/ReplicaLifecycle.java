@@ -8,6 +8,7 @@ import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.CommandBatch;
 import io.leglock.coordinator.state.ShardState;
 import io.leglock.coordinator.state.SnapshotCodec;
+import io.leglock.coordinator.state.VenueVerification;
 import io.leglock.protocol.cluster.LoggedConfig;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.ShardStop;
@@ -53,6 +54,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   final ArchiveTransfer archiveTransfer;
 
   private final OverdueGroups overdueGroups;
+  private final VenueClosures venueClosures;
   private final ConfigReader configReader;
   final OutcomeOutbox outcomeOutbox;
   private final PeerArchives peerArchives = new PeerArchives();
@@ -85,6 +87,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
     this.state = new ShardState(archive, lane.getRingSize(), lane.getMetrics());
     this.archiveTransfer = new ArchiveTransfer(index, lane, archive);
     this.overdueGroups = new OverdueGroups(index, lane, state);
+    this.venueClosures = new VenueClosures(lane, state);
     this.outcomeOutbox = new OutcomeOutbox(lane, archive);
     this.configReader = new ConfigReader(index, lane, state);
 
@@ -202,6 +205,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
             state.getControls().listHalts().stream().map(Halt::account).toList());
     status = status.withHaltChanges(state.getControls().getHaltHistory()::findLastChange);
     status = status.withOverdueGroups(overdueGroups.describeGroups(leader != null));
+    status = status.withVenueClosures(venueClosures.listClosures());
     caughtUp |= status.waitReason() == null;
     if (status.appliedIndex() > Replica.EMPTY_LOG_INDEX) {
       archive.markJoined();
@@ -226,7 +230,8 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
     }
     return isIntact && replica != null && !archiveTransfer.isWaitingForDisk()
         ? status.withUnverifiedVenues(
-            listUnverifiedVenues(), state.getVenueBounds().listAwaitedVenues())
+            listUnverifiedVenues(),
+            state.getVerifications().listVenues(VenueVerification.State.AWAITED))
         : status.withWaitReason(archiveTransfer.describeRepair());
   }
 
@@ -270,13 +275,13 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   private List<Integer> listUnverifiedVenues() {
     return isColdStart
         ? IntStream.range(0, lane.topology.catalog().venueCount()).boxed().toList()
-        : state.getVenueBounds().listVenues();
+        : state.getVerifications().listBlockingVenues(lane.getVenueHours()::isClosed);
   }
 
   /** A current leader has either logged the venues' bounds or is itself past the cold start. */
   private void updateColdStart() {
     if (isColdStart && replica != null && replica.hasLiveLeader()) {
-      isColdStart = state.getVenueBounds().getLastTerm() != replica.getStatus().term();
+      isColdStart = state.getVerifications().getLastTerm() != replica.getStatus().term();
     }
   }
 
@@ -390,7 +395,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
             new ShardContext(
                 index, lane, Objects.requireNonNull(replica), state, archive, outcomeOutbox),
             term,
-            isColdStart,
+            isColdStart || !replica.hasContinuousMajority(),
             announcer);
     announcer.run();
   }

@@ -1,9 +1,12 @@
 package io.leglock.coordinator;
 
+import io.leglock.coordinator.state.VenueQuorum;
 import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.market.VenueSchedule;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Which venues are closed now, by a lane's policy and wall clock. A query costs no clock read. */
 public final class VenueHours {
@@ -12,7 +15,8 @@ public final class VenueHours {
 
   private final LaneContext lane;
   private BitSet closedVenues = new BitSet();
-  private long[] openingMsByVenue = new long[0];
+  private VenueQuorum quorum = new VenueQuorum();
+  private @Nullable String[] openingTimeByVenue = new String[0];
   private String[] closureByVenue = new String[0];
   private AccessPolicy cachedPolicy;
   private long expiryNs = Long.MIN_VALUE;
@@ -28,15 +32,21 @@ public final class VenueHours {
     return closedVenues.get(venue);
   }
 
-  /** Returns the closed venues, as the same object until they change. Do not modify it. */
+  /** Returns the closed venues. Do not modify it. */
   public BitSet getClosedVenues() {
     updateCache();
     return closedVenues;
   }
 
-  /** Returns when the closed {@code venue} opens, or {@link VenueSchedule#NEVER}. */
-  public long getOpeningMs(int venue) {
-    return openingMsByVenue[venue];
+  /** Returns the quorum of the venues that are open now. */
+  public VenueQuorum getQuorum() {
+    updateCache();
+    return quorum;
+  }
+
+  /** Returns when the closed {@code venue} opens, or null if only an operator opens it. */
+  @Nullable String findOpeningTime(int venue) {
+    return openingTimeByVenue[venue];
   }
 
   /** Says that {@code venue} is closed, and until when. */
@@ -59,29 +69,29 @@ public final class VenueHours {
     long nextChangeMs = nowMs + MAX_CACHE_AGE_MS;
     BitSet newClosedVenues = new BitSet();
     cachedPolicy = lane.policy;
-    openingMsByVenue = new long[venueCount];
+    long[] openingMsByVenue = new long[venueCount];
+    openingTimeByVenue = new String[venueCount];
     closureByVenue = new String[venueCount];
     for (int venue = 0; venue < venueCount; venue++) {
       VenueSchedule schedule = cachedPolicy.getSchedule(venue);
       long openingMs = schedule.findOpeningMs(nowMs);
-      openingMsByVenue[venue] = openingMs;
+      openingMsByVenue[venue] = openingMs == nowMs ? VenueQuorum.OPEN : Math.max(1, openingMs);
       if (openingMs == nowMs) {
         nextChangeMs = schedule.findClosingMs(nowMs, nextChangeMs);
       } else {
         nextChangeMs = Math.min(nextChangeMs, openingMs);
         newClosedVenues.set(venue);
+        openingTimeByVenue[venue] =
+            openingMs == VenueSchedule.NEVER ? null : schedule.formatTime(openingMs);
         closureByVenue[venue] =
             "venue \"%s\" is closed until %s"
                 .formatted(
                     cachedPolicy.markets().formatVenue(venue),
-                    openingMs == VenueSchedule.NEVER
-                        ? "an operator opens it"
-                        : schedule.formatTime(openingMs));
+                    Objects.requireNonNullElse(openingTimeByVenue[venue], "an operator opens it"));
       }
     }
-    if (!newClosedVenues.equals(closedVenues)) {
-      closedVenues = newClosedVenues;
-    }
+    closedVenues = newClosedVenues;
+    quorum = new VenueQuorum(openingMsByVenue);
     expiryNs = lane.nowNs + TimeUnit.MILLISECONDS.toNanos(nextChangeMs - nowMs);
   }
 }

@@ -13,6 +13,7 @@ import io.leglock.protocol.group.Side;
 import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.ReplayRequest;
+import io.leglock.protocol.paxos.Witnesses;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** A group with a COMMIT decision at venue 0, in a cluster that was created with that venue. */
 class AddedWitnessTest {
   private static final Leg LEG = new Leg(0, 1, Side.BUY, 10, 10_025);
-  private static final IntentReport NO_WITNESS = new IntentReport(0, 0, false, true);
+  private static final IntentReport NO_WITNESS = new IntentReport(0, 0, false, Witnesses.NONE);
 
   private final ScriptedShard script = new ScriptedShard().electLeader();
 

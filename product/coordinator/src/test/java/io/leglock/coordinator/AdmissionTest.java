@@ -170,7 +170,7 @@ class AdmissionTest {
     script.submitGroup(createGroup(1, "before-apply"));
     assertThat(script.takeErrorCodes()).containsExactly(ErrorCode.CONFLICT, ErrorCode.HALTED);
     script.commitLog();
-    ControlEvidenceTest.answerReleases(script);
+    ControlReplicatorTest.answerReleases(script);
     assertThat(script.takeMessages(CLIENT))
         .containsExactly(new HaltReply(2, List.of(new Halt(1, 1)), List.of(), 1));
 
@@ -240,7 +240,7 @@ class AdmissionTest {
             script.createRequester(), createHaltRequest(HaltRequest.Action.ON, callId));
       }
       script.commitLog();
-      ControlEvidenceTest.answerReleases(script);
+      ControlReplicatorTest.answerReleases(script);
       assertThat(script.takeMessages(CLIENT))
           .map(reply -> ((HaltReply) reply).assignedHaltId())
           .containsExactly(1L, 4L);
@@ -367,7 +367,7 @@ class AdmissionTest {
         script.createRequester(),
         new HaltRequest(1, 0, HaltRequest.Action.OFF_BY_TIME, new Halt(1, 0), Long.MAX_VALUE, ""));
     script.commitLog();
-    ControlEvidenceTest.answerReleases(script);
+    ControlReplicatorTest.answerReleases(script);
     script.discardMessages();
 
     assertHaltsAfterRequest(script, createHaltRequest(HaltRequest.Action.ON_WITH_ID, 7));
@@ -435,7 +435,7 @@ class AdmissionTest {
       ScriptedShard script, HaltRequest request, Halt... expectedHalts) {
     script.shard.setHalted(script.createRequester(), request);
     script.commitLog();
-    ControlEvidenceTest.answerReleases(script);
+    ControlReplicatorTest.answerReleases(script);
     assertThat(script.takeMessages(CLIENT))
         .usingRecursiveFieldByFieldElementComparatorIgnoringFields("assignedHaltId")
         .containsOnly(new HaltReply(request.requestId(), List.of(expectedHalts), List.of()));
@@ -448,7 +448,7 @@ class AdmissionTest {
         script.createRequester(),
         new HaltRequest(1, 0, HaltRequest.Action.ON, new Halt(1, 0), 0, ""));
     script.commitLog();
-    ControlEvidenceTest.answerReleases(script);
+    ControlReplicatorTest.answerReleases(script);
     assertThat(script.takeMessages(CLIENT))
         .containsExactly(new HaltReply(1, List.of(new Halt(1, 1)), List.of(), 1));
 

@@ -24,7 +24,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** After a cold start, venue 2 has not logged on. No group has a leg there. */
+/**
+ * After a cold start of a shard that has logged no quorum, as with empty disks, venue 2 has not
+ * logged on. No group has a leg there.
+ */
 class ColdStartWaitTest {
   private ScriptedShard script = new ScriptedShard();
 
@@ -97,11 +100,11 @@ class ColdStartWaitTest {
 
   @Test
   void waitAndWaiverSurviveAFailover() {
-    restartFromSnapshot(/* hasContinuousVoter= */ true);
+    failOver();
     assertThat(readFeed()).singleElement().isInstanceOf(Rejection.class);
 
     waiveVenue(2);
-    restartFromSnapshot(/* hasContinuousVoter= */ true);
+    failOver();
 
     assertThat(tryStartGroup("new")).isTrue();
   }
@@ -110,7 +113,7 @@ class ColdStartWaitTest {
   void nextColdStartEndsTheWaiver() {
     waiveVenue(2);
 
-    restartFromSnapshot(/* hasContinuousVoter= */ false);
+    restartFromSnapshot();
     assertThat(tryStartGroup("first")).isFalse();
 
     electLeaderWithoutVenue2();
@@ -132,11 +135,16 @@ class ColdStartWaitTest {
     assertThat(hasStarted).isFalse();
   }
 
-  private void restartFromSnapshot(boolean hasContinuousVoter) {
+  private void failOver() {
+    script.shard.lifecycle.onLeadershipLost();
+    script.shard.lifecycle.installSnapshot(script.shard.lifecycle.takeSnapshot().data());
+    electLeaderWithoutVenue2();
+  }
+
+  private void restartFromSnapshot() {
     ScriptedShard restarted = new ScriptedShard();
     restarted.shard.lifecycle.installSnapshot(script.shard.lifecycle.takeSnapshot().data());
     restarted.term = script.term;
-    restarted.hasContinuousVoter = hasContinuousVoter;
     script = restarted;
     electLeaderWithoutVenue2();
   }

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class HistoryIdTest {
   private static final int FIRST_EPOCH_DAY = 20_826;
 
-  private final ScriptedShard original = addHalts(new ScriptedShard().electLeader(), 1);
+  private final ScriptedShard original = addHalts(startOriginal(), 1);
 
   @Test
   void rejectsAReplicaOfAnAbandonedHistoryAndAcceptsAnOldCopy() {
@@ -137,6 +137,12 @@ class HistoryIdTest {
 
     assertThat(state.getControls().listHalts()).extracting(Halt::account).containsExactly(1);
     assertThat(state.getControls().getTradeDateState(FIRST_EPOCH_DAY + 1)).isEqualTo(State.CLOSED);
+  }
+
+  private static ScriptedShard startOriginal() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    script.commitLog();
+    return script;
   }
 
   private ScriptedShard startCopy(long seed) {

@@ -9,25 +9,37 @@ import io.leglock.protocol.message.session.ShardProgress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A restarted replica leads while venue 2 is down, and another voter never stopped. */
+/** A replica that never stopped wins an election while venue 2 is down. */
 class PartialRestartTest {
   @Test
-  void absentIdIsNotFoundOnceTheLiveVenuesHadTimeToLogOn() {
-    ScriptedShard script = electWithoutVenue2(new ScriptedShard(), true);
+  void leaderOfContinuousVotersWaitsForNoVenue() {
+    ScriptedShard script = startServedShard();
+    script.startNextTerm();
+
+    assertThat(readAbsentId(script)).containsExactly(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void leaderOfRestartedVotersWaitsForAllButOneVenue() {
+    ScriptedShard script = startServedShard();
+    script.hasContinuousMajority = false;
+    script.startNextTerm();
+    script.answerLogon(0, script.term, ShardProgress.NONE);
+    script.advanceTime(1_000);
+    script.submitGroup(ScriptedShard.createGroup(0, "lost"));
+    script.commitLog();
+    assertThat(script.shard.lifecycle.runMaintenance(false).awaitedVenues()).containsExactly(1, 2);
     assertThat(readAbsentId(script)).containsExactly(ErrorCode.UNKNOWN);
 
+    script.answerLogon(1, script.term, ShardProgress.NONE);
     script.advanceTime(300);
+
     assertThat(readAbsentId(script)).containsExactly(ErrorCode.NOT_FOUND);
-    assertThat(readAbsentId(electWithoutVenue2(script, true))).containsExactly(ErrorCode.NOT_FOUND);
   }
 
   @Test
   void boundOfAnEarlierColdStartStillHolds() {
-    ScriptedShard coldStart = electWithoutVenue2(new ScriptedShard(), false);
-    ScriptedShard script = new ScriptedShard();
-    script.shard.lifecycle.installSnapshot(coldStart.shard.lifecycle.takeSnapshot().data());
-    script.term = coldStart.term;
-
+    ScriptedShard script = electWithoutVenue2(new ScriptedShard(), false);
     electWithoutVenue2(script, true).advanceTime(300);
 
     assertThat(readAbsentId(script)).containsExactly(ErrorCode.UNKNOWN);
@@ -35,7 +47,10 @@ class PartialRestartTest {
 
   @Test
   void lateVenueThatKnowsOfLostGroupsStopsTheShard() {
-    ScriptedShard script = electWithoutVenue2(new ScriptedShard(), true);
+    ScriptedShard script = electWithoutVenue2(startServedShard(), false);
+    script.advanceTime(300);
+    script.answerLogon(0, script.term, ShardProgress.NONE);
+    script.answerLogon(1, script.term, ShardProgress.NONE);
     script.submitGroup(ScriptedShard.createGroup(0, "overtakes the venue"));
     script.commitLog();
     for (int heartbeat = 0; heartbeat < 10; heartbeat++) {
@@ -58,9 +73,15 @@ class PartialRestartTest {
     assertThat(electWithoutVenue2(script, false).shard.lifecycle.isPastColdStart()).isTrue();
   }
 
+  private static ScriptedShard startServedShard() {
+    ScriptedShard script = new ScriptedShard().electLeader();
+    script.commitLog();
+    return script;
+  }
+
   private static ScriptedShard electWithoutVenue2(
-      ScriptedShard script, boolean hasContinuousVoter) {
-    script.hasContinuousVoter = hasContinuousVoter;
+      ScriptedShard script, boolean hasContinuousMajority) {
+    script.hasContinuousMajority = hasContinuousMajority;
     script.startNextTerm();
     script.answerLogon(0, script.term, ShardProgress.NONE);
     script.answerLogon(1, script.term, ShardProgress.NONE);

@@ -89,7 +89,7 @@ class RollbackTest {
     lostChange.run();
     script.commitLog();
     assertThat(script.takeMessages(ScriptedShard.CLIENT)).isEmpty();
-    long storedSequence = ControlEvidenceTest.answerReleases(script);
+    long storedSequence = ControlReplicatorTest.answerReleases(script);
     assertThat(script.takeMessages(ScriptedShard.CLIENT)).hasSize(1);
 
     restored.answerLogon(0, restored.term, new ShardProgress(storedSequence + 1, 0));

@@ -74,7 +74,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   int term;
   boolean hasResigned;
   boolean hasLiveLeader = true;
-  boolean hasContinuousVoter;
+  boolean hasContinuousMajority = true;
   List<Integer> caughtUpNodes = List.of();
   boolean isFitToLead = true;
   final Health[] healthByNode = {Health.BEST, Health.BEST, Health.BEST};
@@ -268,8 +268,8 @@ final class ScriptedShard implements ReplicaHost, Replica {
   }
 
   @Override
-  public boolean hasContinuousVoter() {
-    return hasContinuousVoter;
+  public boolean hasContinuousMajority() {
+    return hasContinuousMajority;
   }
 
   @Override

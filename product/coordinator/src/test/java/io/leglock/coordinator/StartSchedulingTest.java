@@ -9,6 +9,8 @@ import io.leglock.protocol.access.Grant;
 import io.leglock.protocol.group.AbortCode;
 import io.leglock.protocol.group.AbortReason;
 import io.leglock.protocol.group.Group;
+import io.leglock.protocol.group.Leg;
+import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Submitter;
 import io.leglock.protocol.message.client.ErrorCode;
 import io.leglock.protocol.message.client.Redirect;
@@ -158,8 +160,9 @@ class StartSchedulingTest {
     script.discardMessages();
 
     submitGroups(2, 1);
-    Group group = createGroup(3, "one-venue");
-    script.submitGroup(new Group(group.id(), List.of(group.legs().get(0), group.legs().get(0))));
+    Group group = createGroup(3, "other-venues");
+    script.submitGroup(
+        new Group(group.id(), List.of(group.legs().get(0), new Leg(2, 1, Side.BUY, 10, 10_025))));
     assertThat(takeStartedAccounts()).containsExactly(3);
     assertThat(script.takeErrorCodes()).isEmpty();
 

@@ -246,7 +246,7 @@ class TradeDateTest {
           new Requester(script.lane.getNetwork(), CLIENT, request.requestId()), request);
     }
     script.commitLog();
-    ControlEvidenceTest.answerReleases(script);
+    ControlReplicatorTest.answerReleases(script);
     return script.takeMessages(CLIENT);
   }
 
@@ -288,7 +288,7 @@ class TradeDateTest {
     script.changeTradeDate(new TradeDateChange(EPOCH_DAY, state, expectedOutcomeCount));
     script.commitLog();
     nextSequence =
-        state == State.OPEN ? nextSequence + 1 : ControlEvidenceTest.answerReleases(script) + 1;
+        state == State.OPEN ? nextSequence + 1 : ControlReplicatorTest.answerReleases(script) + 1;
     TradeDateReply reply = (TradeDateReply) script.takeMessages(CLIENT).get(0);
     return reply.statuses().stream()
         .filter(status -> status.epochDay() == EPOCH_DAY)

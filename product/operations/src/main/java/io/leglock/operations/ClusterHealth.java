@@ -4,6 +4,7 @@ import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.runtime.config.ClusterConfig;
 import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.runtime.config.ShardConfig;
+import io.leglock.runtime.monitor.ClosedVenue;
 import io.leglock.runtime.monitor.NodeStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The reports of a cluster's processes by name, and what they say about each shard. */
 public record ClusterHealth(
-    ClusterConfig config, Map<String, ProcessReport> reports, List<ShardHealth> shards) {
+    ClusterConfig config,
+    Map<String, ProcessReport> reports,
+    List<ShardHealth> shards,
+    List<ClosedVenue> closedVenues) {
   static ClusterHealth assessReports(ClusterConfig config, Map<String, ProcessReport> reports) {
     Map<Integer, Map<String, ShardStatus>> replicas = new HashMap<>();
     reports.forEach(
@@ -43,7 +47,16 @@ public record ClusterHealth(
               reports,
               isConfigLogMoving));
     }
-    return new ClusterHealth(config, reports, shards);
+    List<ShardStatus> allReplicas =
+        reports.values().stream().flatMap(report -> report.shards().stream()).toList();
+    return new ClusterHealth(
+        config, reports, shards, ClosedVenue.listVenues(allReplicas, shards.size()));
+  }
+
+  /** Returns whether {@code name} is a closed venue that no shard needs. */
+  public boolean isClosed(String name) {
+    return closedVenues.stream()
+        .anyMatch(venue -> venue.name().equals(name) && venue.state() == ClosedVenue.State.CLOSED);
   }
 
   public boolean isVoter(String name) {
@@ -59,7 +72,10 @@ public record ClusterHealth(
     }
     for (ProcessConfig process : config.listProcesses()) {
       ProcessReport report = reports.get(process.name());
-      if (!process.drained() && report != null && report.waitReason() != null) {
+      if (!process.drained()
+          && report != null
+          && report.waitReason() != null
+          && !isClosed(process.name())) {
         return process.name() + ": " + report.waitReason();
       }
     }

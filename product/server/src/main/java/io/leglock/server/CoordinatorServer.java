@@ -78,6 +78,7 @@ final class CoordinatorServer implements Server {
     idleWarmUp =
         context.addResource(
             new IdleWarmUp(Address.ofCoordinator(node, 0), context.tls, this::hasTraffic));
+    context.monitor.watchSchedules(context.configStore::getConfig, context.configStore::getPolicy);
     context.openRecoveryMarkers();
     ArchiveStore store = context.openArchiveStore();
     store.reportRunCount(context.metrics.getGauge("max_index_runs"));

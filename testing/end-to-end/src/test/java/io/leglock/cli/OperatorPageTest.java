@@ -26,7 +26,7 @@ class OperatorPageTest {
          {"name": "C0", "role": "coordinator", "status": {"shards": [], "uptimeMs": 1, "metrics": [
            {"name": "groups_refused", "labels": {"reason": "NO_QUORUM"}, "value": 9}]}},
          {"name": "V00", "role": "venue", "status": %s}],
-       "diagnosis": {"alerts": [], "failingVenues": [], "delays": [], "stages": [], "halts": [
+       "diagnosis": {"alerts": [], "failingVenues": [], "closedVenues": [], "delays": [], "stages": [], "halts": [
            {"account": null, "unhaltedShards": [1, 2], "unavailableShards": [3]},
            {"account": "A0007", "unhaltedShards": [], "unavailableShards": [], "author": "first",
             "changedAt": "1970-01-01T00:00:00Z"}],

@@ -10,6 +10,7 @@ import io.leglock.simulation.fault.Faults;
 import io.leglock.simulation.fault.LivenessChecks;
 import io.leglock.simulation.fault.RandomFaults;
 import io.leglock.simulation.fault.ScriptedFaults;
+import io.leglock.simulation.fault.VenueClosures;
 import io.leglock.simulation.invariant.History;
 import io.leglock.simulation.runtime.RunContext;
 import io.leglock.simulation.runtime.Scheduler;
@@ -133,6 +134,9 @@ public final class Simulation {
       new DataLoss(cluster, workload, faults, liveness).runPhase();
     } else if (context.random().nextBoolean(0.15)) {
       new ScriptedFaults(cluster, workload, faults, liveness).runHaltsDuringPendingGroup();
+      liveness.checkFullRecovery();
+    } else if (context.random().nextBoolean(0.25)) {
+      new VenueClosures(cluster, workload, faults, liveness).runPhase();
       liveness.checkFullRecovery();
     }
   }

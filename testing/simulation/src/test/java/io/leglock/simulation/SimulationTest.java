@@ -32,6 +32,8 @@ class SimulationTest {
       venue_empty_disk venue_message_relayed venue_old_disk
       intent_absent intent_recovered lock_released_by_witness
       trade_date_dropped archive_drop_received script_halts_during_pending_group
+      group_awaited_second_venue loss_while_venues_are_down loss_with_lagging_voter venue_covered
+      script_cold_start_with_dead_venue script_venue_closures
       gateway_crash gateway_pause gateway_isolation gateway_message_fault gateway_connection_reset
       gateway_lease_loss gateway_drain gateway_token_replacement""";
 

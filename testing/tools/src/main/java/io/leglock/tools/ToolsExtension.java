@@ -23,7 +23,7 @@ public final class ToolsExtension implements Extension {
         LoadCommand.class,
         BenchmarkCommand.class,
         SimulateCommand.class,
-        VenueCommand.class);
+        SimulatedVenueCommand.class);
   }
 
   @Override

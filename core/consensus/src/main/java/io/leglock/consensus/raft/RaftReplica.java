@@ -118,11 +118,6 @@ final class RaftReplica implements Replica {
   }
 
   @Override
-  public boolean hasContinuousVoter() {
-    return probe.hasContinuousVoter(exchange.summarizeLog());
-  }
-
-  @Override
   public boolean hasContinuousMajority() {
     return election.hasContinuousMajority();
   }

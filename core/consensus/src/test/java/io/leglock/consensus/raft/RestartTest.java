@@ -195,22 +195,6 @@ class RestartTest {
   }
 
   @Test
-  void replicaFindsAContinuousVoterOnlyIfOneKeptRunning() {
-    SimulatedCluster cluster = SimulatedCluster.startShard(3, 3);
-    cluster.getNode(1).getMember(0).machine().finishColdStart();
-    cluster.getNode(0).kill();
-    cluster.getNode(0).start();
-    cluster.awaitConvergence();
-    assertThat(cluster.getNode(0).getMember(0).replica().hasContinuousVoter()).isTrue();
-
-    cluster.getNodes().forEach(SimulatedNode::kill);
-    cluster.startAll();
-    cluster.awaitConvergence();
-    assertThat(cluster.getNodes())
-        .noneMatch(node -> node.getMember(0).replica().hasContinuousVoter());
-  }
-
-  @Test
   void leaderThatTwoContinuousVotersElectHasAContinuousMajority() {
     SimulatedCluster cluster = startShardPastColdStart();
     cluster.getNode(cluster.listNodesLeaderFirst().get(0)).kill();

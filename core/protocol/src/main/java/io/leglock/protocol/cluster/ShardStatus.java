@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderNode the leader's node index, or -1 if this replica knows none
  * @param votingNodes the committed voting membership
  * @param waitReason why this replica cannot serve and what the operator should do, or null
- * @param unverifiedVenues the venues that may yet show that the shard has lost groups
+ * @param unverifiedVenues the venues whose logon an answer of NOT_FOUND waits for
  * @param stop why the shard serves nothing, or null
  * @param haltedAccounts the accounts whose kill switch is on, with -1 for that of all accounts
  * @param awaitedVenues the unverified venues without a waiver, for which new groups wait
@@ -35,13 +35,14 @@ public record ShardStatus(
     List<Integer> awaitedVenues,
     @Nullable String overdueGroups,
     List<Integer> latestMembers,
-    List<HaltChange> haltChanges) {
-
+    List<HaltChange> haltChanges,
+    List<VenueClosure> venueClosures) {
   public ShardStatus {
     haltedAccounts = Objects.requireNonNullElse(haltedAccounts, List.of());
     awaitedVenues = Objects.requireNonNullElse(awaitedVenues, List.of());
     latestMembers = Objects.requireNonNullElse(latestMembers, votingNodes);
     haltChanges = Objects.requireNonNullElse(haltChanges, List.of());
+    venueClosures = Objects.requireNonNullElse(venueClosures, List.of());
   }
 
   /** Creates a status with no awaited venue, no overdue group and no membership change. */
@@ -70,6 +71,7 @@ public record ShardStatus(
         List.of(),
         null,
         votingNodes,
+        List.of(),
         List.of());
   }
 
@@ -118,7 +120,27 @@ public record ShardStatus(
         awaitedVenues,
         overdueGroups,
         members,
-        haltChanges);
+        haltChanges,
+        venueClosures);
+  }
+
+  public ShardStatus withVenueClosures(List<VenueClosure> closures) {
+    return new ShardStatus(
+        shard,
+        node,
+        leaderNode,
+        term,
+        appliedIndex,
+        votingNodes,
+        waitReason,
+        unverifiedVenues,
+        stop,
+        haltedAccounts,
+        awaitedVenues,
+        overdueGroups,
+        latestMembers,
+        haltChanges,
+        closures);
   }
 
   public ShardStatus withOverdueGroups(@Nullable String description) {
@@ -141,7 +163,8 @@ public record ShardStatus(
         awaitedVenues,
         newOverdueGroups,
         latestMembers,
-        changes);
+        changes,
+        venueClosures);
   }
 
   /** Returns this status for a stopped shard. {@code newStop} also becomes the wait reason. */
@@ -168,6 +191,7 @@ public record ShardStatus(
         newAwaitedVenues,
         overdueGroups,
         latestMembers,
-        haltChanges);
+        haltChanges,
+        venueClosures);
   }
 }

@@ -46,6 +46,7 @@ import io.leglock.protocol.message.commit.Reserve;
 import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Throttled;
 import io.leglock.protocol.message.commit.Vote;
+import io.leglock.protocol.message.commit.WitnessQuery;
 import io.leglock.protocol.message.path.PathEcho;
 import io.leglock.protocol.message.path.PathProbe;
 import io.leglock.protocol.message.path.PathQuery;
@@ -123,6 +124,7 @@ public enum MessageType {
   WAIVER_REQUEST(48, 7, WaiverRequest::decode),
   WAIVER_REPLY(49, 7, WaiverReply::decode),
   FORWARDED_REQUEST(50, 7, ForwardedRequest::decode),
+  WITNESS_QUERY(55, 7, WitnessQuery::decode),
   PATH_PROBE(90, 7, PathProbe::decode),
   PATH_ECHO(91, 7, PathEcho::decode),
   PATH_QUERY(92, 7, PathQuery::decode),

@@ -1,14 +1,23 @@
 package io.leglock.protocol.paxos;
 
 /**
- * Assigns each venue the witness that stores its abort intents for one-venue groups. A witness
- * never changes, except that venue 0 gains one when its cluster gets a second venue.
+ * Assigns each venue the witness that stores its abort intents for one-venue groups. A default
+ * witness never changes, except that venue 0 gains one when its cluster gets a second venue. While
+ * it is closed, the shard gives each new group another.
  */
 public final class Witnesses {
   /** The witness of the only venue of a cluster. */
   public static final int NONE = -1;
 
+  /** Stands for the result of {@link #findWitness}, where a group can have another witness. */
+  public static final int DEFAULT = -2;
+
   private Witnesses() {}
+
+  /** Returns {@code witness}, or for {@link #DEFAULT} that of {@code venue}. */
+  public static int resolveWitness(int witness, int venue, int venueCount) {
+    return witness == DEFAULT ? findWitness(venue, venueCount) : witness;
+  }
 
   /** Returns the index of the witness of {@code venue}, or {@link #NONE}. */
   public static int findWitness(int venue, int venueCount) {

@@ -37,12 +37,13 @@ public final class BallotBudget {
   }
 
   /** Returns whether one more lock of a group on {@code venues} fits each of its sessions. */
-  public boolean admitLock(int[] venues, long nowNs) {
-    if (venues.length == 1) {
+  public boolean admitLock(int[] venues, int witness, long nowNs) {
+    int[] peers = listPeers(venues, witness);
+    if (venues.length == 1 && peers.length == 1) {
       // A witness holds no lock, so it does not refuse one by its own limit as a peer does.
-      peerPacer.getSession(witnessAsPeers[0]).refreshLimit(nowNs);
+      peerPacer.getSession(peers[0]).refreshLimit(nowNs);
     }
-    for (int peer : listPeers(venues)) {
+    for (int peer : peers) {
       long openCount = getOpenCount(peer);
       if (peer != venue && openCount > 0) {
         PeerSession session = peerPacer.getSession(peer);
@@ -68,16 +69,16 @@ public final class BallotBudget {
     return false;
   }
 
-  void addLock(int[] venues) {
-    addMessages(venues, getMessageCount(venues));
+  void addLock(int[] venues, int witness) {
+    addMessages(listPeers(venues, witness), getMessageCount(venues));
   }
 
-  void removeLock(int[] venues) {
-    addMessages(venues, -getMessageCount(venues));
+  void removeLock(int[] venues, int witness) {
+    addMessages(listPeers(venues, witness), -getMessageCount(venues));
   }
 
-  private void addMessages(int[] venues, int messageCount) {
-    for (int peer : listPeers(venues)) {
+  private void addMessages(int[] peers, int messageCount) {
+    for (int peer : peers) {
       if (peer >= messageCountByPeer.length) {
         messageCountByPeer = Arrays.copyOf(messageCountByPeer, peer + 1);
       }
@@ -101,8 +102,11 @@ public final class BallotBudget {
   }
 
   /** The result may include this venue. */
-  private int[] listPeers(int[] venues) {
-    return venues.length == 1 ? witnessAsPeers : venues;
+  private int[] listPeers(int[] venues, int witness) {
+    if (witness == Witnesses.DEFAULT) {
+      return venues.length == 1 ? witnessAsPeers : venues;
+    }
+    return witness == Witnesses.NONE ? new int[0] : new int[] {witness};
   }
 
   private static int getMessageCount(int[] venues) {

@@ -5,6 +5,7 @@ import io.leglock.participant.ledger.LockEvent;
 import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.paxos.Acceptor;
+import io.leglock.protocol.paxos.Witnesses;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,9 @@ public final class Lock {
   // What each yes vote reports. A restored lock casts none.
   public long leaderStartNs = Vote.NO_LOCK_START;
   public int grantedTtlMs;
+
+  /** Only the process that voted knows it, and only that one declares an intent. */
+  int witness = Witnesses.DEFAULT;
 
   LockEvent state = LockEvent.RESERVED;
   Acceptor acceptor = Acceptor.INITIAL;

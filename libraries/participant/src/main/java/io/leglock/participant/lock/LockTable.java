@@ -99,7 +99,8 @@ public final class LockTable {
     Lock lock = new Lock(shard, reserve.sequence(), terms, venues, hold, expiryNs);
     registerLock(lock);
     shard.openLocks.addReservedLock(lock);
-    ballotBudget.addLock(venues);
+    lock.witness = reserve.getWitness();
+    ballotBudget.addLock(venues, lock.witness);
     lock.isBudgeted = true;
     lock.leaderStartNs = shard.link.getLeaderClock().computeLowerBoundNs(reserve, nowNs);
     lock.grantedTtlMs = grantedTtlMs;
@@ -232,7 +233,7 @@ public final class LockTable {
   private void unregisterLock(Lock lock) {
     lock.shard.openLocks.removeLock(lock);
     if (lock.isBudgeted) {
-      ballotBudget.removeLock(lock.venues);
+      ballotBudget.removeLock(lock.venues, lock.witness);
     }
     termsBytes -= lock.encodedTerms.length;
     openLockCount--;

@@ -12,6 +12,7 @@ import io.leglock.protocol.message.commit.ResolvedView;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Acceptor;
 import io.leglock.protocol.paxos.Ballot;
+import io.leglock.protocol.paxos.Witnesses;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,7 +131,7 @@ public final class VenueAcceptor {
     VerdictHandler.requireLostVote(shard, sequence);
     metrics.countEvent("confirm_without_lock");
     // The lost lock may have been the only one of its group.
-    witnessLink.queryIntent(shard, sequence, nowNs);
+    witnessLink.queryIntent(shard, sequence, Witnesses.DEFAULT, nowNs);
     return new BallotReply(shard.index, sequence, Acceptor.INITIAL, true);
   }
 

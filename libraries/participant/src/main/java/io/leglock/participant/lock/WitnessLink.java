@@ -7,10 +7,10 @@ import io.leglock.protocol.group.Catalog;
 import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.IntentRequest;
+import io.leglock.protocol.message.commit.WitnessQuery;
 import io.leglock.protocol.metrics.Metrics;
 import io.leglock.protocol.paxos.Witnesses;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Recovers the groups that have no other venue. Such a venue runs no ballot: it would be a quorum
@@ -23,7 +23,7 @@ public final class WitnessLink {
   private final Outbox outbox;
   private final PeerPacer peerPacer;
   private final Metrics metrics;
-  private @Nullable Address witness;
+  private int defaultWitness = Witnesses.NONE;
   private boolean isAddedWitness;
   private int venueCount;
 
@@ -38,8 +38,7 @@ public final class WitnessLink {
 
   public void updateCatalog(Catalog catalog) {
     venueCount = catalog.venueCount();
-    int index = Witnesses.findWitness(venue, venueCount);
-    witness = index == Witnesses.NONE ? null : Address.ofVenue(index);
+    defaultWitness = Witnesses.findWitness(venue, venueCount);
     isAddedWitness = venue == 1 && catalog.manifest().initialVenueCount() == 1;
   }
 
@@ -64,7 +63,7 @@ public final class WitnessLink {
   }
 
   public boolean hasWitness() {
-    return witness != null;
+    return defaultWitness != Witnesses.NONE;
   }
 
   /** Sends the requests whose answers end {@code lock}. The caller repeats it until they do. */
@@ -73,25 +72,34 @@ public final class WitnessLink {
     if (lock.precedesRestart()) {
       // An earlier process may have executed the group, so this one declares no intent.
       shard.link.send(lock.createInquiry(), isRetry);
-      queryIntent(shard, lock.sequence, nowNs);
+      queryIntent(shard, lock.sequence, Witnesses.DEFAULT, nowNs);
       return;
     }
     lock.hasAbortIntent = true;
     shard.link.send(new IntentReport(shard.index, lock.sequence, true), isRetry);
-    if (witness != null
-        && (!isRetry || peerPacer.getSession(witness.index()).admitRetransmission(nowNs))) {
-      outbox.send(witness, new IntentRequest(shard.index, lock.sequence, true));
+    int witness = Witnesses.resolveWitness(lock.witness, venue, venueCount);
+    if (witness != Witnesses.NONE
+        && (!isRetry || peerPacer.getSession(witness).admitRetransmission(nowNs))) {
+      outbox.send(Address.ofVenue(witness), new IntentRequest(shard.index, lock.sequence, true));
+    }
+  }
+
+  /** A process that may have voted on the group has no report to make. */
+  public void onQuery(VenueShardState shard, WitnessQuery query, long nowNs) {
+    if (shard.replay.precedesRestart(query.sequence())
+        && shard.findOutcomeMessage(query.sequence()) == null) {
+      queryIntent(shard, query.sequence(), query.witness(), nowNs);
     }
   }
 
   /** Finds out for the shard whether an earlier process may have released the group. */
-  void queryIntent(VenueShardState shard, long sequence, long nowNs) {
-    if (witness == null) {
+  void queryIntent(VenueShardState shard, long sequence, int groupWitness, long nowNs) {
+    int witness = Witnesses.resolveWitness(groupWitness, venue, venueCount);
+    if (witness == Witnesses.NONE) {
       shard.link.send(
-          new IntentReport(shard.index, sequence, false, /* lacksWitness= */ true),
-          /* isRetry= */ true);
-    } else if (!peerPacer.getSession(witness.index()).isBacklogged(nowNs)) {
-      outbox.send(witness, new IntentRequest(shard.index, sequence, false));
+          new IntentReport(shard.index, sequence, false, Witnesses.NONE), /* isRetry= */ true);
+    } else if (!peerPacer.getSession(witness).isBacklogged(nowNs)) {
+      outbox.send(Address.ofVenue(witness), new IntentRequest(shard.index, sequence, false));
     }
   }
 
@@ -99,14 +107,17 @@ public final class WitnessLink {
    * Only the process that declared an intent releases on it. A delayed intent can arrive between
    * two queries, so after a restart reports may differ, and the first in the shard's log wins.
    */
-  public void onReport(VenueShardState shard, IntentReport report, long nowNs) {
+  public void onReport(VenueShardState shard, Address sender, IntentReport report, long nowNs) {
     Lock lock = shard.openLocks.findLock(report.sequence());
     if (lock != null && lock.hasAbortIntent && report.hasAbortIntent()) {
       metrics.countEvent("lock_released_by_witness");
       lockTable.finishLock(lock, Verdict.ABORT, nowNs);
     } else if (shard.findOutcomeMessage(report.sequence()) == null) {
       metrics.countEvent(report.hasAbortIntent() ? "intent_recovered" : "intent_absent");
-      shard.link.send(report, /* isRetry= */ true);
+      int witness = sender.index() == defaultWitness ? Witnesses.DEFAULT : sender.index();
+      shard.link.send(
+          new IntentReport(shard.index, report.sequence(), report.hasAbortIntent(), witness),
+          /* isRetry= */ true);
     }
   }
 }

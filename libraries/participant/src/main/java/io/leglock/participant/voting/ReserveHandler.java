@@ -75,7 +75,7 @@ public final class ReserveHandler {
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);
     }
     if (context.witnessLink().hasWitness()
-        && !context.ballotBudget().admitLock(pending.venues(), nowNs)) {
+        && !context.ballotBudget().admitLock(pending.venues(), reserve.getWitness(), nowNs)) {
       context.metrics().countEvent("reserve_over_recovery_budget");
       return createNoVote(reserve, AbortCode.VENUE_REFUSED);
     }

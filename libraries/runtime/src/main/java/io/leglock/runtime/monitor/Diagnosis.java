@@ -34,6 +34,7 @@ public record Diagnosis(
     List<HaltReport> partialHalts,
     List<HaltReport> halts,
     List<String> failingVenues,
+    List<ClosedVenue> closedVenues,
     List<LockReport> overdueLocks,
     List<DelayReport> delays,
     List<StageReport> stages) {
@@ -152,6 +153,7 @@ public record Diagnosis(
         halts.stream().filter(halt -> !halt.coversEveryShard()).toList(),
         halts,
         failingVenues,
+        ClosedVenue.listVenues(replicas, shardCount),
         listLocks(statusesByName, replicas, markets),
         delays,
         StageReport.listStages(statusesByName));
@@ -216,6 +218,7 @@ public record Diagnosis(
         partialHalts,
         halts,
         failingVenues,
+        closedVenues,
         locks,
         delays,
         stages);

@@ -1,7 +1,10 @@
 package io.leglock.runtime.monitor;
 
+import io.leglock.protocol.access.AccessPolicy;
 import io.leglock.protocol.cluster.OverdueLock;
 import io.leglock.protocol.metrics.Metrics;
+import io.leglock.runtime.config.ClusterConfig;
+import io.leglock.runtime.config.ProcessConfig;
 import io.leglock.storage.disk.FileLabel;
 import io.leglock.storage.disk.Quarantine;
 import io.leglock.storage.log.FileLog;
@@ -10,6 +13,7 @@ import io.leglock.transport.TlsErrors;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -26,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -155,6 +160,31 @@ public final class ProcessMonitor implements AutoCloseable {
     } catch (CertificateException e) {
       return Optional.of(TlsErrors.describeFailure(e));
     }
+  }
+
+  /**
+   * Publishes which venues are closed, with the HTTP address under which Prometheus scrapes each.
+   */
+  public void watchSchedules(
+      Supplier<ClusterConfig> configSource, Supplier<AccessPolicy> policySource) {
+    Map<String, AtomicLong> gaugeByVenue = new HashMap<>();
+    repeatEverySecond(
+        () -> {
+          ClusterConfig config = configSource.get();
+          for (ProcessConfig venue : config.venues()) {
+            String address = URI.create(config.getHttpUrl(venue)).getAuthority();
+            AtomicLong gauge =
+                metrics.getGauge("venue_closed", "venue", venue.name(), "address", address);
+            AtomicLong previousGauge = gaugeByVenue.put(venue.name(), gauge);
+            if (previousGauge != null && !previousGauge.equals(gauge)) {
+              previousGauge.set(0);
+            }
+            gauge.set(
+                policySource.get().getSchedule(venue.getIndex()).isOpen(System.currentTimeMillis())
+                    ? 0
+                    : 1);
+          }
+        });
   }
 
   public void watchDiskSpace(Path directory) {

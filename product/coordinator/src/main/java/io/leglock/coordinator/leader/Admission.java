@@ -330,6 +330,7 @@ final class Admission {
       return DISK_FULL;
     }
     Refusal refusal = limits.checkGroup(group, submit.getDetails());
-    return refusal != null ? refusal : scheduler.findOutage(group);
+    refusal = refusal != null ? refusal : scheduler.findOutage(group);
+    return refusal != null ? refusal : ReserveGate.findRefusal(context, venueLinks, group);
   }
 }

@@ -27,7 +27,7 @@ final class KillSwitches {
   private final LaneContext lane;
   private final ShardState state;
   private final CommandLog log;
-  private final ControlEvidence evidence;
+  private final ControlReplicator replicator;
   private final Int2ObjectHashMap<ActiveHalt> haltByAccount = new Int2ObjectHashMap<>();
   private final HaltCalls calls;
   private long lastHaltId;
@@ -41,12 +41,12 @@ final class KillSwitches {
     }
   }
 
-  KillSwitches(ShardContext context, CommandLog log, ControlEvidence evidence) {
+  KillSwitches(ShardContext context, CommandLog log, ControlReplicator replicator) {
     this.shard = context.shard();
     this.lane = context.lane();
     this.state = context.state();
     this.log = log;
-    this.evidence = evidence;
+    this.replicator = replicator;
     calls = state.getControls().copyHaltCalls();
     lastHaltId = state.getControls().getLastHaltId();
     calls.streamLiftedHalts().forEach(this::raiseLastHaltId);
@@ -106,7 +106,8 @@ final class KillSwitches {
     }
     if (request.action() == HaltRequest.Action.ON
         || request.action() == HaltRequest.Action.ON_WITH_ID) {
-      evidence.awaitEvidence(isStored -> sendReply(requester, request, assignedHaltId, isStored));
+      replicator.replicateChange(
+          isStored -> sendReply(requester, request, assignedHaltId, isStored));
     } else {
       log.runAfterApply(
           () -> sendReply(requester, request, assignedHaltId, /* isConfirmed= */ true));

@@ -7,11 +7,13 @@ import io.leglock.coordinator.state.GroupTable;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.coordinator.state.RowBytes;
 import io.leglock.coordinator.state.SequenceTable;
+import io.leglock.coordinator.state.ShardState;
 import io.leglock.protocol.actor.Network;
 import io.leglock.protocol.codec.Encoder;
 import io.leglock.protocol.group.GroupKey;
 import io.leglock.protocol.group.GroupOutline;
 import io.leglock.protocol.group.GroupView;
+import io.leglock.protocol.paxos.Witnesses;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -38,6 +40,7 @@ final class LeaderGroups {
   final GroupView termsView = new GroupView();
 
   private final SequenceTable<LeaderGroupState> rows;
+  private final ShardState state;
   private final GroupOutline outline = new GroupOutline();
 
   /** Has the latest group of each hash, whose row links to the earlier ones. */
@@ -55,6 +58,7 @@ final class LeaderGroups {
     this.rows = new SequenceTable<>(context.lane().getRingSize(), () -> new LeaderGroupState(this));
     this.openGroups = context.state().getGroups();
     this.venueLinks = venueLinks;
+    this.state = context.state();
     this.idHasher = context.lane().getIdHasher();
     this.network = context.lane().getNetwork();
     this.nextSequence = context.state().getNextSequence();
@@ -184,6 +188,13 @@ final class LeaderGroups {
     limitedFillBytes += addedBytes;
     group.appendFills(fills);
     return true;
+  }
+
+  /** Returns the witness of the begun {@code group}, as {@link Witnesses} numbers it. */
+  int findWitness(LeaderGroupState group) {
+    return group.getParticipantCount() == 1
+        ? state.getVenueMembership().findWitness(group.getSequence(), group.getVenue(0))
+        : Witnesses.DEFAULT;
   }
 
   int size() {

@@ -229,6 +229,7 @@ final class ReserveSender {
         terms.getIdOffset(),
         terms.getLegOffset(0),
         terms.getLegCount());
+    reserve.setWitness(groups.findWitness(group));
   }
 
   /** Returns the RESERVE of {@code participant}. {@link #selectGroup} must precede it. */

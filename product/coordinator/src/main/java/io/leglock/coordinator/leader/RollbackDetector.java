@@ -1,10 +1,14 @@
 package io.leglock.coordinator.leader;
 
+import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.Requester;
 import io.leglock.coordinator.ShardContext;
 import io.leglock.coordinator.state.Command;
 import io.leglock.coordinator.state.OpenGroup;
 import io.leglock.coordinator.state.SequenceGaps;
+import io.leglock.coordinator.state.VenueQuorum;
+import io.leglock.coordinator.state.VenueVerification.State;
+import io.leglock.coordinator.state.VenueVerifications;
 import io.leglock.protocol.cluster.ShardStop;
 import io.leglock.protocol.group.GroupTerms;
 import io.leglock.protocol.group.NameFormat;
@@ -14,53 +18,42 @@ import io.leglock.protocol.message.client.WaiverRequest;
 import io.leglock.protocol.message.session.LogonReply;
 import io.leglock.protocol.message.session.ShardProgress;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops a shard that is behind one of its venues. Replicas that were all restored or emptied agree
- * with each other, so after a cold start only the venues can tell. The leader therefore exchanges
- * nothing but logons with a venue until it has verified it. See journal/shard-rollback.md.
- *
- * <p>Any venue may be the only one that knows of a lost ID. So no group begins, and no feed ends,
- * while a venue is <em>awaited</em>: neither verified nor waived by an operator.
- *
- * <p>If another voter has served throughout, the replicas were not all restored. This leader still
- * verifies each venue, but logs no bounds, awaits no venue, and NOT_FOUND does not wait for a dead
- * one.
+ * Stops a shard that is behind one of its venues. Replicas that were restored or emptied agree with
+ * each other, so after a cold start only the venues can tell. The leader therefore exchanges
+ * nothing but logons with a venue until it has verified it, and begins no group until it has
+ * verified a read quorum of the {@link VenueQuorum}. See journal/shard-rollback.md and
+ * journal/venue-quorum.md.
  */
 final class RollbackDetector {
   /** One step of recovery, so that a lock with a dead peer still ends within its bound. */
   private static final long LOGON_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final ShardContext context;
+  private final LaneContext lane;
   private final CommandLog log;
   private final int term;
   private final Runnable verificationListener;
-  private final SortedMap<Integer, ShardProgress> boundByVenue;
-  private final Set<Integer> venuesWithLoggedBound;
-  private final NavigableSet<Integer> awaitedVenues;
-  private final Set<Integer> loggedOnVenues = new HashSet<>();
 
-  /**
-   * Each venue below this index got a bound at the cold start. Others may have been added since.
-   */
-  private final int boundedVenueCount;
+  /** Has each verification from its proposal on, and each waiver once it is applied. */
+  private final VenueVerifications verifications;
 
-  private final long coldStartSequence;
+  private final int initialVenueCount;
   private final long startNs;
+  private long lastVerificationNs;
+  private @Nullable Refusal awaitedVenueRefusal;
   private boolean isAwaitingLogons = true;
   private boolean isStopProposed;
   private boolean hasBegunGroup;
-  private boolean hasRemovedBound;
 
   /** Appends the first command of {@code term}, so {@code log} must be empty. */
   RollbackDetector(
@@ -70,26 +63,18 @@ final class RollbackDetector {
       boolean isColdStart,
       Runnable verificationListener) {
     this.context = context;
+    this.lane = context.lane();
     this.log = log;
     this.term = term;
     this.verificationListener = verificationListener;
+    initialVenueCount = lane.getTopology().catalog().manifest().initialVenueCount();
+    startNs = lane.getNowNs();
+    lastVerificationNs = startNs;
     List<ShardProgress> newBounds = isColdStart ? computeBounds(context) : List.of();
-    boundByVenue = context.state().getVenueBounds().mergeBounds(newBounds);
-    boundedVenueCount =
-        Math.max(
-            context.lane().getTopology().catalog().manifest().initialVenueCount(),
-            boundByVenue.isEmpty() ? 0 : boundByVenue.lastKey() + 1);
-    List<ShardProgress> loggedBounds =
-        context.replica().hasContinuousVoter() ? List.of() : newBounds;
-    venuesWithLoggedBound = context.state().getVenueBounds().mergeBounds(loggedBounds).keySet();
-    coldStartSequence = context.state().getVenueBounds().mergeColdStartSequence(loggedBounds);
-    awaitedVenues =
-        new TreeSet<>(
-            loggedBounds.isEmpty()
-                ? context.state().getVenueBounds().listAwaitedVenues()
-                : venuesWithLoggedBound);
-    startNs = context.lane().getNowNs();
-    log.append(new Command.StartTerm(loggedBounds));
+    verifications = context.state().getVerifications().createCopy();
+    verifications.startTerm(term, newBounds);
+    log.append(new Command.StartTerm(newBounds));
+    updateRefusal();
   }
 
   /** No earlier leader's watermark has passed a group of its venue that has no outcome. */
@@ -97,9 +82,11 @@ final class RollbackDetector {
     long nextSequence = context.state().getNextSequence();
     // The log can name a venue that this node's config does not list yet.
     int venueCount =
-        context.state().getGroups().listOpenGroups().stream()
-            .flatMap(open -> open.getGroup().listVenues().stream())
-            .map(venue -> venue + 1)
+        Stream.concat(
+                context.state().getGroups().listOpenGroups().stream()
+                    .flatMap(open -> open.getGroup().listVenues().stream())
+                    .map(venue -> venue + 1),
+                listQuorums(context).stream().map(VenueQuorum::getVenueCount))
             .reduce(context.lane().getTopology().catalog().venueCount(), Math::max);
     long[] watermarks = new long[venueCount];
     Arrays.fill(watermarks, nextSequence);
@@ -115,6 +102,13 @@ final class RollbackDetector {
         .toList();
   }
 
+  private static List<VenueQuorum> listQuorums(ShardContext context) {
+    return Stream.concat(
+            Stream.ofNullable(context.state().getVenueMembership().getCurrent()),
+            Stream.ofNullable(context.state().getVenueMembership().getNext()))
+        .toList();
+  }
+
   /**
    * Precedes each BEGIN. An unverified venue may hold a lock of a lost group and ask its peers
    * about it, so no new group may get that sequence number.
@@ -125,9 +119,10 @@ final class RollbackDetector {
     if (!hasBegunGroup) {
       hasBegunGroup = true;
       long nextSequence = context.state().getNextSequence();
-      for (ShardProgress bound : boundByVenue.values()) {
+      for (int venue : verifications.listVenues()) {
+        ShardProgress bound = Objects.requireNonNull(verifications.findBound(venue));
         if (nextSequence - bound.nextSequence() < SequenceGaps.MIN_LENGTH) {
-          long count = SequenceGaps.drawLength(context.lane().getRandom());
+          long count = SequenceGaps.drawLength(lane.getRandom());
           log.append(new Command.SkipSequences(count));
           return count;
         }
@@ -137,104 +132,70 @@ final class RollbackDetector {
   }
 
   Set<Integer> listUnverifiedVenues() {
-    Set<Integer> venues = new HashSet<>(boundByVenue.keySet());
-    IntStream.range(boundedVenueCount, context.lane().getTopology().catalog().venueCount())
+    Set<Integer> venues = new HashSet<>(verifications.listVenues());
+    IntStream.range(initialVenueCount, lane.getTopology().catalog().venueCount())
         .filter(venue -> !isVerified(venue))
         .forEach(venues::add);
     return venues;
   }
 
-  /** A venue that the config got after the cold start has no bound, but may know of lost groups. */
   boolean isVerified(int venue) {
-    return boundByVenue.isEmpty()
-        || (!boundByVenue.containsKey(venue)
-            && (venue < boundedVenueCount || loggedOnVenues.contains(venue)));
+    return verifications.isVerified(venue, initialVenueCount);
   }
 
   /** Returns whether an ID that the shard lacks counts as new, for the legs of {@code group}. */
   boolean canTrustLookup(GroupTerms group) {
-    return awaitedVenues.isEmpty() && hasVerifiedVenue(group);
+    return awaitedVenueRefusal == null && hasVerifiedOrCoveredVenue(group);
   }
 
   /** Returns why no group may begin and no feed may end, or null. */
   @Nullable Refusal findAwaitedVenueRefusal() {
-    if (awaitedVenues.isEmpty()) {
-      return null;
-    }
-    int venue = awaitedVenues.first();
-    return new Refusal(
-        ErrorCode.VENUE_UNAVAILABLE,
-        describeWait(venue)
-            + ": an operator must start it, or run `leglock cluster waive %s`"
-                .formatted(NameFormat.VENUE.format(venue)),
-        "VENUE_UNVERIFIED");
+    return awaitedVenueRefusal;
+  }
+
+  /** Returns why no ID may read NOT_FOUND, or null. */
+  @Nullable String findNotFoundDelay() {
+    List<Integer> venues = verifications.listBlockingVenues(lane.getVenueHours()::isClosed);
+    return venues.isEmpty() ? null : describeWait(venues.get(0));
   }
 
   /** Logs the waivers of {@code request}, and replies once they are applied. */
-  void waiveVenues(Requester requester, WaiverRequest request) {
+  void skipVerifications(Requester requester, WaiverRequest request) {
     if (!log.hasCallbackCapacity()) {
       requester.sendError(ErrorCode.OVERLOADED, "the shard's log is full");
       return;
     }
-    List<Integer> venues = awaitedVenues.stream().filter(request.venues()::contains).toList();
-    venues.forEach(venue -> log.append(new Command.WaiveVenue(venue)));
+    List<Integer> venues = listAwaitedVenues().stream().filter(request.venues()::contains).toList();
+    venues.forEach(venue -> log.append(new Command.SkipVenueVerification(venue)));
     log.runAfterApply(
         () -> {
-          venues.forEach(awaitedVenues::remove);
-          requester.sendReply(new WaiverReply(request.requestId(), List.copyOf(awaitedVenues)));
+          venues.forEach(venue -> verifications.endWait(venue, State.SKIPPED));
+          updateRefusal();
+          requester.sendReply(new WaiverReply(request.requestId(), listAwaitedVenues()));
         });
-  }
-
-  private boolean hasVerifiedVenue(GroupTerms group) {
-    return boundByVenue.isEmpty()
-        || group.toGroup().listVenues().stream().anyMatch(this::isVerified);
   }
 
   /** Returns whether a rollback may have lost an outcome of the begun {@code group}. */
   boolean precedesColdStart(LeaderGroupState group) {
-    return group.getSequence() < coldStartSequence;
+    return verifications.precedesColdStart(group.getSequence());
   }
 
   /** Any venue of an undecided group may have executed it, so each gets time to say so. */
   boolean canAbort(LeaderGroupState group) {
     return isAwaitingLogons
         ? group.listVenues().stream().allMatch(this::isVerified)
-        : hasVerifiedVenue(group.getTerms());
+        : group.listVenues().stream().anyMatch(this::isVerified);
   }
 
   void poll() {
-    if (isAwaitingLogons && context.lane().getNowNs() >= startNs + LOGON_WAIT_NS) {
+    if (isAwaitingLogons && lane.getNowNs() >= startNs + LOGON_WAIT_NS) {
       isAwaitingLogons = false;
       verificationListener.run();
     }
-  }
-
-  boolean canReportNotFound() {
-    return boundByVenue.isEmpty()
-        || (!isAwaitingLogons
-            && Collections.disjoint(boundByVenue.keySet(), venuesWithLoggedBound));
-  }
-
-  /**
-   * Returns whether a venue is verified, or an operator has waived all that are not. A venue that
-   * was added after the cold start has no bound, but proves nothing.
-   */
-  boolean canServeReads() {
-    if (hasRemovedBound || (awaitedVenues.isEmpty() && !venuesWithLoggedBound.isEmpty())) {
-      return true;
+    // A running venue gets time to log on, since it may know of more than the quorum must.
+    if (awaitedVenueRefusal != null && lane.getNowNs() >= lastVerificationNs + LOGON_WAIT_NS) {
+      coverVenues();
     }
-    int initialVenueCount = context.lane().getTopology().catalog().manifest().initialVenueCount();
-    return boundByVenue.size() < initialVenueCount || boundByVenue.size() <= boundByVenue.lastKey();
-  }
-
-  /** Says why a read must wait. Some venue must be unverified. */
-  String describeWait() {
-    return describeWait(boundByVenue.firstKey());
-  }
-
-  private String describeWait(int venue) {
-    return "venue %s has not logged on since the replicas of shard %d restarted, and may know of groups that they lost"
-        .formatted(NameFormat.VENUE.format(venue), context.shard());
   }
 
   /** Returns whether {@code reply} may open or renew this leader's sessions at {@code venue}. */
@@ -243,7 +204,7 @@ final class RollbackDetector {
       // Its progress refers to the groups that an earlier leader listed, which may have closed.
       return false;
     }
-    ShardProgress bound = boundByVenue.get(venue);
+    ShardProgress bound = verifications.findBound(venue);
     long nextSequence = context.state().getNextSequence();
     String evidence =
         findEvidence(
@@ -257,17 +218,79 @@ final class RollbackDetector {
       // A rollback may have lost terms and no group. The venue fences this term, so try the next.
       context.replica().resignLeadership();
     } else if (!isVerified(venue) && reply.term() == term) {
-      if (reply.logonSentNs() < startNs || reply.logonSentNs() > context.lane().getNowNs()) {
+      if (reply.logonSentNs() < startNs || reply.logonSentNs() > lane.getNowNs()) {
         // A lost history had this term too, and its logon listed no undecided group.
         return false;
       }
-      loggedOnVenues.add(venue);
-      awaitedVenues.remove(venue);
-      hasRemovedBound |= boundByVenue.remove(venue) != null;
+      lastVerificationNs = lane.getNowNs();
+      verifications.markVerified(venue);
       log.append(new Command.VerifyVenue(venue));
+      updateRefusal();
       verificationListener.run();
     }
     return reply.term() == term;
+  }
+
+  /**
+   * Ends the wait for each venue that has been closed since the logged quorum, and for the last
+   * other one if the rest are a read quorum.
+   */
+  private void coverVenues() {
+    List<VenueQuorum> quorums = listQuorums(context);
+    if (quorums.isEmpty() || isStopProposed) {
+      return;
+    }
+    long nowMs = lane.getUnixTimeMs();
+    List<Integer> missingVenues =
+        verifications.listBlockingVenues(venue -> false).stream()
+            .filter(
+                venue ->
+                    !lane.getVenueHours().isClosed(venue)
+                        || quorums.stream().anyMatch(quorum -> quorum.mayHaveOpened(venue, nowMs)))
+            .toList();
+    boolean hasReadQuorum =
+        missingVenues.size() == 1
+            && Stream.concat(quorums.stream(), Stream.of(lane.getVenueHours().getQuorum()))
+                .allMatch(quorum -> quorum.toleratesAbsence(missingVenues.get(0)));
+    for (int venue : listAwaitedVenues()) {
+      if (hasReadQuorum || !missingVenues.contains(venue)) {
+        lane.getMetrics().countEvent("venue_covered");
+        verifications.endWait(venue, State.COVERED);
+        log.append(new Command.CoverVenue(venue));
+      }
+    }
+    updateRefusal();
+  }
+
+  private boolean hasVerifiedOrCoveredVenue(GroupTerms group) {
+    for (int index = 0; index < group.getLegCount(); index++) {
+      if (isVerified(group.getVenue(index)) || verifications.isCovered(group.getVenue(index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Integer> listAwaitedVenues() {
+    return verifications.listVenues(State.AWAITED);
+  }
+
+  private void updateRefusal() {
+    List<Integer> venues = listAwaitedVenues();
+    awaitedVenueRefusal =
+        venues.isEmpty()
+            ? null
+            : new Refusal(
+                ErrorCode.VENUE_UNAVAILABLE,
+                describeWait(venues.get(0))
+                    + ": an operator must start it, or run `leglock cluster waive %s`"
+                        .formatted(NameFormat.VENUE.format(venues.get(0))),
+                "VENUE_UNVERIFIED");
+  }
+
+  private String describeWait(int venue) {
+    return "venue %s has not logged on since the replicas of shard %d restarted, and may know of groups that they lost"
+        .formatted(NameFormat.VENUE.format(venue), context.shard());
   }
 
   private static @Nullable String findEvidence(ShardProgress progress, ShardProgress bound) {

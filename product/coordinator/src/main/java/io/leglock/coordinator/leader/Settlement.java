@@ -17,6 +17,8 @@ import io.leglock.protocol.message.MessageType;
 import io.leglock.protocol.message.commit.Confirm;
 import io.leglock.protocol.message.commit.InstructionView;
 import io.leglock.protocol.message.commit.ResolvedView;
+import io.leglock.protocol.message.commit.WitnessQuery;
+import io.leglock.protocol.paxos.Witnesses;
 import java.util.concurrent.TimeUnit;
 
 /** The second phase: CONFIRM, the outcome, and resending until every venue has acknowledged. */
@@ -122,6 +124,10 @@ final class Settlement {
         open.getPhase() == OpenGroup.Phase.COMMITTED
             ? open.createExecution(shard, link.getVenue())
             : new Confirm(shard, open.getSequence()));
+    int witness = groups.findWitness(groups.getGroup(open.getSequence()));
+    if (witness != Witnesses.DEFAULT && open.getPhase() != OpenGroup.Phase.COMMITTED) {
+      link.sendPaced(route, new WitnessQuery(shard, open.getSequence(), witness));
+    }
   }
 
   void addOpenGroups(Watermarks watermarks) {
@@ -140,7 +146,8 @@ final class Settlement {
         (isOld || group.hasFlag(Flag.INHERITED))
             && group.getOpenGroup().getPhase() != OpenGroup.Phase.COMMITTED;
     if (group.getParticipantCount() == 1) {
-      watermarks.addWitnessedGroup(group.getVenue(0), group.getSequence(), isOld);
+      watermarks.addWitnessedGroup(
+          group.getVenue(0), groups.findWitness(group), group.getSequence(), isOld);
     }
     for (int participant = 0; participant < group.getParticipantCount(); participant++) {
       int venue = group.getVenue(participant);

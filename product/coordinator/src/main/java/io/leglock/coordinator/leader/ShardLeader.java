@@ -60,13 +60,16 @@ public final class ShardLeader implements GroupListener {
   private final RateCounter rateCounter;
   private final RatePermits ratePermits;
   private final StageTimer stageTimer;
-  private final ControlEvidence controlEvidence;
+  private final SequenceReplicator sequenceReplicator;
+  private final ControlReplicator controlReplicator;
+  private final QuorumUpdater quorumUpdater;
+  private final ReserveGate reserveGate;
   private final KillSwitches killSwitches;
   private final TradeDateAdmission tradeDates;
   private final Admission admission;
   private final Voting voting;
   private final Settlement settlement;
-  private final RecoveryResponder recovery;
+  private final BallotResponder recovery;
   private final ReplayResponder replay;
   private final LeadershipHandover handover;
   private final StatusReader statusReader;
@@ -78,7 +81,8 @@ public final class ShardLeader implements GroupListener {
   /**
    * Takes over the shard.
    *
-   * @param isColdStart whether every replica may have restarted since the last leadership
+   * @param isColdStart whether a majority of the replicas may have restarted since the last
+   *     leadership
    * @param announcer tells the clients that this node leads the shard
    */
   public ShardLeader(ShardContext context, int term, boolean isColdStart, Runnable announcer) {
@@ -96,9 +100,12 @@ public final class ShardLeader implements GroupListener {
     this.metrics = new LeaderMetrics(lane.getMetrics(), context.shard());
     this.rateCounter = new RateCounter(lane);
     this.ratePermits = new RatePermits(context, term);
-    this.controlEvidence = new ControlEvidence(context, log, groups, venueLinks, rollbackDetector);
-    this.killSwitches = new KillSwitches(context, log, controlEvidence);
-    this.tradeDates = new TradeDateAdmission(context, log, controlEvidence);
+    this.sequenceReplicator =
+        new SequenceReplicator(context, log, groups, venueLinks, rollbackDetector);
+    this.controlReplicator = new ControlReplicator(context, log, sequenceReplicator);
+    this.quorumUpdater = new QuorumUpdater(context, log, sequenceReplicator, rollbackDetector);
+    this.killSwitches = new KillSwitches(context, log, controlReplicator);
+    this.tradeDates = new TradeDateAdmission(context, log, controlReplicator);
     this.admission =
         new Admission(
             context,
@@ -112,9 +119,9 @@ public final class ShardLeader implements GroupListener {
             metrics);
     this.stageTimer = new StageTimer(lane, context.outcomeOutbox());
     this.voting = new Voting(context, log, groups);
+    this.reserveGate = new ReserveGate(context, log, groups, voting, sequenceReplicator);
     this.settlement = new Settlement(context, log, groups);
-    this.recovery =
-        new RecoveryResponder(context, log, groups, voting, settlement, rollbackDetector);
+    this.recovery = new BallotResponder(context, log, groups, voting, settlement, rollbackDetector);
     this.replay = new ReplayResponder(context, log, groups);
     this.handover = new LeadershipHandover(context, log, groups, admission, announcer);
     this.statusReader = new StatusReader(context, groups, rollbackDetector);
@@ -170,7 +177,7 @@ public final class ShardLeader implements GroupListener {
   public void onBegun(OpenGroup open) {
     LeaderGroupState group = groups.markBegun(open);
     stageTimer.onBegun(group);
-    voting.startVote(group);
+    reserveGate.onBegun(group);
   }
 
   @Override
@@ -246,10 +253,7 @@ public final class ShardLeader implements GroupListener {
   }
 
   private void onVenueAnswer(int venue, GroupMessage answer) {
-    if (controlEvidence.hasPendingChanges()
-        && (answer instanceof ResolvedView || answer instanceof Forgotten)) {
-      controlEvidence.onSequenceStored(venue, answer.sequence());
-    }
+    sequenceReplicator.onAnswer(venue, answer);
     LeaderGroupState group = groups.findBySequence(answer.sequence());
     int participant = group == null ? -1 : group.findParticipant(venue);
     if (group == null || participant < 0) {
@@ -302,7 +306,7 @@ public final class ShardLeader implements GroupListener {
   }
 
   public void waiveVenues(Requester requester, WaiverRequest request) {
-    rollbackDetector.waiveVenues(requester, request);
+    rollbackDetector.skipVerifications(requester, request);
   }
 
   public void changeTradeDate(Requester requester, TradeDateRequest request) {
@@ -326,18 +330,20 @@ public final class ShardLeader implements GroupListener {
       nextTickNs = lane.getNowNs() + TIMER_TICK_NS;
       nextHeartbeatNs = venueLinks.poll(log.getDelayNs(), this::addGroups);
       rollbackDetector.poll();
-      controlEvidence.poll();
+      controlReplicator.poll();
+      quorumUpdater.poll();
       ratePermits.poll();
       admission.poll();
       voting.poll();
       settlement.poll();
       handover.poll();
     }
+    reserveGate.poll();
     log.poll();
     boolean isIdle =
         groups.size() == 0
             && !admission.hasWaitingSubmissions()
-            && !controlEvidence.hasPendingChanges()
+            && !controlReplicator.hasPendingChanges()
             && log.isEmpty()
             && !handover.isInProgress();
     long pollDeadlineNs = isIdle ? Math.max(nextTickNs, nextHeartbeatNs) : nextTickNs;
@@ -346,7 +352,7 @@ public final class ShardLeader implements GroupListener {
 
   private void addGroups(Watermarks watermarks) {
     settlement.addOpenGroups(watermarks);
-    context.state().getVenueBounds().forEachAbortedGroup(watermarks::addUndecidedGroup);
+    context.state().getVerifications().forEachAbortedGroup(watermarks::addUndecidedGroup);
   }
 
   public void runMaintenance() {

@@ -40,10 +40,7 @@ final class StatusReader {
   }
 
   private void startRead(Requester requester, Runnable read) {
-    if (!rollbackDetector.canServeReads()) {
-      requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
-      return;
-    }
+
     if (pendingReadCount >= MAX_PENDING_READS) {
       requester.sendError(ErrorCode.OVERLOADED, MAX_PENDING_READS + " reads are waiting");
       return;
@@ -81,10 +78,11 @@ final class StatusReader {
     } else if (group != null && group.hasFlag(Flag.BEGUN)) {
       OpenGroup open = group.getOpenGroup();
       requester.sendPendingStatus(open.getGroup(), open.getSubmitter().details());
-    } else if (!rollbackDetector.canReportNotFound()) {
-      requester.sendError(ErrorCode.UNKNOWN, rollbackDetector.describeWait());
     } else {
-      requester.sendError(ErrorCode.NOT_FOUND, describeAbsentId(id));
+      String delay = rollbackDetector.findNotFoundDelay();
+      requester.sendError(
+          delay == null ? ErrorCode.NOT_FOUND : ErrorCode.UNKNOWN,
+          delay == null ? describeAbsentId(id) : delay);
     }
   }
 

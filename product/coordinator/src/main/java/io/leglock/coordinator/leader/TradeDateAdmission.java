@@ -31,7 +31,7 @@ final class TradeDateAdmission {
 
   private final ShardContext context;
   private final CommandLog log;
-  private final ControlEvidence evidence;
+  private final ControlReplicator replicator;
 
   /** The dates with a proposed group, until they are dropped. */
   private final IntHashSet storedEpochDays = new IntHashSet();
@@ -40,10 +40,10 @@ final class TradeDateAdmission {
   private final Int2ObjectHashMap<TradeDateStatus.State> proposedStateByEpochDay =
       new Int2ObjectHashMap<>();
 
-  TradeDateAdmission(ShardContext context, CommandLog log, ControlEvidence evidence) {
+  TradeDateAdmission(ShardContext context, CommandLog log, ControlReplicator replicator) {
     this.context = context;
     this.log = log;
-    this.evidence = evidence;
+    this.replicator = replicator;
     context
         .state()
         .getControls()
@@ -93,7 +93,7 @@ final class TradeDateAdmission {
       replySender = isConfirmed -> answerOutdatedChange(requester, change, isConfirmed);
     } else {
       // This outdates each request that has read the sequence number before this change.
-      evidence.skipSequence();
+      replicator.skipSequence();
       log.append(new Command.ChangeTradeDate(change));
       proposedStateByEpochDay.put(change.epochDay(), change.state());
       log.runAfterApply(() -> proposedStateByEpochDay.remove(change.epochDay()));
@@ -102,7 +102,7 @@ final class TradeDateAdmission {
     if (change.state() == TradeDateStatus.State.OPEN) {
       log.runAfterApply(() -> replySender.accept(true));
     } else {
-      evidence.awaitEvidence(replySender);
+      replicator.replicateChange(replySender);
     }
   }
 

@@ -294,7 +294,8 @@ public final class VenueLink {
       overdueSinceNs = Math.min(overdueSinceNs, nowNs);
     }
     reportUnreachable(
-        nowNs - overdueSinceNs > UNREACHABLE_TIMEOUT_NS || isLateFor(UNREACHABLE_TIMEOUT_NS));
+        (nowNs - overdueSinceNs > UNREACHABLE_TIMEOUT_NS || isLateFor(UNREACHABLE_TIMEOUT_NS))
+            && !lane.getVenueHours().isClosed(getVenue()));
     drainBacklog();
   }
 

@@ -101,7 +101,7 @@ public final class VenueLinks {
     openGroupSource.accept(watermarks);
     unverifiedVenues.get().forEach(watermarks::withholdWatermark);
     // Until its verification is applied, the next leader would compare a venue with its bound.
-    context.state().getVenueBounds().listVenues().forEach(watermarks::withholdWatermark);
+    context.state().getVerifications().listVenues().forEach(watermarks::withholdWatermark);
     List<Integer> replicaNodes = context.replica().getStatus().votingNodes();
     for (VenueLink link : links) {
       if (filter.test(link)) {

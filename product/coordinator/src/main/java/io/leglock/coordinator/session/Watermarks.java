@@ -44,8 +44,15 @@ public final class Watermarks {
    * Makes the witness of {@code venue} keep any abort intent for a one-venue group. An old group is
    * listed as unsettled, so that a dead venue does not hold back the watermark of its witness.
    */
-  public void addWitnessedGroup(int venue, long sequence, boolean isOld) {
-    int witness = Witnesses.findWitness(venue, watermarkByVenue.length);
+  public void addWitnessedGroup(int venue, int witness, long sequence, boolean isOld) {
+    // A recovery reads from the default witness's ledger whether the group had an outcome.
+    holdIntent(Witnesses.findWitness(venue, watermarkByVenue.length), sequence, isOld);
+    if (witness != Witnesses.DEFAULT && witness < watermarkByVenue.length) {
+      holdIntent(witness, sequence, isOld);
+    }
+  }
+
+  private void holdIntent(int witness, long sequence, boolean isOld) {
     if (witness == Witnesses.NONE) {
       return;
     }

@@ -68,7 +68,10 @@ public sealed interface Command extends Encodable {
       case SetStop.CODE -> new SetStop(in.readNullable(ShardStop::decode));
       case StartTerm.CODE -> new StartTerm(in.readList(ShardProgress::decode));
       case VerifyVenue.CODE -> new VerifyVenue(in.readInt());
-      case WaiveVenue.CODE -> new WaiveVenue(in.readInt());
+      case SkipVenueVerification.CODE -> new SkipVenueVerification(in.readInt());
+      case CoverVenue.CODE -> new CoverVenue(in.readInt());
+      case ProposeVenueQuorum.CODE -> new ProposeVenueQuorum(VenueQuorum.decode(in));
+      case SetVenueQuorum.CODE -> new SetVenueQuorum(VenueQuorum.decode(in));
       case AddWitness.CODE -> new AddWitness();
       case ChangeTradeDate.CODE -> new ChangeTradeDate(TradeDateChange.decode(in));
       case RecordHaltChange.CODE ->
@@ -173,15 +176,15 @@ public sealed interface Command extends Encodable {
   }
 
   /**
-   * A leader's first command. {@code bounds} has each venue's {@linkplain VenueBounds bound} after
-   * a cold start, and is otherwise empty.
+   * A leader's first command. {@code bounds} has each venue's {@linkplain VenueVerifications bound}
+   * after a cold start, and is otherwise empty.
    */
   record StartTerm(List<ShardProgress> bounds) implements Change {
     private static final int CODE = 8;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.getVenueBounds().startTerm(term, bounds);
+      state.getVerifications().startTerm(term, bounds);
     }
 
     @Override
@@ -220,7 +223,7 @@ public sealed interface Command extends Encodable {
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.getVenueBounds().removeBound(venue);
+      state.getVerifications().markVerified(venue);
     }
 
     @Override
@@ -245,12 +248,12 @@ public sealed interface Command extends Encodable {
   }
 
   /** Lets new groups start although {@code venue} is unverified. Its bound stays. */
-  record WaiveVenue(int venue) implements Change {
+  record SkipVenueVerification(int venue) implements Change {
     private static final int CODE = 20;
 
     @Override
     public void applyTo(ShardState state, int term) {
-      state.getVenueBounds().waiveVenue(venue);
+      state.getVerifications().endWait(venue, VenueVerification.State.SKIPPED);
     }
 
     @Override
@@ -259,9 +262,56 @@ public sealed interface Command extends Encodable {
     }
   }
 
+  /** Ends the wait for {@code venue}, which a read quorum does not need. Its bound stays. */
+  record CoverVenue(int venue) implements Change {
+    private static final int CODE = 50;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.getVerifications().endWait(venue, VenueVerification.State.COVERED);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).writeInt(venue);
+    }
+  }
+
+  /** Makes a cold start need a read quorum of {@code quorum} too. */
+  record ProposeVenueQuorum(VenueQuorum quorum) implements Change {
+    private static final int CODE = 51;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state.getVenueMembership().proposeQuorum(quorum);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).write(quorum);
+    }
+  }
+
+  /** Makes {@code quorum} the only one. */
+  record SetVenueQuorum(VenueQuorum quorum) implements Change {
+    private static final int CODE = 52;
+
+    @Override
+    public void applyTo(ShardState state, int term) {
+      state
+          .getVenueMembership()
+          .setQuorum(quorum, state.getNextSequence(), state.getGroups().listOpenGroups());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.writeInt(CODE).write(quorum);
+    }
+  }
+
   /**
-   * Leaves {@code count} sequence numbers unused, which a lost history may have used, or which mark
-   * a halt or a change of a trade date.
+   * Leaves {@code count} sequence numbers unused, which a lost history may have used, or one as a
+   * marker for the venues.
    */
   record SkipSequences(long count) implements Change {
     private static final int CODE = 13;
@@ -348,7 +398,8 @@ public sealed interface Command extends Encodable {
             .skipSequences(
                 Math.max(0, Collections.max(change.ledgerEnds()) - state.getNextSequence())
                     + gapLength);
-        state.getVenueBounds().resetBounds(change.ledgerEnds());
+        state.getVerifications().resetBounds(change.ledgerEnds());
+        state.getVenueMembership().clearQuorum();
         // No ledger shows whether a kill switch was turned on in the lost history.
         state.getControls().restoreHalt(ShardState.ALL_ACCOUNTS);
         state.stop = null;

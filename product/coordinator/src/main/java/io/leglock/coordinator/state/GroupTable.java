@@ -184,8 +184,8 @@ public final class GroupTable {
   }
 
   private void abortGroup(OpenGroup open, AbortReason reason) {
-    if (state.venueBounds.precedesColdStart(open.getSequence())) {
-      state.venueBounds.addAbortedGroup(open.getSequence(), open.getGroup().listVenues());
+    if (state.verifications.precedesColdStart(open.getSequence())) {
+      state.verifications.addAbortedGroup(open.getSequence(), open.getGroup().listVenues());
     }
     archiveOutcome(open, open.readId(outline), reason);
     closeGroup(open);
@@ -213,7 +213,7 @@ public final class GroupTable {
     if (clock.hasEntryTime()) {
       ArchivedGroup.writeKeys(record, outcomeCount - open.getSequence(), decisionLagMs);
     }
-    appendRecord(id, state.venueBounds.precedesColdStart(open.getSequence()));
+    appendRecord(id, state.verifications.precedesColdStart(open.getSequence()));
     maxPendingCount =
         Math.max(maxPendingCount, gaps.countGroupsBelow(nextSequence) - 1 - outcomeCount);
     outcomeCount++;

@@ -16,6 +16,8 @@ public final class SequenceGaps implements Encodable {
   public static final long MIN_LENGTH = ReplayPage.MIN_SEQUENCE_GAP;
 
   private final SortedMap<Long, Long> lengthByStart = new TreeMap<>();
+  private long lastGapEnd;
+  private long totalLength;
 
   /** A random length keeps two restores of one copy apart as well. */
   public static long drawLength(Random random) {
@@ -26,22 +28,23 @@ public final class SequenceGaps implements Encodable {
   void addGap(long startSequence, long length) {
     if (length > ShardState.MAX_OPEN_GROUPS) {
       lengthByStart.put(startSequence, length);
+      lastGapEnd = Math.max(lastGapEnd, startSequence + length);
+      totalLength += length;
     }
   }
 
   /** Returns false if there is no gap. */
   boolean followsLastGap(long sequence) {
-    return !lengthByStart.isEmpty()
-        && lengthByStart.entrySet().stream()
-            .allMatch(gap -> sequence >= gap.getKey() + gap.getValue());
+    return !lengthByStart.isEmpty() && sequence >= lastGapEnd;
   }
 
   long countGroupsBelow(long sequence) {
+    if (sequence >= lastGapEnd) {
+      return sequence - totalLength;
+    }
     long groupCount = sequence;
-    if (!lengthByStart.isEmpty()) {
-      for (Map.Entry<Long, Long> gap : lengthByStart.entrySet()) {
-        groupCount -= Math.min(gap.getValue(), Math.max(0, sequence - gap.getKey()));
-      }
+    for (Map.Entry<Long, Long> gap : lengthByStart.entrySet()) {
+      groupCount -= Math.min(gap.getValue(), Math.max(0, sequence - gap.getKey()));
     }
     return groupCount;
   }

@@ -25,7 +25,8 @@ public final class ShardState {
 
   final DecisionClock clock = new DecisionClock();
   @Nullable ShardStop stop;
-  VenueBounds venueBounds = new VenueBounds();
+  VenueVerifications verifications = new VenueVerifications();
+  VenueMembership venueMembership = new VenueMembership();
   ShardHistory history = new ShardHistory();
   long feedOffset;
   boolean hasAddedWitness;
@@ -127,8 +128,12 @@ public final class ShardState {
     return loggedConfig;
   }
 
-  public VenueBounds getVenueBounds() {
-    return venueBounds;
+  public VenueVerifications getVerifications() {
+    return verifications;
+  }
+
+  public VenueMembership getVenueMembership() {
+    return venueMembership;
   }
 
   public @Nullable ShardStop getStop() {

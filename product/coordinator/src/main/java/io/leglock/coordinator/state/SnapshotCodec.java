@@ -25,7 +25,10 @@ public final class SnapshotCodec {
     out.writeList(controls.listHalts()).writeLong(controls.lastHaltId);
     out.writeInt(groups.replayEndByVenue.length);
     Arrays.stream(groups.replayEndByVenue).forEach(out::writeLong);
-    out.writeNullable(state.stop).write(state.venueBounds).write(groups.gaps);
+    out.writeNullable(state.stop)
+        .write(state.verifications)
+        .write(state.venueMembership)
+        .write(groups.gaps);
     out.write(controls.haltHistory).writeLong(state.feedOffset).write(groups.completedGroups);
     out.write(controls.haltCalls).write(state.history);
     out.write(controls.haltEntries).write(controls.closeEntries);
@@ -74,7 +77,9 @@ public final class SnapshotCodec {
     groups.replayEndByVenue =
         in.readList(Decoder::readLong).stream().mapToLong(Long::longValue).toArray();
     state.stop = version >= 3 ? in.readNullable(ShardStop::decode) : null;
-    state.venueBounds = version >= 3 ? VenueBounds.decode(in, version) : new VenueBounds();
+    state.verifications =
+        version >= 3 ? VenueVerifications.decode(in, version) : new VenueVerifications();
+    state.venueMembership = version >= 7 ? VenueMembership.decode(in) : new VenueMembership();
     groups.gaps = version >= 3 ? SequenceGaps.decode(in) : new SequenceGaps();
     controls.haltHistory = version >= 3 ? HaltHistory.decode(in) : new HaltHistory();
     state.feedOffset = version >= 4 ? in.readLong() : 0;

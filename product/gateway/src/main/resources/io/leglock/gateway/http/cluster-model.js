@@ -63,17 +63,21 @@ function describeShard(shard, configuredNames, replicas, coordinators) {
   };
 }
 
-function describeVenue(process, displayName, recentCounts, {failingVenues, overdueLocks}) {
+function describeVenue(process, displayName, recentCounts, {failingVenues, closedVenues, overdueLocks}) {
   // The metric counts a restored lock from the restart, but the time at which it became overdue is stored.
   const venueTimeMs = 1000 * getValue(process.samples, "clock_timestamp_seconds");
   const overdueAgesMs = overdueLocks
     .filter((lock) => lock.venue === displayName && lock.state === "IN_DOUBT")
     .map((lock) => venueTimeMs - Date.parse(lock.overdueAt));
   const messageRate = getRate(process.samples, "session_messages");
+  const closure = closedVenues.find(({name}) => name === process.name);
   return {
     ...process,
     displayName,
     isFailing: failingVenues.includes(process.name),
+    closure,
+    // A closed venue that no shard needs may be switched off.
+    isMissing: !process.status?.ready && closure?.state !== "CLOSED",
     failureCount: getValue(recentCounts.filter((sample) => sample.labels.venue === process.name), "groups_failed_at_venue"),
     messageRate,
     sessionUse: messageRate / (getValue(process.samples, "session_capacity_per_second") || 1),
@@ -97,7 +101,7 @@ function describeGateway(process) {
 
 /** Sorts the worst venue first. */
 function compareVenues(left, right) {
-  const listKeys = (venue) => [!venue.status, venue.overdueLocks > 0, !venue.status?.ready, venue.isFailing, venue.failureCount, venue.rejectRate > 0];
+  const listKeys = (venue) => [venue.isMissing && !venue.status, venue.overdueLocks > 0, venue.isMissing, venue.isFailing, venue.failureCount, venue.rejectRate > 0, !venue.closure];
   const leftKeys = listKeys(left);
   return listKeys(right).map((key, index) => key - leftKeys[index]).find(Boolean) ?? 0;
 }
@@ -147,6 +151,7 @@ export function buildModel(response, previousResponse) {
   const replicasByShard = Map.groupBy(replicas, ({shard}) => shard);
   const shards = response.placement.map((names, shard) => describeShard(shard, names, replicasByShard.get(shard) ?? [], coordinators));
   const gateways = processes.filter(({role}) => role === "gateway").map(describeGateway);
+  const closedNames = new Set(venues.filter(({closure}) => closure?.state === "CLOSED").map(({name}) => name));
   // A refusal at a gateway reaches no leader.
   const samples = [...coordinators, ...gateways].flatMap((process) => process.samples);
   const listReasons = (result) => sumByLabel(samples, `groups_${result}`, "reason").map((row) => ({...row, result}));
@@ -155,10 +160,10 @@ export function buildModel(response, previousResponse) {
     gateways,
     venues,
     shards,
-    alerts: listAlerts(processes, shards, response.diagnosis),
+    alerts: listAlerts(processes.filter(({name}) => !closedNames.has(name)), shards, response.diagnosis),
     reasons: ["aborted", "refused"].flatMap(listReasons).filter(({total}) => total > 0).sort((left, right) => right.total - left.total),
     openGroups: shards.every((shard) => shard.leaderName) ? sumValues(shards, (shard) => shard.openGroups) : null,
-    locksInDoubt: venues.every((venue) => venue.status) ? sumValues(venues, (venue) => venue.locksInDoubt) : null,
+    locksInDoubt: venues.every((venue) => venue.status || closedNames.has(venue.name)) ? sumValues(venues, (venue) => venue.locksInDoubt) : null,
     rates: previousResponse && {
       committed: getRate(samples, "groups_committed"),
       aborted: getRate(samples, "groups_aborted"),

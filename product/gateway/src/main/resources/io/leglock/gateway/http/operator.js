@@ -117,9 +117,12 @@ function renderReasons(reasons) {
 }
 
 function createVenueTile(venue) {
-  const level = !venue.status || venue.isFailing || venue.rejectRate > 0 || venue.overdueLocks > 0 ? "error"
+  const isClosed = venue.closure && !venue.isMissing;
+  const level = isClosed && venue.overdueLocks === 0 ? "muted"
+    : !venue.status || venue.isFailing || venue.rejectRate > 0 || venue.overdueLocks > 0 ? "error"
     : !venue.status.ready || venue.sessionUse > 0.8 ? "warning" : "info";
-  const state = !venue.status ? "unreachable"
+  const state = isClosed ? venue.closure.state.toLowerCase()
+    : !venue.status ? "unreachable"
     : !venue.status.ready ? "not ready"
     : venue.isFailing ? "failing" : formatNumber(100 * venue.sessionUse, 1, "%");
   const createDetail = (className, value, unit) =>
@@ -130,13 +133,14 @@ function createVenueTile(venue) {
     createDetail("muted", venue.messageRate, " messages/s"),
     createDetail("muted", venue.lockedLots, " lots locked"),
     venue.displayName === venue.name ? "" : createElement("small", "muted", `process ${venue.name}`),
+    venue.closure?.opensAt ? createElement("small", "muted", `opens ${venue.closure.opensAt}`) : "",
     venue.failureCount > 0 ? createElement("small", "warning", formatNumber(venue.failureCount, 0, " failed in 10 s")) : "",
     venue.rejectRate > 0 ? createDetail("error", venue.rejectRate, " rejects/s") : "");
 }
 
 function renderVenues(venues) {
   setContent("venues", ...venues.map(createVenueTile));
-  const problemVenues = venues.filter((venue) => !venue.status?.ready || venue.overdueLocks > 0 || venue.isFailing);
+  const problemVenues = venues.filter((venue) => venue.isMissing || venue.overdueLocks > 0 || venue.isFailing);
   getElement("problems").hidden = problemVenues.length === 0;
   setContent("problem-count", `${problemVenues.length} of ${venues.length}, worst first`);
   setContent("problem-venues", ...problemVenues.slice(0, MAX_PROBLEM_VENUES).map(createVenueTile));

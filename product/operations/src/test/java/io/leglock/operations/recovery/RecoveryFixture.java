@@ -25,6 +25,7 @@ import io.leglock.protocol.group.GroupId;
 import io.leglock.protocol.group.Leg;
 import io.leglock.protocol.group.Side;
 import io.leglock.protocol.group.Submitter;
+import io.leglock.protocol.group.Verdict;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.client.ClientReply;
@@ -34,6 +35,7 @@ import io.leglock.protocol.message.client.RecoveryChange;
 import io.leglock.protocol.message.client.RecoveryReply;
 import io.leglock.protocol.message.client.RecoveryRequest;
 import io.leglock.protocol.message.client.Submit;
+import io.leglock.protocol.message.commit.Resolved;
 import io.leglock.protocol.message.commit.Vote;
 import io.leglock.protocol.message.session.Logon;
 import io.leglock.protocol.message.session.LogonReply;
@@ -150,6 +152,11 @@ final class RecoveryFixture {
 
   void decideCommit(long sequence, Group group) {
     beginGroup(group);
+    if (group.listVenues().size() == 1) {
+      // A second venue stores the marker that follows the group.
+      int secondVenue = (group.listVenues().get(0) + 1) % VENUE_COUNT;
+      deliverMessage(Address.ofVenue(secondVenue), new Resolved(0, sequence + 1, Verdict.ABORT, 0));
+    }
     for (int venue : group.listVenues()) {
       deliverMessage(Address.ofVenue(venue), new Vote(0, sequence, null, listFills(group, venue)));
     }

@@ -6,6 +6,7 @@ import io.leglock.protocol.cluster.Endpoint;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.protocol.cluster.ShardStatus;
 import io.leglock.protocol.cluster.Topology;
+import io.leglock.protocol.market.VenueSchedule;
 import io.leglock.simulation.invariant.ArchiveHistory;
 import io.leglock.simulation.invariant.ClientInvariants;
 import io.leglock.simulation.invariant.History;
@@ -20,8 +21,10 @@ import io.leglock.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,6 +45,7 @@ public final class Cluster {
   private final List<ClientProcess> clients = new ArrayList<>();
   private final List<GatewayProcess> gateways = new ArrayList<>();
   private final ClientProcess revocableClient;
+  private Map<Integer, VenueSchedule> schedules = Map.of();
   private Topology topology;
   private AccessPolicy policy = ClusterShape.createPolicy(ClusterShape.REVOCABLE_TOKEN);
 
@@ -215,6 +219,21 @@ public final class Cluster {
     }
   }
 
+  /** Closes the other venues as an operator does. Each node learns of it at a different time. */
+  public void setOpenVenues(List<VenueProcess> openVenues) {
+    context.trace().recordEvent("open only " + openVenues);
+    schedules =
+        venues.stream()
+            .filter(venue -> !openVenues.contains(venue))
+            .collect(
+                Collectors.toMap(VenueProcess::getIndex, venue -> VenueSchedule.ALWAYS_CLOSED));
+    for (NodeProcess node : coordinators) {
+      context
+          .scheduler()
+          .scheduleAfter(context.random().nextLong(MAX_RELOAD_DELAY_NS), node::reloadTopology);
+    }
+  }
+
   /** Adds and drains gateways at random. */
   public void drawGatewaysInService() {
     topology =
@@ -265,7 +284,8 @@ public final class Cluster {
   }
 
   AccessPolicy getPolicy() {
-    return policy;
+    return new AccessPolicy(
+        policy.grantsByTokenHash(), policy.limits(), policy.markets(), schedules);
   }
 
   ClientProcess getAdminClient() {

@@ -96,21 +96,33 @@ public final class Workload {
     submitGroup(group);
   }
 
-  /** Submits to {@code shard} a new group with a small leg on every venue, and two on the first. */
   public void submitToAllVenues(int shard, Consumer<GroupResult> resultConsumer) {
+    submitToVenues(shard, cluster.getVenues(), resultConsumer);
+  }
+
+  /** Submits to {@code shard} a new group with a small leg on each venue, and two on the first. */
+  public void submitToVenues(
+      int shard, List<VenueProcess> venues, Consumer<GroupResult> resultConsumer) {
     GroupId id = createId();
     while (id.computeShard(cluster.getShape().shardCount()) != shard) {
       id = createId();
     }
-    List<Leg> legs =
-        Stream.concat(Stream.of(cluster.getVenues().get(0)), cluster.getVenues().stream())
-            .map(
-                venue ->
-                    new Leg(venue.getIndex(), 0, Side.BUY, 1, MID_TICKS + LIMIT_DISTANCE_TICKS))
-            .toList();
-    Group group = new Group(id, legs);
+    Group group = new Group(id, createSmallLegs(venues));
     groups.add(group);
     pickClient().submitGroup(group, SECOND_NS, resultConsumer);
+  }
+
+  /** Reads the newest group, and submits its ID with legs on {@code venue}. */
+  public void reuseLastId(VenueProcess venue) {
+    Group last = groups.get(groups.size() - 1);
+    readStatusOnRandomNode(last.id());
+    submitGroup(new Group(last.id(), createSmallLegs(List.of(venue))));
+  }
+
+  private static List<Leg> createSmallLegs(List<VenueProcess> venues) {
+    return Stream.concat(Stream.of(venues.get(0)), venues.stream())
+        .map(venue -> new Leg(venue.getIndex(), 0, Side.BUY, 1, MID_TICKS + LIMIT_DISTANCE_TICKS))
+        .toList();
   }
 
   /** Asks the leader of {@code shard}, if it has one, to halt account 0. */

@@ -5,11 +5,13 @@ import static io.leglock.simulation.runtime.Scheduler.MILLISECOND_NS;
 import io.leglock.protocol.group.TradeDates;
 import io.leglock.simulation.cluster.Cluster;
 import io.leglock.simulation.cluster.CoordinatorProcess;
+import io.leglock.simulation.cluster.VenueProcess;
 import io.leglock.simulation.cluster.Workload;
 import io.leglock.simulation.invariant.ArchiveHistory;
 import io.leglock.simulation.runtime.DiskFiles;
 import io.leglock.simulation.runtime.RunContext;
 import io.leglock.simulation.runtime.SeededRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -48,6 +50,8 @@ public final class DataLoss {
         List.of(
             this::restoreAllCoordinators,
             this::restoreAllCoordinators,
+            this::restoreWhileVenuesAreDown,
+            this::restoreWhileVenuesAreDown,
             this::damageSameRecord,
             this::damageAllGroupFiles,
             this::damageAllLogs);
@@ -81,6 +85,56 @@ public final class DataLoss {
     cluster.getCoordinators().forEach(CoordinatorProcess::restoreBackup);
     cluster.getMessageInvariants().forgetLeaders();
     return cluster.getShape().listShards();
+  }
+
+  /**
+   * Loses one trade, and perhaps a change of the open venues before it. Whichever venues are then
+   * down, its ID must neither trade again nor read NOT_FOUND. One replica may lag and keep running.
+   */
+  private List<Integer> restoreWhileVenuesAreDown() {
+    List<VenueProcess> venues = cluster.getVenues();
+    List<VenueProcess> oldOpenVenues = drawVenues(venues);
+    liveness.awaitOpenVenues(oldOpenVenues);
+    // Each earlier request ends, since a copy with an open group has its own known issue.
+    context.scheduler().runFor(3_000 * MILLISECOND_NS);
+    List<CoordinatorProcess> restoredNodes = new ArrayList<>(cluster.getCoordinators());
+    restoredNodes.forEach(CoordinatorProcess::takeBackup);
+    List<VenueProcess> openVenues = oldOpenVenues;
+    Runnable reconnection = () -> {};
+    if (random.nextBoolean(0.3)) {
+      context.metrics().countEvent("loss_with_lagging_voter");
+      CoordinatorProcess laggingNode = random.pickElement(cluster.listReplicas(shard));
+      restoredNodes.remove(laggingNode);
+      reconnection = faults.cutLinks(List.of(laggingNode), cluster.listProcesses());
+    } else if (random.nextBoolean()) {
+      openVenues = drawVenues(venues);
+      liveness.awaitOpenVenues(openVenues);
+    }
+    List<VenueProcess> tradingVenues =
+        random.pickElements(openVenues, random.nextInt(1, Math.min(2, openVenues.size()) + 1));
+    liveness.awaitNewCommits(List.of(shard), tradingVenues);
+    recordLoss("loss_while_venues_are_down");
+    restoredNodes.forEach(faults::crashNode);
+    venues.stream()
+        .filter(venue -> tradingVenues.contains(venue) || random.nextBoolean(0.2))
+        .forEach(faults::crashNode);
+    restoredNodes.forEach(CoordinatorProcess::restoreBackup);
+    cluster.setOpenVenues(oldOpenVenues);
+    cluster.getMessageInvariants().forgetLeaders();
+    reconnection.run();
+    restoredNodes.forEach(CoordinatorProcess::startProcess);
+    for (int round = 0; round < 10; round++) {
+      workload.reuseLastId(random.pickElement(oldOpenVenues));
+      context.scheduler().runFor(random.nextLong(400 * MILLISECOND_NS));
+    }
+    cluster.setOpenVenues(venues);
+    return cluster.getShape().listShards();
+  }
+
+  private List<VenueProcess> drawVenues(List<VenueProcess> venues) {
+    return random.nextBoolean()
+        ? venues
+        : random.pickElements(venues, random.nextInt(1, venues.size() + 1));
   }
 
   private List<Integer> damageSameRecord() {

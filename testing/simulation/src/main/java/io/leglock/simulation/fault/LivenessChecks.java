@@ -5,7 +5,10 @@ import static io.leglock.simulation.runtime.Scheduler.SECOND_NS;
 
 import io.leglock.client.GroupResult;
 import io.leglock.client.GroupStatus;
+import io.leglock.protocol.cluster.ShardStatus;
+import io.leglock.protocol.cluster.VenueClosure;
 import io.leglock.simulation.cluster.Cluster;
+import io.leglock.simulation.cluster.CoordinatorProcess;
 import io.leglock.simulation.cluster.VenueProcess;
 import io.leglock.simulation.cluster.Workload;
 import io.leglock.simulation.invariant.LedgerInvariants;
@@ -133,10 +136,50 @@ public final class LivenessChecks {
 
   /** Commits a group with a leg at every venue on each of {@code shards}. */
   void awaitNewCommits(List<Integer> shards) {
+    awaitNewCommits(shards, cluster.getVenues());
+  }
+
+  /** Closes the other venues, and waits until no shard needs them. */
+  void awaitOpenVenues(List<VenueProcess> openVenues) {
+    cluster.setOpenVenues(openVenues);
+    List<VenueClosure> expected =
+        cluster.getVenues().stream()
+            .filter(venue -> !openVenues.contains(venue))
+            .map(venue -> new VenueClosure(venue.getIndex(), true, null))
+            .toList();
+    awaitReplicas(status -> status.venueClosures().equals(expected));
+  }
+
+  /** Waits until nothing waits for a venue. */
+  void awaitVerifiedShards() {
+    awaitReplicas(status -> status.waitReason() == null && status.unverifiedVenues().isEmpty());
+  }
+
+  void awaitFinishedGroups() {
+    awaitRecovery(cluster.getHistory()::findUnfinishedGroup);
+    awaitRecovery(
+        () ->
+            ledgers.findOpenLock(
+                cluster.getVenues().stream().map(VenueProcess::getIndex).toList()));
+  }
+
+  private void awaitReplicas(Predicate<ShardStatus> condition) {
+    for (int shard : cluster.getShape().listShards()) {
+      for (CoordinatorProcess replica : cluster.listReplicas(shard)) {
+        awaitRecovery(
+            () ->
+                replica.findStatus(shard).filter(condition).isPresent()
+                    ? Optional.empty()
+                    : Optional.of(replica + " reports " + replica.findStatus(shard)));
+      }
+    }
+  }
+
+  void awaitNewCommits(List<Integer> shards, List<VenueProcess> venues) {
     awaitResults(
         "no new group commits on shard ",
         shards,
-        workload::submitToAllVenues,
+        (shard, callback) -> workload.submitToVenues(shard, venues, callback),
         result -> result.status() == GroupStatus.COMMITTED);
   }
 

@@ -7,6 +7,7 @@ import io.leglock.protocol.group.IndexedLeg;
 import io.leglock.protocol.group.LegLayout;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.paxos.Witnesses;
 import java.util.List;
 
 /**
@@ -19,6 +20,7 @@ import java.util.List;
  * @param leaseLeftMs how long after {@code earliestArrivalNs} a yes vote can still lead to COMMIT,
  *     rounded up. It affects only whether the venue waits or refuses.
  * @param clockId only the times of RESERVEs with the same value are comparable
+ * @param witness of a group on one venue, as {@link Witnesses} numbers it
  */
 public record Reserve(
     int shard,
@@ -28,7 +30,8 @@ public record Reserve(
     long earliestArrivalNs,
     int leaseLeftMs,
     List<Integer> venues,
-    long clockId)
+    long clockId,
+    int witness)
     implements GroupMessage {
   public static final int MIN_TTL_MS = 5;
   public static final int MAX_TTL_MS = 60_000;
@@ -43,6 +46,28 @@ public record Reserve(
       int leaseLeftMs,
       List<Integer> venues) {
     this(shard, sequence, order, ttlMs, earliestArrivalNs, leaseLeftMs, venues, /* clockId= */ 0);
+  }
+
+  /** Creates a RESERVE whose group has the default witness, if it needs one. */
+  public Reserve(
+      int shard,
+      long sequence,
+      VenueOrder order,
+      int ttlMs,
+      long earliestArrivalNs,
+      int leaseLeftMs,
+      List<Integer> venues,
+      long clockId) {
+    this(
+        shard,
+        sequence,
+        order,
+        ttlMs,
+        earliestArrivalNs,
+        leaseLeftMs,
+        venues,
+        clockId,
+        Witnesses.DEFAULT);
   }
 
   @Override
@@ -61,10 +86,12 @@ public record Reserve(
         leaseLeftMs,
         clockId,
         computeLegMask(),
-        venues.size());
+        venues.size(),
+        witness);
     IdLayout.writeId(out, order.id());
     order.legs().forEach(leg -> LegLayout.writeLeg(out, leg.leg()));
     venues.forEach(venue -> ReserveView.writeVenue(out, venue));
+    ReserveView.writeWitness(out, witness);
   }
 
   private int computeLegMask() {

@@ -11,6 +11,7 @@ import io.leglock.protocol.group.LegLayout;
 import io.leglock.protocol.group.VenueOrder;
 import io.leglock.protocol.message.Message;
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.paxos.Witnesses;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class ReserveView implements GroupMessage {
   private static final int LEASE_LEFT_MS = 24;
   private static final int LEG_MASK = 28;
   private static final int VENUE_COUNT = 30;
+  private static final int HAS_WITNESS = 31;
   private static final int CLOCK_ID = 32;
   private static final int HEADER_BYTES = 40;
 
@@ -77,18 +79,27 @@ public final class ReserveView implements GroupMessage {
       int leaseLeftMs,
       long clockId,
       int legMask,
-      int venueCount) {
+      int venueCount,
+      int witness) {
     int offset = GroupKeyLayout.writeHeader(out, HEADER_BYTES, shard, sequence);
     byte[] buffer = out.getBuffer();
     LittleEndian.putInt(buffer, offset + TTL_MS, ttlMs);
     LittleEndian.putLong(buffer, offset + EARLIEST_ARRIVAL_NS, earliestArrivalNs);
     LittleEndian.putInt(buffer, offset + LEASE_LEFT_MS, leaseLeftMs);
     LittleEndian.putShort(buffer, offset + LEG_MASK, legMask);
-    LittleEndian.putShort(buffer, offset + VENUE_COUNT, venueCount);
+    buffer[offset + VENUE_COUNT] = (byte) venueCount;
+    buffer[offset + HAS_WITNESS] = (byte) (witness == Witnesses.DEFAULT ? 0 : 1);
     LittleEndian.putLong(buffer, offset + CLOCK_ID, clockId);
   }
 
   /** A cluster has far fewer than 65,536 venues. */
+  /** A witness other than the default one follows the venues. */
+  static void writeWitness(Encoder out, int witness) {
+    if (witness != Witnesses.DEFAULT) {
+      writeVenue(out, witness - Witnesses.NONE);
+    }
+  }
+
   static void writeVenue(Encoder out, int venue) {
     int offset = out.claimBytes(Short.BYTES);
     LittleEndian.putShort(out.getBuffer(), offset, venue);
@@ -109,6 +120,11 @@ public final class ReserveView implements GroupMessage {
     IdLayout.skipId(in);
     legsOffset = in.skipBytes(getLegCount() * LegLayout.BYTES);
     venuesOffset = in.skipBytes(getVenueCount() * Short.BYTES);
+    int witnessCount = buffer[offset + HAS_WITNESS];
+    if (witnessCount != 0 && witnessCount != 1) {
+      throw new MalformedDataException("hasWitness is " + witnessCount + ": expected 0 or 1");
+    }
+    in.skipBytes(witnessCount * Short.BYTES);
     endOffset = in.getPosition();
     for (int legOffset = legsOffset; legOffset < venuesOffset; legOffset += LegLayout.BYTES) {
       GroupKeyLayout.requireNonNegative("venue", LegLayout.getVenue(buffer, legOffset));
@@ -185,12 +201,18 @@ public final class ReserveView implements GroupMessage {
   }
 
   public int getVenueCount() {
-    return LittleEndian.getUnsignedShort(buffer, offset + VENUE_COUNT);
+    return Byte.toUnsignedInt(buffer[offset + VENUE_COUNT]);
   }
 
   /** Returns the participant at {@code index}, which is below {@link #getVenueCount}. */
   public int getVenue(int index) {
     return LittleEndian.getUnsignedShort(buffer, venuesOffset + index * Short.BYTES);
+  }
+
+  public int getWitness() {
+    return buffer[offset + HAS_WITNESS] == 0
+        ? Witnesses.DEFAULT
+        : getVenue(getVenueCount()) + Witnesses.NONE;
   }
 
   public int[] copyVenues() {
@@ -228,7 +250,8 @@ public final class ReserveView implements GroupMessage {
         getEarliestArrivalNs(),
         getLeaseLeftMs(),
         getVenues(),
-        getClockId());
+        getClockId(),
+        getWitness());
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.leglock.protocol.group.Group;
 import io.leglock.protocol.group.IdLayout;
 import io.leglock.protocol.group.LegLayout;
 import io.leglock.protocol.message.MessageType;
+import io.leglock.protocol.paxos.Witnesses;
 
 /**
  * A reusable {@link Reserve} that a leader sends. It copies the ID and one venue's legs from the
@@ -24,6 +25,7 @@ public final class ReserveWriter implements GroupMessage {
   private long earliestArrivalNs;
   private int leaseLeftMs;
   private long clockId;
+  private int witness;
 
   /** Points this writer at the {@link IdLayout} and the {@link LegLayout}s of a valid group. */
   public ReserveWriter setGroup(
@@ -34,6 +36,7 @@ public final class ReserveWriter implements GroupMessage {
     this.idOffset = idOffset;
     this.legsOffset = legsOffset;
     venueCount = 0;
+    witness = Witnesses.DEFAULT;
     for (int legIndex = 0; legIndex < legCount; legIndex++) {
       int venue = LegLayout.getVenue(buffer, legsOffset + legIndex * LegLayout.BYTES);
       int participant = findParticipant(venue);
@@ -62,6 +65,11 @@ public final class ReserveWriter implements GroupMessage {
   }
 
   /** Returns {@code venueCount} if {@code venue} is not listed. */
+  /** Call it after {@link #setGroup}. */
+  public void setWitness(int newWitness) {
+    witness = newWitness;
+  }
+
   private int findParticipant(int venue) {
     int participant = 0;
     while (participant < venueCount && venues[participant] != venue) {
@@ -88,7 +96,16 @@ public final class ReserveWriter implements GroupMessage {
   @Override
   public void encode(Encoder out) {
     ReserveView.writeHeader(
-        out, shard, sequence, ttlMs, earliestArrivalNs, leaseLeftMs, clockId, legMask, venueCount);
+        out,
+        shard,
+        sequence,
+        ttlMs,
+        earliestArrivalNs,
+        leaseLeftMs,
+        clockId,
+        legMask,
+        venueCount,
+        witness);
     out.writeRaw(buffer, idOffset, IdLayout.getByteCount(buffer, idOffset));
     for (int mask = legMask; mask != 0; mask &= mask - 1) {
       int legOffset = legsOffset + Integer.numberOfTrailingZeros(mask) * LegLayout.BYTES;
@@ -98,6 +115,7 @@ public final class ReserveWriter implements GroupMessage {
     for (int participant = 0; participant < venueCount; participant++) {
       ReserveView.writeVenue(out, venues[participant]);
     }
+    ReserveView.writeWitness(out, witness);
   }
 
   @Override

@@ -22,7 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A halt, close or drop is confirmed once the venues have stored the sequence number after it. */
-class ControlEvidenceTest {
+class ControlReplicatorTest {
   private final ScriptedShard script = new ScriptedShard();
 
   /** Has every venue answer its RELEASEs, and returns the highest sequence number among them. */
@@ -74,7 +74,17 @@ class ControlEvidenceTest {
   }
 
   @Test
-  void venueGetsNoEvidenceBeforeItsVerificationIsApplied() {
+  void haltThatOnlyOneOfThreeVenuesHasStoredIsUnconfirmed() {
+    script.electLeader().commitLog();
+    haltAllAccounts();
+    script.receiveFrom(0, new Resolved(0, 0, Verdict.ABORT, 0));
+    script.advanceTime(3_000);
+
+    assertThat(takeHaltReply().isConfirmed()).isFalse();
+  }
+
+  @Test
+  void venueGetsNoMarkerBeforeItsVerificationIsApplied() {
     script.startNextTerm();
     haltAllAccounts();
 
@@ -90,7 +100,7 @@ class ControlEvidenceTest {
 
   @Test
   void repeatedCloseIsNotConfirmedByTheStateOfItsDate() {
-    script.electLeader();
+    script.electLeader().commitLog();
     TradeDateChange close = new TradeDateChange(20_822, TradeDateStatus.State.CLOSED, 0);
     for (int copy = 0; copy < 2; copy++) {
       script.shard.changeTradeDate(script.createRequester(), new TradeDateRequest(1, 0, close, 0));

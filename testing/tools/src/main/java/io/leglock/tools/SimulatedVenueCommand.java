@@ -1,6 +1,7 @@
 package io.leglock.tools;
 
 import io.leglock.cli.ServerOptions;
+import io.leglock.cli.VenueCommand;
 import io.leglock.venue.VenueServer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -8,9 +9,9 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "venue",
-    description = "Runs one simulated venue in the foreground, or certifies a venue.",
+    description = "Closes, opens, schedules or certifies venues, or runs a simulated one.",
     subcommands = CertifyCommand.class)
-final class VenueCommand implements Runnable {
+final class SimulatedVenueCommand extends VenueCommand implements Runnable {
   /** A group, so that the subcommand does not require these options. */
   @ArgGroup(exclusive = false)
   private @Nullable ServerOptions options;
@@ -18,7 +19,7 @@ final class VenueCommand implements Runnable {
   @Override
   public void run() {
     if (options == null) {
-      throw new IllegalArgumentException("expected --config and --name, or the subcommand certify");
+      throw new IllegalArgumentException("expected --config and --name, or a subcommand");
     }
     options.runServer(VenueServer::runServer);
   }

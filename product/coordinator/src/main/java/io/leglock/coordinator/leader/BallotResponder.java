@@ -15,11 +15,12 @@ import io.leglock.protocol.message.commit.Inquiry;
 import io.leglock.protocol.message.commit.IntentReport;
 import io.leglock.protocol.message.commit.Prepare;
 import io.leglock.protocol.paxos.Ballot;
+import io.leglock.protocol.paxos.Witnesses;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a venue's inquiries, ballots and intent reports, always from the applied state. */
-final class RecoveryResponder {
+final class BallotResponder {
   private final ShardContext context;
   private final CommandLog log;
   private final LeaderGroups groups;
@@ -28,7 +29,7 @@ final class RecoveryResponder {
   private final RollbackDetector rollbackDetector;
   private final RequestCopies copies = new RequestCopies();
 
-  RecoveryResponder(
+  BallotResponder(
       ShardContext context,
       CommandLog log,
       LeaderGroups groups,
@@ -87,14 +88,12 @@ final class RecoveryResponder {
 
   /** Logs the outcome of a one-venue group from its first report, and answers with the outcome. */
   void onIntentReport(VenueLink link, Address route, IntentReport report) {
-    // The venue's config is older than its witness, which may have an intent of a lost disk.
-    boolean isOutdated = report.lacksWitness() && context.state().hasAddedWitness();
-    if (isOutdated || !isFirstCopy(link, route, report)) {
+    LeaderGroupState group = groups.findBySequence(report.sequence());
+    if ((group != null && !isConclusive(report, group)) || !isFirstCopy(link, route, report)) {
       return;
     }
     Runnable replySender =
         () -> sendAppliedState(link, route, report.sequence(), /* isBallot= */ false);
-    LeaderGroupState group = groups.findBySequence(report.sequence());
     if (group == null || group.getOpenGroup().getPhase() == OpenGroup.Phase.COMMITTED) {
       replySender.run();
     } else if (group.listVenues().equals(List.of(link.getVenue())) && log.hasCallbackCapacity()) {
@@ -104,6 +103,18 @@ final class RecoveryResponder {
       settlement.proposeOutcome(group, 0, !report.hasAbortIntent());
       log.runAfterApply(replySender);
     }
+  }
+
+  /** Only the group's witness can say that no process with a lost disk has released the group. */
+  private boolean isConclusive(IntentReport report, LeaderGroupState group) {
+    int witness = groups.findWitness(group);
+    if (report.hasAbortIntent() || report.witness() == witness || witness == Witnesses.NONE) {
+      return true;
+    }
+    // The venue's config has no other venue, which is outdated once the log has a witness.
+    return witness == Witnesses.DEFAULT
+        && report.witness() == Witnesses.NONE
+        && !context.state().hasAddedWitness();
   }
 
   private boolean isFirstCopy(VenueLink link, Address route, GroupMessage request) {
