@@ -8,6 +8,7 @@
  * MOVE=1 needs N=4 and both of those. The voters then go from {0, 1, 2} to {0, 2, 3}, node 1 may
  * lose its disk after its removal, and both may restart with the placement from before the move.
  * With UPGRADE=1, release 0.3.0 makes the move, and node 1 keeps its placement.
+ * STOP=1 needs OLD_DISK=1. Node 0 then stops cleanly before its restart, and restarts twice.
  * Each MUTANT value removes one rule and must produce a violation.
  */
 #ifndef N
@@ -37,6 +38,9 @@
 #ifndef UPGRADE
 #define UPGRADE 0
 #endif
+#ifndef STOP
+#define STOP 0
+#endif
 #ifndef MUTANT
 #define MUTANT 0
 #endif
@@ -49,15 +53,20 @@
 #define CRASH_LOSES_OWN_COPY 7   /* a leader counts its own copy before it is durable */
 #define CHANGE_BEFORE_COMMIT 8   /* a leader changes the voters before a commit in its term */
 #define CHANGE_DURING_CHANGE 9   /* a leader changes the voters before the last change commits */
-#define OLD_DISK_NO_FLOOR 10     /* a restarted node votes for a log below its floor */
+#define OLD_DISK_ANY_LOG 10      /* a restarted node votes for a log below its minimum */
 #define OLD_DISK_SEEN_TERM 11    /* a restarted node votes in a term that its probe saw */
-#define OLD_DISK_CAMPAIGNS 12    /* a restarted node campaigns with a log below its floor */
+#define OLD_DISK_CAMPAIGNS 12    /* a restarted node campaigns with a log below its minimum */
 #define OLD_DISK_FEW_REPLIES 13  /* a probe counts its sender toward the majority */
 #define NO_REPLY_FENCE 14        /* replies from before a restart count with those after it */
 #define MOVE_OWN_MEMBERSHIP 15   /* a probe ignores the membership of a more advanced reply */
 #define MOVE_COUNTS_ERASED 16    /* a probe counts a desired voter that has no record */
 #define MOVE_SKIPS_PLACEMENT 17  /* a probe with an erased voter does not ask the desired nodes */
 #define MOVE_REMOVES_EARLY 18    /* a leader removes a voter before all others have its successor */
+#define STOP_REUSED 19           /* a holder gives a stop record to a second start */
+#define STOP_DELAYED 20          /* a holder accepts a record after a probe of the next start */
+#define STOP_ANY_HOLDERS 21      /* all peers hold a record, and any majority may use it */
+#define STOP_CONTINUES 22        /* a node votes and acknowledges after it has sent its record */
+#define STOP_IGNORES_RECORD 23   /* a start takes no term or position from its record */
 
 #define FOLLOWER 0
 #define CANDIDATE 1
@@ -91,12 +100,19 @@ byte committed[ENTRIES + 1], commitTerm[ENTRIES + 1];
 
 /* RestartProbe of node 0. ReplyFence: who has a new restart token, and who a new challenge. */
 bool hasRestarted, isProbing;
-byte seenTerm, floorPosition, newTokenSet, newChallengeSet;
+byte seenTerm, minLogPosition, newTokenSet, newChallengeSet;
+byte oldTokenSet, oldChallengeSet; /* the same, of the first of two restarts */
 byte replyPositions[N], latestPosition, latestCommitted, latestEffective;
 bool isErased, hasErasedReply;
+/* StopRecord of node 0: where it is in flight or held, and who has replied with it. */
+bool isStopped;
+byte restartCount, stopTerm, stopPosition, sentSet, heldSet, recordReplySet;
 hidden byte i, j;
 
-#define IS_ACTIVE ((_pid != 0 || !isProbing) && (_pid != FORMER_VOTER || !isErased))
+#define HOLDERS (MUTANT == STOP_ANY_HOLDERS -> ALL_NODES - 1 : (N == 3 -> 2 : 6))
+#define HAS_RECORD (STOP && IS_MAJORITY(recordReplySet | BIT(0), ALL_NODES))
+#define IS_ACTIVE ((_pid != 0 || (!isProbing && (!isStopped || MUTANT == STOP_CONTINUES))) && \
+  (_pid != FORMER_VOTER || !isErased))
 #define COUNTED_SET(placement) (newTokenSet | (MUTANT == OLD_DISK_FEW_REPLIES)) & \
   ~(hasErasedReply && MUTANT != MOVE_COUNTS_ERASED -> (placement) & BIT(FORMER_VOTER) : 0)
 #define HAS_REPLIES(voters, placement) (IS_MAJORITY(COUNTED_SET(placement), voters) && \
@@ -104,10 +120,11 @@ hidden byte i, j;
     ((placement) & ~newTokenSet) == BIT(0)))
 /* Node 0 leads a move in term 1, and the other elections follow its restart. */
 #define MAY_CAMPAIGN (MOVE && !hasRestarted -> _pid == 0 && SELF.term == 0 : _pid >= N - CANDIDATES)
-#define FLOOR (_pid == 0 -> floorPosition : 0)
+#define MIN_LOG_POSITION (_pid == 0 -> minLogPosition : 0)
 /* A reply with a new token is not counted under the challenge that precedes that token. */
 #define PASSES_FENCE(receiver) \
-  (!(newTokenSet & BIT(_pid)) || (newChallengeSet & BIT(receiver)) || MUTANT == NO_REPLY_FENCE)
+  ((newChallengeSet & BIT(receiver)) || MUTANT == NO_REPLY_FENCE || (!(newTokenSet & BIT(_pid)) && \
+    (!(oldTokenSet & BIT(_pid)) || (oldChallengeSet & BIT(receiver)))))
 
 inline becomeFollower(newTerm) {
   if
@@ -135,12 +152,12 @@ inline recordMatch(leader, index) {
   skip
 }
 
-inline drawChallenge() {
+inline drawChallenge(challengeSet) {
   if
-  :: !(newChallengeSet & BIT(_pid)) && MUTANT != NO_REPLY_FENCE ->
+  :: !((newChallengeSet | challengeSet) & BIT(_pid)) && MUTANT != NO_REPLY_FENCE ->
     for (i : 1 .. ENTRIES) { SELF.matchSet[i] = SELF.matchSet[i] & BIT(_pid) }
     SELF.voteSet = SELF.voteSet & BIT(_pid);
-    newChallengeSet = newChallengeSet | BIT(_pid)
+    challengeSet = challengeSet | BIT(_pid)
   :: else
   fi
 }
@@ -156,10 +173,17 @@ inline adoptLatestLog() {
 inline evaluateReplies(placement) {
   d_step {
     isProbing && _pid == 0 &&
-    HAS_REPLIES(latestCommitted, placement) && HAS_REPLIES(latestEffective, placement) ->
+    (HAS_RECORD ||
+      (HAS_REPLIES(latestCommitted, placement) && HAS_REPLIES(latestEffective, placement))) ->
+    if
+    :: HAS_RECORD && MUTANT != STOP_IGNORES_RECORD ->
+      minLogPosition = stopPosition; seenTerm = MAX(seenTerm, stopTerm)
+    :: else
+    fi;
+    recordReplySet = 0;
     for (i : 1 .. N - 1) {
-      floorPosition = ((latestCommitted | latestEffective) & BIT(i) ->
-        MAX(floorPosition, replyPositions[i]) : floorPosition);
+      minLogPosition = ((latestCommitted | latestEffective) & BIT(i) ->
+        MAX(minLogPosition, replyPositions[i]) : minLogPosition);
       replyPositions[i] = 0
     }
     latestPosition = 0; latestCommitted = 0; latestEffective = 0; hasErasedReply = false;
@@ -174,7 +198,7 @@ inline handlePeer(peer) {
       (nodes[peer].term > SELF.term || (nodes[peer].term == SELF.term &&
         (!(SELF.votedSet & ~BIT(peer)) || MUTANT == VOTE_TWICE))) &&
       (POSITION(peer) >= POSITION(_pid) || MUTANT == VOTE_FOR_ANY_LOG) &&
-      (POSITION(peer) >= FLOOR || MUTANT == OLD_DISK_NO_FLOOR) &&
+      (POSITION(peer) >= MIN_LOG_POSITION || MUTANT == OLD_DISK_ANY_LOG) &&
       (_pid != 0 || nodes[peer].term > seenTerm || MUTANT == OLD_DISK_SEEN_TERM) ->
       becomeFollower(nodes[peer].term);
       SELF.votedSet = BIT(peer);
@@ -209,7 +233,7 @@ inline acceptEntry(leaderTerm, index) {
       :: else
       fi
     }
-    floorPosition = (_pid == 0 && POSITION(0) >= floorPosition -> 0 : floorPosition)
+    minLogPosition = (_pid == 0 && POSITION(0) >= minLogPosition -> 0 : minLogPosition)
   }
 }
 
@@ -239,7 +263,12 @@ inline handleIndex(index) {
       truncateAfter(index - 1); becomeFollower(0)
     }
   :: d_step { /* node 0 restarts on a disk that ends before this index */
-      OLD_DISK && _pid == 0 && !hasRestarted && index <= SELF.lastIndex + 1 ->
+      OLD_DISK && _pid == 0 && restartCount <= STOP && !isProbing && index <= SELF.lastIndex + 1 &&
+      (!STOP || hasRestarted || isStopped) ->
+      restartCount++; isStopped = false; minLogPosition = 0;
+      /* Three voters need no fence, and its history would only multiply the states. */
+      oldTokenSet = (N > 3 -> newTokenSet : 0); oldChallengeSet = (N > 3 -> newChallengeSet : 0);
+      newTokenSet = 0; newChallengeSet = 0;
       truncateAfter(index - 1); becomeFollower(0);
       SELF.term = TERM_OF(LAST_ENTRY(0)); SELF.votedSet = 0;
       seenTerm = SELF.term; hasRestarted = true; isProbing = true; adoptLatestLog()
@@ -267,7 +296,7 @@ end:
   :: toggleVoter(0) :: toggleVoter(1) :: toggleVoter(2) :: toggleVoter(3)
   :: d_step { /* becomeCandidate */
       IS_ACTIVE && MAY_CAMPAIGN && SELF.term < TERMS &&
-      (POSITION(_pid) >= FLOOR || MUTANT == OLD_DISK_CAMPAIGNS) ->
+      (POSITION(_pid) >= MIN_LOG_POSITION || MUTANT == OLD_DISK_CAMPAIGNS) ->
       becomeFollower(SELF.term + 1); SELF.role = CANDIDATE; SELF.votedSet = BIT(_pid)
     }
   :: d_step { /* the candidate's own sync */
@@ -297,8 +326,12 @@ end:
     }
   :: d_step { /* answerProbe */
       isProbing && _pid != 0 && !(newTokenSet & BIT(_pid)) ->
-      drawChallenge();
+      drawChallenge(newChallengeSet);
       newTokenSet = newTokenSet | BIT(_pid);
+      /* The new restart token invalidates a record that is still in flight. */
+      sentSet = (MUTANT == STOP_DELAYED -> sentSet : sentSet & ~BIT(_pid));
+      recordReplySet = recordReplySet | (heldSet & BIT(_pid));
+      heldSet = (MUTANT == STOP_REUSED -> heldSet : heldSet & ~BIT(_pid));
       seenTerm = MAX(seenTerm, SELF.term);
       replyPositions[_pid] = POSITION(_pid);
       /* With the earlier placement, an erased node replies like a voter with an empty disk. */
@@ -308,6 +341,14 @@ end:
       :: else
       fi
     }
+  :: d_step { /* beginStop */
+      STOP && _pid == 0 && !isStopped && !hasRestarted ->
+      becomeFollower(0); isStopped = true;
+      stopTerm = SELF.term; stopPosition = POSITION(0); sentSet = HOLDERS
+    }
+  :: d_step { /* tryHoldRecord */
+      sentSet & BIT(_pid) -> sentSet = sentSet & ~BIT(_pid); heldSet = heldSet | BIT(_pid)
+    }
   :: evaluateReplies(INITIAL_VOTERS)
   :: evaluateReplies((MOVE -> MOVED_VOTERS : ALL_NODES))
   :: d_step { /* a removed node loses its disk, and opens no replica */
@@ -315,7 +356,8 @@ end:
       truncateAfter(0); becomeFollower(0); SELF.term = 0; SELF.votedSet = 0; isErased = true
     }
   :: d_step { /* detectRestart */
-      newTokenSet != 0 && SELF.role != FOLLOWER -> drawChallenge()
+      newTokenSet != 0 && SELF.role != FOLLOWER -> drawChallenge(newChallengeSet)
     }
+  :: d_step { oldTokenSet != 0 && SELF.role != FOLLOWER -> drawChallenge(oldChallengeSet) }
   od
 }

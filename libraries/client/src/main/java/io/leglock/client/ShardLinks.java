@@ -252,7 +252,7 @@ final class ShardLinks extends Links {
       scheduleHello(link, nowNs + (link.isReady ? backoff.addJitter(HELLO_INTERVAL_NS) : 0));
       NodeLink other = links.get(Tunnels.toOtherRoute(link.address));
       if (link.isReady && other != null) {
-        chooseRoute(link, other, nowNs);
+        chooseRoute(link, other);
       }
     }
   }
@@ -348,7 +348,7 @@ final class ShardLinks extends Links {
   }
 
   /** {@code answered} has just become ready, and {@code other} leads to the same lane. */
-  private void chooseRoute(NodeLink answered, NodeLink other, long nowNs) {
+  private void chooseRoute(NodeLink answered, NodeLink other) {
     if (Tunnels.isTunnel(answered.address)) {
       if (!isFailing(other)) {
         return;

@@ -24,6 +24,7 @@ class ConsensusMutantTest {
           "PipeliningTest",
           "MembershipChangeTest",
           "RestartTest",
+          "CleanStopTest",
           "DurabilityTest",
           "FormerVoterTest",
           "SnapshotReplayTest",

@@ -159,7 +159,9 @@ final class Election {
     }
     LogPosition last = entries.getLastPosition();
     if (!probe.permitsVote(request) || !core.isUpToDate(request.last())) {
-      context.metrics().countEvent(probe.isRecovered() ? "raft_vote_refused" : "raft_vote_fenced");
+      context
+          .metrics()
+          .countEvent(probe.hasReachedMinLogPosition() ? "raft_vote_refused" : "raft_vote_fenced");
       if (request.isPreVote() && preVoteCount == 0 && leaderlessTermCount == 0) {
         // A replica of a better rank cannot get this vote, so there is nothing to wait for.
         campaignDeadlineNs = clock.getNowNs();
@@ -235,7 +237,7 @@ final class Election {
   }
 
   private boolean canCampaign() {
-    return probe.isRecovered() && core.mayLead() && machine.canLead();
+    return probe.hasReachedMinLogPosition() && core.mayLead() && machine.canLead();
   }
 
   private void postponeCampaign(long minDelayNs) {

@@ -23,7 +23,9 @@ sealed interface PeerMessage extends Encodable {
     TIMEOUT_NOW,
     SNAPSHOT_TRANSFER,
     PROBE,
-    PROBE_REPLY
+    PROBE_REPLY,
+    STOP_NOTICE,
+    STOP_REPLY
   }
 
   /** Raft's AppendEntries. The reply echoes {@code sequence}. */
@@ -119,31 +121,58 @@ sealed interface PeerMessage extends Encodable {
   /**
    * Answers a {@link Probe}.
    *
-   * @param isRecovered whether the sender's log is known to lack nothing because of an old disk
+   * @param hasReachedMinLogPosition whether the sender's log is known to lack nothing because of an
+   *     old disk
    * @param leaderCommit the commit position if the sender leads, and otherwise null
    * @param storedCommit the commit position of a sender that is still opening, else the origin
+   * @param stopRecord the one that the sender holds for this start of the receiver, if any
    * @param progress as in a {@link Probe}
    */
   @SuppressWarnings("ArrayRecordComponent")
   record ProbeReply(
       long nonce,
       LogSummary summary,
-      boolean isRecovered,
+      boolean hasReachedMinLogPosition,
       boolean isLogLost,
       boolean isPastColdStart,
       @Nullable LogPosition leaderCommit,
       LogPosition storedCommit,
+      @Nullable StopRecord stopRecord,
       byte[] progress)
       implements PeerMessage {
     @Override
     public void encode(Encoder out) {
       out.writeEnum(Type.PROBE_REPLY).writeFixedLong(nonce).write(summary);
-      out.writeBoolean(isRecovered)
+      out.writeBoolean(hasReachedMinLogPosition)
           .writeBoolean(isLogLost)
           .writeBoolean(isPastColdStart)
           .writeNullable(leaderCommit)
           .write(storedCommit)
+          .writeNullable(stopRecord)
           .writeRaw(progress, 0, progress.length);
+    }
+  }
+
+  /**
+   * Asks the receiver to hold {@code record}, or without one, whether it can.
+   *
+   * @param holderToken the receiver's restart token, from its last {@link StopReply}
+   */
+  record StopNotice(long nonce, long holderToken, @Nullable StopRecord record)
+      implements PeerMessage {
+    @Override
+    public void encode(Encoder out) {
+      out.writeEnum(Type.STOP_NOTICE).writeFixedLong(nonce).writeFixedLong(holderToken);
+      out.writeNullable(record);
+    }
+  }
+
+  /** {@code canHold} is false if the sender is catching up, or has stopped too. */
+  record StopReply(long nonce, boolean canHold, boolean isHeld) implements PeerMessage {
+    @Override
+    public void encode(Encoder out) {
+      out.writeEnum(Type.STOP_REPLY).writeFixedLong(nonce);
+      out.writeBoolean(canHold).writeBoolean(isHeld);
     }
   }
 
@@ -175,7 +204,12 @@ sealed interface PeerMessage extends Encodable {
               in.readBoolean(),
               in.readNullable(LogPosition::decode),
               LogPosition.decode(in),
+              in.readNullable(StopRecord::decode),
               in.readRemainingBytes());
+      case STOP_NOTICE ->
+          new StopNotice(
+              in.readFixedLong(), in.readFixedLong(), in.readNullable(StopRecord::decode));
+      case STOP_REPLY -> new StopReply(in.readFixedLong(), in.readBoolean(), in.readBoolean());
     };
   }
 }

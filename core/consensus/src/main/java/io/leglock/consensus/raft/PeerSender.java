@@ -4,6 +4,7 @@ import io.leglock.consensus.log.ShardLog;
 import io.leglock.consensus.raft.PeerMessage.Append;
 import io.leglock.consensus.raft.PeerMessage.AppendReply;
 import io.leglock.consensus.raft.PeerMessage.ProbeReply;
+import io.leglock.consensus.raft.PeerMessage.StopNotice;
 import io.leglock.consensus.raft.PeerMessage.VoteReply;
 import io.leglock.protocol.actor.Address;
 import io.leglock.protocol.codec.Encoder;
@@ -11,7 +12,8 @@ import io.leglock.protocol.message.EncodedMessage;
 import io.leglock.protocol.message.MessageType;
 
 /**
- * Sends a replica's messages. Votes, acknowledgements and probe replies wait for the log's sync.
+ * Sends a replica's messages. Votes, acknowledgements, probe replies and stop notices wait for the
+ * log's sync.
  */
 final class PeerSender {
   private static final int MAX_RETAINED_BYTES = 128 << 10;
@@ -54,7 +56,7 @@ final class PeerSender {
             health.getReportedHealth(),
             message);
     // Requests need no sync: a candidate wins only once its term and its own vote are durable.
-    boolean needsSync = isPromise || message instanceof ProbeReply;
+    boolean needsSync = isPromise || message instanceof ProbeReply || message instanceof StopNotice;
     if (message instanceof Append) {
       sendAppend(node, envelope);
     } else if (!needsSync) {

@@ -59,18 +59,19 @@ final class ProbeExchange {
     }
   }
 
-  void answerProbe(int node, Probe request) {
+  void answerProbe(int node, Probe request, @Nullable StopRecord stopRecord) {
     LogPosition leaderCommit = core.isLeader() ? entries.getPosition(core.getCommitIndex()) : null;
     sender.send(
         node,
         new ProbeReply(
             request.nonce(),
             summarizeLog(),
-            probe.isRecovered(),
+            probe.hasReachedMinLogPosition(),
             probe.isLogLost(),
             machine.isPastColdStart(),
             leaderCommit,
             LogPosition.ORIGIN,
+            stopRecord,
             machine.encodeProgress()));
   }
 

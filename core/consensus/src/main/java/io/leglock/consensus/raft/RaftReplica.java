@@ -3,6 +3,7 @@ package io.leglock.consensus.raft;
 import io.leglock.consensus.Health;
 import io.leglock.consensus.Replica;
 import io.leglock.consensus.ReplicatedStateMachine;
+import io.leglock.consensus.ResumeResult;
 import io.leglock.consensus.log.Entry;
 import io.leglock.consensus.log.EntryBuffer;
 import io.leglock.consensus.log.LogPosition;
@@ -17,6 +18,8 @@ import io.leglock.consensus.raft.PeerMessage.HeartbeatReply;
 import io.leglock.consensus.raft.PeerMessage.Probe;
 import io.leglock.consensus.raft.PeerMessage.ProbeReply;
 import io.leglock.consensus.raft.PeerMessage.SnapshotTransfer;
+import io.leglock.consensus.raft.PeerMessage.StopNotice;
+import io.leglock.consensus.raft.PeerMessage.StopReply;
 import io.leglock.consensus.raft.PeerMessage.TimeoutNow;
 import io.leglock.consensus.raft.PeerMessage.VoteReply;
 import io.leglock.consensus.raft.PeerMessage.VoteRequest;
@@ -44,12 +47,16 @@ final class RaftReplica implements Replica {
   private final RaftCore core;
   private final Election election;
   private final ProbeExchange exchange;
+  private final HeldStopRecords heldStopRecords = new HeldStopRecords();
   private List<Integer> desiredNodes;
   private @Nullable Leadership leadership;
   private @Nullable SnapshotTransfer incomingSnapshot;
 
   /** That of the last snapshot received, which outlasts the sender's leadership. */
   private @Nullable Membership offeredMembership;
+
+  /** Set from a clean stop on, after which the replica takes no part in Raft. */
+  private @Nullable StopExchange stopExchange;
 
   private boolean isStopped;
   private boolean isRemoved;
@@ -113,7 +120,7 @@ final class RaftReplica implements Replica {
   @Override
   public boolean hasLiveLeader() {
     return core.getLeaderNode() >= 0
-        && probe.isRecovered()
+        && probe.hasReachedMinLogPosition()
         && probe.hasLedSinceStart(core.getLeaderNode(), core.getTerm());
   }
 
@@ -170,7 +177,9 @@ final class RaftReplica implements Replica {
 
   @Override
   public void bootstrapOnDesiredNodes() {
-    if (core.getLeaderNode() < 0 && probe.permitsBootstrap(exchange.summarizeLog(), desiredNodes)) {
+    if (stopExchange == null
+        && core.getLeaderNode() < 0
+        && probe.permitsBootstrap(exchange.summarizeLog(), desiredNodes)) {
       core.bootstrap(desiredNodes, probe.getLatestReplyPosition());
       context.metrics().countEvent("raft_bootstrapped");
     }
@@ -227,8 +236,43 @@ final class RaftReplica implements Replica {
     return StoredShard.createRemoved(Objects.requireNonNull(exchange.getTombstone()));
   }
 
+  void beginStop() {
+    if (stopExchange == null) {
+      core.becomeFollower(core.getTerm());
+      incomingSnapshot = null;
+      stopExchange =
+          new StopExchange(
+              context.getNode(),
+              sender,
+              probe.getNonce(),
+              exchange.summarizeLog(),
+              hasCurrentLog());
+      stopExchange.sendNotices();
+    }
+  }
+
+  boolean isStopComplete() {
+    return stopExchange == null || stopExchange.isComplete();
+  }
+
+  ResumeResult resumeWithout(Set<Integer> deadNodes, boolean acceptsLostLog) {
+    ResumeResult result =
+        probe.skipNodes(deadNodes, acceptsLostLog, exchange.summarizeLog(), desiredNodes);
+    if (result == ResumeResult.RESUMED) {
+      context.metrics().countEvent("raft_resumed_by_operator");
+    }
+    return result;
+  }
+
   void onEnvelope(int node, Envelope envelope) {
-    if (isStopped || leaderConflict != null) {
+    if (envelope.message() instanceof StopNotice notice) {
+      onStopNotice(node, notice);
+      return;
+    }
+    if (envelope.message() instanceof StopReply reply && stopExchange != null) {
+      stopExchange.onReply(node, reply, envelope.restartToken());
+    }
+    if (isSilent()) {
       return;
     }
     if (fence.detectRestart(node, envelope)) {
@@ -240,8 +284,10 @@ final class RaftReplica implements Replica {
     }
     sender.setRequestChallenge(envelope.challenge());
     if (envelope.message() instanceof Probe request) {
+      StopRecord record =
+          heldStopRecords.findRecord(node, request.nonce(), exchange.summarizeLog());
       if (acceptPeerProgress(request.progress())) {
-        exchange.answerProbe(node, request);
+        exchange.answerProbe(node, request, record);
       }
     } else if (envelope.message() instanceof ProbeReply reply) {
       onProbeReply(node, reply);
@@ -255,7 +301,9 @@ final class RaftReplica implements Replica {
 
   void onDisconnect(int node) {
     FollowerLink link = findLink(node);
-    if (link != null) {
+    if (stopExchange != null) {
+      stopExchange.removeNode(node);
+    } else if (link != null) {
       link.onDisconnect();
     } else if (node == core.getLeaderNode()) {
       election.onLeaderDisconnect(desiredNodes);
@@ -263,7 +311,10 @@ final class RaftReplica implements Replica {
   }
 
   void onTick(long maxRetainedBytes) {
-    if (isStopped || leaderConflict != null) {
+    if (stopExchange != null) {
+      stopExchange.sendNotices();
+    }
+    if (isSilent()) {
       return;
     }
     Leadership current = getLeadership();
@@ -297,10 +348,10 @@ final class RaftReplica implements Replica {
     if (incomingSnapshot != null) {
       continueInstall(incomingSnapshot);
     }
-    if (!probe.isRecovered()) {
+    if (!probe.hasReachedMinLogPosition()) {
       boolean wasLogLost = probe.isLogLost();
       probe.onLogAdvanced(entries.getLastPosition());
-      if (wasLogLost && probe.isRecovered()) {
+      if (wasLogLost && probe.hasReachedMinLogPosition()) {
         log.writeLogLost(false);
       }
     }
@@ -308,7 +359,7 @@ final class RaftReplica implements Replica {
     if (current != null) {
       current.poll();
     }
-    return leaderConflict == null ? election.poll(desiredNodes) : Actor.NO_DEADLINE;
+    return isSilent() ? Actor.NO_DEADLINE : election.poll(desiredNodes);
   }
 
   void beginCheckpoint() {
@@ -325,6 +376,27 @@ final class RaftReplica implements Replica {
 
   boolean tryFinishCheckpoint() {
     return isStopped || applier.tryFinishCheckpoint();
+  }
+
+  private boolean isSilent() {
+    return isStopped || leaderConflict != null || stopExchange != null;
+  }
+
+  /** Returns whether this replica takes part in Raft, and its log covers all its promises. */
+  private boolean hasCurrentLog() {
+    return !isSilent() && probe.hasReachedMinLogPosition();
+  }
+
+  private void onStopNotice(int node, StopNotice notice) {
+    boolean canHold = hasCurrentLog();
+    boolean isHeld =
+        canHold
+            && heldStopRecords.tryHoldRecord(
+                node, notice, fence.getRestartToken(), exchange.summarizeLog());
+    if (isHeld) {
+      context.metrics().countEvent("raft_stop_record_held");
+    }
+    sender.send(node, new StopReply(notice.nonce(), canHold, isHeld));
   }
 
   private void onRaftMessage(int node, PeerMessage message, long challenge) {
@@ -482,7 +554,8 @@ final class RaftReplica implements Replica {
       }
       LogSummary tombstone = exchange.getTombstone();
       if (tombstone != null && probe.getLatestReplyPosition().isBefore(tombstone.position())) {
-        // The log has restarted in a recovery, so only an entry of a later term reaches the floor.
+        // The log has restarted in a recovery, so only an entry of a later term reaches the minimum
+        // position.
         core.becomeFollower(tombstone.position().term() + 1);
       }
       election.dropLeader(desiredNodes);
@@ -497,10 +570,11 @@ final class RaftReplica implements Replica {
   }
 
   private @Nullable String findDataLoss() {
-    if (leaderConflict != null || probe.isRecovered() || core.getLeaderNode() >= 0) {
+    if (leaderConflict != null || probe.hasReachedMinLogPosition() || core.getLeaderNode() >= 0) {
       return leaderConflict;
     }
-    // A reply can show the loss after earlier replies, from old disks, have given a floor.
+    // A reply can show the loss after earlier replies, from old disks, have given a minimum
+    // position.
     Set<Integer> lostNodes = probe.findUnrecoverableNodes(exchange.summarizeLog(), desiredNodes);
     return lostNodes.isEmpty() ? null : WaitReasons.describeLostLogs(lostNodes);
   }
@@ -520,7 +594,9 @@ final class RaftReplica implements Replica {
     } else if (core.getLeaderNode() < 0) {
       return WaitReasons.describeNoLeader(core.getEffectiveMembership());
     }
-    return probe.isRecovered() && incomingSnapshot == null ? null : WaitReasons.CATCHING_UP;
+    return probe.hasReachedMinLogPosition() && incomingSnapshot == null
+        ? null
+        : WaitReasons.CATCHING_UP;
   }
 
   private @Nullable Leadership getLeadership() {

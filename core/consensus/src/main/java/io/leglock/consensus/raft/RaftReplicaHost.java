@@ -5,6 +5,7 @@ import io.leglock.consensus.Health;
 import io.leglock.consensus.Replica;
 import io.leglock.consensus.ReplicaHost;
 import io.leglock.consensus.ReplicatedStateMachine;
+import io.leglock.consensus.ResumeResult;
 import io.leglock.consensus.log.LogSummary;
 import io.leglock.consensus.log.ShardLog;
 import io.leglock.consensus.log.SnapshotImage;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -130,6 +132,31 @@ public final class RaftReplicaHost implements ReplicaHost {
     return replica;
   }
 
+  /**
+   * Ends the votes and acknowledgements of every open replica for good. Each leaves a record with
+   * its peers, with which its next start needs only a majority that includes itself.
+   */
+  public void beginStop() {
+    replicas.forEach(RaftReplica::beginStop);
+  }
+
+  /** Returns whether no replica waits for a peer to take its record. Waiting is optional. */
+  public boolean isStopComplete() {
+    return replicas.stream().allMatch(RaftReplica::isStopComplete);
+  }
+
+  /**
+   * Ends the restarted replicas' wait for {@code deadNodes}, and returns each shard's result. With
+   * an old disk here, this can lose entries that only this node and a dead one had.
+   */
+  public Map<Integer, ResumeResult> resumeWithout(Set<Integer> deadNodes, boolean acceptsLostLog) {
+    Map<Integer, ResumeResult> results = new TreeMap<>();
+    for (RaftReplica replica : replicas) {
+      results.put(replica.getShard(), replica.resumeWithout(deadNodes, acceptsLostLog));
+    }
+    return results;
+  }
+
   @Override
   public void onMessage(Address sender, Message message, long nowNs) {
     if (sender.role() != Address.Role.COORDINATOR
@@ -212,11 +239,12 @@ public final class RaftReplicaHost implements ReplicaHost {
         new ProbeReply(
             probe.nonce(),
             Objects.requireNonNullElse(openingSummary, closedSummary),
-            /* isRecovered= */ false,
+            /* hasReachedMinLogPosition= */ false,
             isOpening && stored.isLogLost(/* hasJoined= */ true),
             /* isPastColdStart= */ false,
             /* leaderCommit= */ null,
             stored.getCommitPosition(),
+            /* stopRecord= */ null,
             /* progress= */ new byte[0]);
     new Envelope(0, 0, Health.UNFIT, reply).send(context, shard, node);
   }

@@ -1,5 +1,6 @@
 package io.leglock.consensus.raft;
 
+import io.leglock.consensus.ResumeResult;
 import io.leglock.consensus.log.LogPosition;
 import io.leglock.consensus.log.LogSummary;
 import io.leglock.consensus.log.Membership;
@@ -11,20 +12,23 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a start safe on a disk that may be old or empty.
  *
- * <p>{@code PROBING -> CATCHING_UP -> RECOVERED}, or {@code PROBING -> RECOVERED}. While probing,
+ * <p>{@code PROBING -> CATCHING_UP -> CAUGHT_UP}, or {@code PROBING -> CAUGHT_UP}. While probing,
  * the replica neither appends nor votes. Replies from enough other replicas to intersect every
- * quorum bound the terms in which it may have voted, and give a floor that reaches every committed
- * entry it may have acknowledged. It then votes only in later terms and for logs that reach the
- * floor. It is recovered, and may campaign, once its own log does.
+ * quorum bound the terms in which it may have voted, and give a minimum position that reaches every
+ * committed entry it may have acknowledged. It then votes only in later terms and for logs that
+ * reach the minimum position. It has caught up, and may campaign, once its own log does.
  *
- * <p>A log that is known to be lost says so until it is recovered. While lost logs may have been
- * the only ones with a committed entry, no replica that starts gets a floor.
+ * <p>A {@link StopRecord} replaces those replies after a clean stop, and so can an operator's word.
+ *
+ * <p>A log that is known to be lost says so until it has caught up. While lost logs may have been
+ * the only ones with a committed entry, no replica that starts gets a minimum position.
  */
 final class RestartProbe {
   private final int node;
@@ -32,9 +36,10 @@ final class RestartProbe {
   private final Map<Integer, ProbeReply> replies = new TreeMap<>();
   private final Set<Integer> senders = new TreeSet<>();
   private final boolean startedWithLostLog;
-  private @Nullable LogPosition floor;
+  private @Nullable LogPosition minLogPosition;
+  private Set<Integer> skippedNodes = Set.of();
   private int seenTerm;
-  private boolean isRecovered;
+  private boolean hasReachedMinLogPosition;
 
   RestartProbe(int node, long nonce, boolean startedWithLostLog) {
     this.node = node;
@@ -47,15 +52,15 @@ final class RestartProbe {
   }
 
   boolean isProbing() {
-    return floor == null;
+    return minLogPosition == null;
   }
 
-  boolean isRecovered() {
-    return isRecovered;
+  boolean hasReachedMinLogPosition() {
+    return hasReachedMinLogPosition;
   }
 
   boolean isLogLost() {
-    return startedWithLostLog && !isRecovered;
+    return startedWithLostLog && !hasReachedMinLogPosition;
   }
 
   /** Returns the highest term in which this replica may have voted before its start. */
@@ -93,11 +98,12 @@ final class RestartProbe {
 
   /**
    * Returns whether a majority of the voters have no log although another has served. That voter
-   * may lag, and would lead without the checks of a cold start, so no floor is set or lowered.
+   * may lag, and would lead without the checks of a cold start, so no minimum position is set or
+   * lowered.
    */
   boolean hasEmptiedMajority(LogSummary own) {
     Predicate<LogSummary> hasNoLog = summary -> summary.position().equals(LogPosition.ORIGIN);
-    return !isRecovered
+    return !hasReachedMinLogPosition
         && hasContinuousVoter(own)
         && findLatest(own)
             .committed()
@@ -109,9 +115,9 @@ final class RestartProbe {
   }
 
   boolean permitsVote(VoteRequest request) {
-    return floor != null
+    return minLogPosition != null
         && request.term() > seenTerm
-        && (isRecovered || !request.last().isBefore(floor));
+        && (hasReachedMinLogPosition || !request.last().isBefore(minLogPosition));
   }
 
   /**
@@ -183,9 +189,9 @@ final class RestartProbe {
     replies.put(sender, reply);
   }
 
-  /** Sets the floor if the replies suffice. */
+  /** Sets the minimum position if the replies suffice. */
   void evaluateReplies(LogSummary own, List<Integer> desiredNodes) {
-    if (isRecovered
+    if (hasReachedMinLogPosition
         || hasEmptiedMajority(own)
         || !findMissingNodes(own, desiredNodes).isEmpty()
         || !findUnrecoverableNodes(own, desiredNodes).isEmpty()) {
@@ -195,12 +201,12 @@ final class RestartProbe {
     // If another disk is the old one, only this replica's own state covers its promises. After a
     // removal that state is the tombstone, since the log is discarded.
     LogPosition highest = own.position();
-    if (floor == null) {
+    if (minLogPosition == null) {
       seenTerm = own.term();
     }
     for (Map.Entry<Integer, ProbeReply> reply : replies.entrySet()) {
       LogSummary summary = reply.getValue().summary();
-      if (floor == null) {
+      if (minLogPosition == null) {
         seenTerm = Math.max(seenTerm, summary.term());
       }
       // A learner counts in no quorum and cannot be elected, so nobody may have to reach its log.
@@ -208,21 +214,31 @@ final class RestartProbe {
         highest = summary.position();
       }
     }
-    // Each sufficient set of replies gives a safe floor. The lowest one stays reachable when the
+    StopRecord stopRecord = findStopRecord(latest);
+    if (stopRecord != null) {
+      LogSummary stopped = stopRecord.summary();
+      seenTerm = minLogPosition == null ? Math.max(seenTerm, stopped.term()) : seenTerm;
+      highest = highest.isBefore(stopped.position()) ? stopped.position() : highest;
+    }
+    // Each sufficient set of replies gives a safe minimum position. The lowest one stays reachable
+    // when the
     // only copy of an uncommitted entry is lost.
-    if (floor == null || highest.isBefore(floor)) {
-      floor = highest;
+    if (minLogPosition == null || highest.isBefore(minLogPosition)) {
+      minLogPosition = highest;
     }
   }
 
   void onLogAdvanced(LogPosition last) {
-    isRecovered |= floor != null && !last.isBefore(floor);
+    hasReachedMinLogPosition |= minLogPosition != null && !last.isBefore(minLogPosition);
   }
 
   /** Returns the silent nodes of which a reply is still needed, or none if the replies suffice. */
   Set<Integer> findMissingNodes(LogSummary own, List<Integer> desiredNodes) {
     LogSummary latest = findLatest(own);
     Set<Integer> missingNodes = new TreeSet<>();
+    if (findStopRecord(latest) != null) {
+      return missingNodes;
+    }
     for (Membership membership : List.of(latest.committed(), latest.effective())) {
       Map<Integer, ProbeReply> counted = selectCountedReplies(membership, desiredNodes);
       if (!hasMajority(membership, counted)) {
@@ -234,7 +250,53 @@ final class RestartProbe {
         missingNodes.addAll(findSilentNodes(desiredNodes, replies));
       }
     }
+    missingNodes.removeAll(skippedNodes);
     return missingNodes;
+  }
+
+  /**
+   * Takes the operator's word that this disk is current, so that {@code deadNodes} need not reply.
+   * The replies of the others still bound the terms and the log position.
+   */
+  ResumeResult skipNodes(
+      Set<Integer> deadNodes, boolean acceptsLostLog, LogSummary own, List<Integer> desiredNodes) {
+    Set<Integer> missingNodes = findMissingNodes(own, desiredNodes);
+    if (!isProbing() || missingNodes.isEmpty()) {
+      return ResumeResult.NOT_WAITING;
+    }
+    if (!deadNodes.containsAll(missingNodes)) {
+      return ResumeResult.WAITS_FOR_OTHER_NODES;
+    }
+    LogSummary latest = findLatest(own);
+    IntPredicate hasReplied =
+        voter ->
+            voter == node
+                || matchesReply(voter, reply -> !reply.summary().equals(LogSummary.EMPTY));
+    if (latest.position().equals(LogPosition.ORIGIN)
+        || !latest.committed().hasMajority(hasReplied)
+        || !latest.effective().hasMajority(hasReplied)) {
+      return ResumeResult.NO_MAJORITY;
+    }
+    if (!acceptsLostLog && (isLogLost() || own.position().equals(LogPosition.ORIGIN))) {
+      return ResumeResult.LOG_LOST;
+    }
+    skippedNodes = missingNodes;
+    return ResumeResult.RESUMED;
+  }
+
+  /** Returns the record of this replica's last stop if all its holders have replied with it. */
+  private @Nullable StopRecord findStopRecord(LogSummary latest) {
+    for (ProbeReply reply : replies.values()) {
+      StopRecord record = reply.stopRecord();
+      if (record != null
+          && record.hasMembershipOf(latest)
+          && record.holders().stream()
+              .allMatch(
+                  holder -> matchesReply(holder, other -> record.equals(other.stopRecord())))) {
+        return record;
+      }
+    }
+    return null;
   }
 
   /** Returns the nodes with lost logs if no other log is sure to have all committed entries. */
@@ -320,7 +382,8 @@ final class RestartProbe {
                 .anyMatch(voter -> matchesReply(voter, reply -> hasNoLog.test(reply.summary())));
     return membership.voters().size() <= 2
         || (hasVoterWithoutLog
-            && !membership.hasMajority(voter -> matchesReply(voter, ProbeReply::isRecovered)));
+            && !membership.hasMajority(
+                voter -> matchesReply(voter, ProbeReply::hasReachedMinLogPosition)));
   }
 
   private boolean matchesReply(int sender, Predicate<ProbeReply> condition) {
@@ -331,17 +394,17 @@ final class RestartProbe {
   /** Returns whether a majority replied, not counting replies that may come from old disks. */
   private static boolean hasMajority(Membership membership, Map<Integer, ProbeReply> counted) {
     int replyCount = 0;
-    int unrecoveredCount = 0;
+    int possiblyOldCount = 0;
     for (int voter : membership.voters()) {
       ProbeReply reply = counted.get(voter);
       if (reply != null) {
         replyCount++;
-        unrecoveredCount += reply.isRecovered() ? 0 : 1;
+        possiblyOldCount += reply.hasReachedMinLogPosition() ? 0 : 1;
       }
     }
     // A minority of the disks may be old, and this replica's is assumed to be one of them.
     int otherOldDiskCount = Math.max(0, (membership.voters().size() - 1) / 2 - 1);
-    return replyCount - Math.min(unrecoveredCount, otherOldDiskCount) >= membership.getMajority();
+    return replyCount - Math.min(possiblyOldCount, otherOldDiskCount) >= membership.getMajority();
   }
 
   /**

@@ -149,7 +149,9 @@ final class FaultSchedule {
   }
 
   private void restartNode(SimulatedNode node) {
-    if (random.nextBoolean()) {
+    if (random.nextInt(3) == 0) {
+      node.stopCleanly(random.nextInt(random.nextBoolean() ? 4 : 60));
+    } else if (random.nextBoolean()) {
       node.kill();
     } else {
       node.losePower();

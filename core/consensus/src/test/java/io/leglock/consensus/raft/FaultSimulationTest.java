@@ -19,6 +19,7 @@ class FaultSimulationTest {
           "raft_quorum_lost",
           "raft_replica_removed",
           "raft_snapshot_installed",
+          "raft_stop_record_held",
           "raft_transfer_abandoned",
           "raft_transfer_started",
           "raft_vote_fenced",

@@ -368,7 +368,8 @@ class RestartTest {
   }
 
   private static ProbeReply createReply(LogSummary summary) {
-    return new ProbeReply(1, summary, true, false, false, null, LogPosition.ORIGIN, new byte[0]);
+    return new ProbeReply(
+        1, summary, true, false, false, null, LogPosition.ORIGIN, null, new byte[0]);
   }
 
   private static void restartWithEmptyDisk(SimulatedNode node) {

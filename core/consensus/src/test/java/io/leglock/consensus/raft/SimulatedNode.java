@@ -1,6 +1,7 @@
 package io.leglock.consensus.raft;
 
 import io.leglock.consensus.Replica;
+import io.leglock.consensus.ResumeResult;
 import io.leglock.protocol.actor.Actor;
 import io.leglock.protocol.cluster.ShardPlacement;
 import io.leglock.storage.log.MemoryLog;
@@ -101,6 +102,17 @@ public final class SimulatedNode {
       members.clear();
       disk = new Disk(disk.log().crash(cluster.getRandom()), disk.durableCounts());
     }
+  }
+
+  /** Begins a clean stop, and exits after {@code timeoutMs}. */
+  void stopCleanly(long timeoutMs) {
+    deliverEvent(RaftReplicaHost::beginStop);
+    cluster.runFor(timeoutMs);
+    kill();
+  }
+
+  ResumeResult resumeWithout(Set<Integer> deadNodes, boolean acceptsLostLog) {
+    return host.resumeWithout(deadNodes, acceptsLostLog).get(0);
   }
 
   void kill() {

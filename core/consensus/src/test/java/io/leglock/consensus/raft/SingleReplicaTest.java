@@ -171,7 +171,15 @@ class SingleReplicaTest {
           peer,
           0,
           new ProbeReply(
-              probeNonce, summary, true, false, false, null, LogPosition.ORIGIN, new byte[0]));
+              probeNonce,
+              summary,
+              true,
+              false,
+              false,
+              null,
+              LogPosition.ORIGIN,
+              null,
+              new byte[0]));
     }
   }
 

@@ -85,7 +85,7 @@ final class FaultInjector {
           sleepFor(OLD_DISK_AGE_NS);
         }
       }
-      if (spec.action() == Action.KILL) {
+      if (spec.action().restartsTarget()) {
         targets.forEach(beforeKill);
       }
       onStart.run();
@@ -149,6 +149,7 @@ final class FaultInjector {
     FaultSpec spec = fault.spec();
     switch (fault.action()) {
       case KILL -> cluster.killAll(fault.targets());
+      case STOP -> cluster.stopAll(fault.targets());
       case PAUSE -> cluster.pauseAll(fault.targets());
       case PARTITION ->
           sendRequest(
@@ -176,7 +177,7 @@ final class FaultInjector {
 
   private void undoFault(ResolvedFault fault) throws IOException {
     switch (fault.action()) {
-      case KILL -> restartTargets(fault);
+      case KILL, STOP -> restartTargets(fault);
       case PAUSE, COPY_DISK -> fault.targets().forEach(cluster::resume);
       case PARTITION -> sendRequest(fault, FaultRequest.blockLinks(List.of(), List.of()));
       case SLOW_NETWORK -> sendRequest(fault, FaultRequest.delayLinks(List.of(), 0));
@@ -188,7 +189,7 @@ final class FaultInjector {
   }
 
   private void damageDisks(ResolvedFault fault, SplittableRandom random) throws IOException {
-    Disk disk = fault.action() == Action.KILL ? fault.spec().disk() : Disk.INTACT;
+    Disk disk = fault.action().restartsTarget() ? fault.spec().disk() : Disk.INTACT;
     for (String name : fault.targets()) {
       Path directory = cluster.getDataDirectory(name);
       if (disk != Disk.INTACT) {

@@ -108,7 +108,7 @@ public final class FaultSchedule {
     }
     double totalMs =
         specs.stream().mapToDouble(spec -> spec.durationMs().stream().reduce(0.0, Math::max)).sum();
-    boolean hasRestart = specs.stream().anyMatch(spec -> spec.action() == FaultSpec.Action.KILL);
+    boolean hasRestart = specs.stream().anyMatch(spec -> spec.action().restartsTarget());
     return (hasRestart ? LocalCluster.READY_TIMEOUT : Duration.ZERO)
         .plusMillis(Math.round(totalMs));
   }

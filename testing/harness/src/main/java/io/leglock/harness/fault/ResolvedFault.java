@@ -34,7 +34,7 @@ record ResolvedFault(
 
   private Fault.Kind getKind() {
     return switch (action) {
-      case KILL -> spec.disk() == Disk.INTACT ? Fault.Kind.KILL : Fault.Kind.DISK_LOSS;
+      case KILL, STOP -> spec.disk() == Disk.INTACT ? Fault.Kind.KILL : Fault.Kind.DISK_LOSS;
       case PAUSE, COPY_DISK -> Fault.Kind.PAUSE;
       case PARTITION -> Fault.Kind.PARTITION;
       case SLOW_DISK -> Fault.Kind.SLOW_DISK;
@@ -48,7 +48,8 @@ record ResolvedFault(
   String formatDescription() {
     String parameters =
         switch (action) {
-          case KILL -> spec.disk() == Disk.INTACT ? "" : ", " + formatEnum(spec.disk()) + " disk";
+          case KILL, STOP ->
+              spec.disk() == Disk.INTACT ? "" : ", " + formatEnum(spec.disk()) + " disk";
           case PARTITION ->
               " from " + formatNames(peers) + ", direction " + formatEnum(spec.direction());
           case SLOW_NETWORK ->

@@ -41,6 +41,7 @@ public record FaultSpec(
   /** What happens to the targets. */
   public enum Action {
     KILL,
+    STOP,
     PAUSE,
     PARTITION,
     SLOW_NETWORK,
@@ -55,6 +56,10 @@ public record FaultSpec(
     /** Returns whether the fault has a length, after which it is undone. */
     public boolean hasDuration() {
       return this != CLOCK_STEP && this != COPY_DISK && hasTarget();
+    }
+
+    public boolean restartsTarget() {
+      return this == KILL || this == STOP;
     }
 
     public boolean hasPeers() {
@@ -118,7 +123,7 @@ public record FaultSpec(
     requireFieldIf(action == Action.VENUE_SETTINGS, action, "settings", !settings.isEmpty());
     requireFieldIf(action == Action.RETRY_STORM, action, "groupCount", groupCount != 0);
     requireFieldIf(action == Action.RETRY_STORM, action, "repeatCount", repeatCount != 0);
-    allowFieldIf(action == Action.KILL, action, "disk", disk != Disk.INTACT);
+    allowFieldIf(action.restartsTarget(), action, "disk", disk != Disk.INTACT);
     allowFieldIf(action.hasPeers(), action, "peers", !peers.isEmpty());
     allowFieldIf(action == Action.PARTITION, action, "direction", direction != Direction.BOTH);
     allowFieldIf(action.hasDuration(), action, "durationMs", !durationMs.isEmpty());
