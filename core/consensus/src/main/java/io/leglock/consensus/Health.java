@@ -9,7 +9,7 @@ public record Health(int delayMicros) {
   public static final Health BEST = new Health(0);
 
   /** A replica that should lead only if no other can. */
-  public static final Health UNFIT = new Health(1_000_000);
+  public static final Health INELIGIBLE = new Health(1_000_000);
 
   private static final int MARGIN_MICROS = 3_000;
 

@@ -43,11 +43,12 @@ public interface Replica {
   /** Returns whether this replica leads, and {@code node} is a responsive, caught-up voter. */
   boolean canTransferLeadership(int node);
 
-  /** While {@code isFit} is false, this replica reports {@link Health#UNFIT}. */
-  void setFitToLead(boolean isFit);
+  /** While {@code isEligible} is false, this replica reports {@link Health#INELIGIBLE}. */
+  void setLeaderEligible(boolean isEligible);
 
   /**
-   * Returns the health of this replica or of a responsive follower, and otherwise {@code UNFIT}.
+   * Returns the health of this replica or of a responsive follower, and otherwise {@code
+   * INELIGIBLE}.
    */
   Health getHealth(int node);
 

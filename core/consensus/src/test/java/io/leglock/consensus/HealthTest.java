@@ -69,6 +69,16 @@ class HealthTest {
     assertThat(isMuchWorse(successor, leader)).isFalse();
   }
 
+  @Test
+  void ineligibleFollowerCampaignsLast() {
+    cluster.getNode(successor).getMember(0).replica().setLeaderEligible(false);
+    cluster.getNode(leader).pause(1_000);
+    cluster.awaitNewLeader();
+
+    assertThat(cluster.getNode(successor).getMember(0).replica().getLeaderNode())
+        .isEqualTo(nodes.get(2));
+  }
+
   /** Lets the threads of {@code starvedNodes} run once in 16 ms. */
   private void starveNodes(List<Integer> starvedNodes, int durationMs) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 16) {

@@ -286,7 +286,7 @@ final class ReplicaLifecycle implements ReplicatedStateMachine {
   }
 
   private void maintainLeadership(Replica openReplica, boolean isWarmingUp, boolean isIntact) {
-    openReplica.setFitToLead(
+    openReplica.setLeaderEligible(
         !isWarmingUp && isIntact && lane.hasDiskSpace() && !outcomeOutbox.isStalled());
     proposeStopIfBehindArchive(openReplica);
     if (leadership != Leadership.NONE) {

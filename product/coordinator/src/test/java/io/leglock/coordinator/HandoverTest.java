@@ -45,7 +45,7 @@ class HandoverTest {
 
   @Test
   void waitsUntilThePreferredNodeHasWarmedUp() {
-    script.healthByNode[1] = Health.UNFIT;
+    script.healthByNode[1] = Health.INELIGIBLE;
     runFor(70_000);
     assertThat(script.transferTargets).isEmpty();
 
@@ -66,7 +66,7 @@ class HandoverTest {
 
   @Test
   void stoppingLeaderDecidesItsGroupsAndIgnoresAWarmUp() {
-    script.healthByNode[1] = Health.UNFIT;
+    script.healthByNode[1] = Health.INELIGIBLE;
     script.submitGroup(createGroup(1, "a"));
     script.commitLog();
     script.lane.shuttingDown = true;
@@ -80,9 +80,9 @@ class HandoverTest {
   }
 
   @Test
-  void slowLeaderHandsOverToAFitNodeAfterOneSecond() {
+  void slowLeaderHandsOverToAnEligibleNodeAfterOneSecond() {
     script.healthByNode[0] = SLOW;
-    script.healthByNode[1] = Health.UNFIT;
+    script.healthByNode[1] = Health.INELIGIBLE;
     runFor(900);
     assertThat(script.transferTargets).isEmpty();
 
@@ -108,10 +108,10 @@ class HandoverTest {
   }
 
   @Test
-  void leaderWithLowDiskSpaceHandsOverOnceAnotherNodeIsFit() {
+  void leaderWithLowDiskSpaceHandsOverOnceAnotherNodeIsEligible() {
     script.diskFaults.setDiskFull(true);
-    script.healthByNode[1] = Health.UNFIT;
-    script.healthByNode[2] = Health.UNFIT;
+    script.healthByNode[1] = Health.INELIGIBLE;
+    script.healthByNode[2] = Health.INELIGIBLE;
     runFor(10_000);
     assertThat(script.transferTargets).isEmpty();
 

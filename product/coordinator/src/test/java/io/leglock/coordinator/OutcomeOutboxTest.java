@@ -115,16 +115,16 @@ class OutcomeOutboxTest {
     abortGroup(GROUP);
     script.advanceTime(400);
     script.shard.lifecycle.runMaintenance(false);
-    assertThat(script.isFitToLead).isTrue();
+    assertThat(script.isLeaderEligible).isTrue();
 
     script.advanceTime(200);
     script.shard.lifecycle.runMaintenance(false);
-    assertThat(script.isFitToLead).isFalse();
+    assertThat(script.isLeaderEligible).isFalse();
 
     disk.awaitTasks();
     script.advanceTime(1);
     script.shard.lifecycle.runMaintenance(false);
-    assertThat(script.isFitToLead).isTrue();
+    assertThat(script.isLeaderEligible).isTrue();
   }
 
   private void abortGroup(Group group) {

@@ -76,7 +76,7 @@ final class ScriptedShard implements ReplicaHost, Replica {
   boolean hasLiveLeader = true;
   boolean hasContinuousMajority = true;
   List<Integer> caughtUpNodes = List.of();
-  boolean isFitToLead = true;
+  boolean isLeaderEligible = true;
   final Health[] healthByNode = {Health.BEST, Health.BEST, Health.BEST};
   final List<Integer> transferTargets = new ArrayList<>();
   int windowLimit = 500;
@@ -278,13 +278,13 @@ final class ScriptedShard implements ReplicaHost, Replica {
   }
 
   @Override
-  public void setFitToLead(boolean isFit) {
-    isFitToLead = isFit;
+  public void setLeaderEligible(boolean isEligible) {
+    isLeaderEligible = isEligible;
   }
 
   @Override
   public Health getHealth(int node) {
-    return node < 0 || (node == 0 && !isFitToLead) ? Health.UNFIT : healthByNode[node];
+    return node < 0 || (node == 0 && !isLeaderEligible) ? Health.INELIGIBLE : healthByNode[node];
   }
 
   @Override

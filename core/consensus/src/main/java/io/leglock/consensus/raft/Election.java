@@ -36,6 +36,7 @@ final class Election {
   private final PeerSender sender;
   private final ReplicatedStateMachine machine;
   private final ShardLog log;
+  private final ReplicaHealth health;
   private final IntHashSet preVotes = new IntHashSet();
 
   /** The voters of this replica's last election that were past their cold start. */
@@ -60,6 +61,7 @@ final class Election {
       EntryBuffer entries,
       PeerSender sender,
       ShardLog log,
+      ReplicaHealth health,
       ReplicatedStateMachine machine) {
     this.context = context;
     this.clock = context.clock();
@@ -69,6 +71,7 @@ final class Election {
     this.sender = sender;
     this.machine = machine;
     this.log = log;
+    this.health = health;
   }
 
   void onLeaderContact() {
@@ -93,12 +96,16 @@ final class Election {
     return node == disconnectedNode && clock.getNowNs() - disconnectNs < DISCONNECT_DRAIN_NS;
   }
 
-  /** Forgets the leader, and schedules a campaign in the order of {@code desiredNodes}. */
+  /**
+   * Forgets the leader, and schedules a campaign in the order of {@code desiredNodes}. An
+   * ineligible replica, such as one that is warming up, comes last.
+   */
   void dropLeader(List<Integer> desiredNodes) {
     List<Integer> successors = new ArrayList<>(desiredNodes);
     successors.remove(Integer.valueOf(core.getLeaderNode()));
     int rank = successors.indexOf(context.getNode());
-    campaignDeadlineNs = clock.getNowNs() + (rank < 0 ? successors.size() : rank) * RANK_DELAY_NS;
+    boolean isLast = rank < 0 || !health.isEligible();
+    campaignDeadlineNs = clock.getNowNs() + (isLast ? successors.size() : rank) * RANK_DELAY_NS;
     core.becomeFollower(core.getTerm());
     PreVote pending = earlyPreVote;
     earlyPreVote = null;

@@ -53,7 +53,7 @@ final class FollowerLink {
 
   private long contactTick;
   private long lastAppendNs;
-  private Health health = Health.UNFIT;
+  private Health health = Health.INELIGIBLE;
   private boolean isConnected;
   private boolean isStreaming;
   private boolean hasAcceptedSinceTick;
@@ -105,7 +105,7 @@ final class FollowerLink {
   }
 
   Health getHealth() {
-    return isResponsive() ? health : Health.UNFIT;
+    return isResponsive() ? health : Health.INELIGIBLE;
   }
 
   void setHealth(Health health) {

@@ -93,7 +93,7 @@ final class RaftReplica implements Replica {
     core =
         new RaftCore(
             context.getNode(), stored, applier.getMembership(), entries, new CoreListener());
-    election = new Election(context, core, probe, entries, sender, log, machine);
+    election = new Election(context, core, probe, entries, sender, log, health, machine);
     exchange =
         new ProbeExchange(context, core, probe, entries, sender, machine, stored.getTombstone());
   }
@@ -136,8 +136,8 @@ final class RaftReplica implements Replica {
   }
 
   @Override
-  public void setFitToLead(boolean isFit) {
-    health.setFit(isFit);
+  public void setLeaderEligible(boolean isEligible) {
+    health.setEligible(isEligible);
   }
 
   @Override
@@ -146,7 +146,7 @@ final class RaftReplica implements Replica {
       return health.getReportedHealth();
     }
     FollowerLink link = findLink(node);
-    return link == null ? Health.UNFIT : link.getHealth();
+    return link == null ? Health.INELIGIBLE : link.getHealth();
   }
 
   @Override

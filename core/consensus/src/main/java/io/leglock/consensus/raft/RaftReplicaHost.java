@@ -246,6 +246,6 @@ public final class RaftReplicaHost implements ReplicaHost {
             stored.getCommitPosition(),
             /* stopRecord= */ null,
             /* progress= */ new byte[0]);
-    new Envelope(0, 0, Health.UNFIT, reply).send(context, shard, node);
+    new Envelope(0, 0, Health.INELIGIBLE, reply).send(context, shard, node);
   }
 }

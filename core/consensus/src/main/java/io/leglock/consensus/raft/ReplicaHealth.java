@@ -14,19 +14,23 @@ final class ReplicaHealth {
   private final ConsensusContext context;
   private final HoldTimer holdTimer = new HoldTimer();
   private Health heldHealth = Health.BEST;
-  private boolean isFit = true;
+  private boolean isEligible = true;
 
   ReplicaHealth(ConsensusContext context) {
     this.context = context;
   }
 
-  void setFit(boolean isFit) {
-    this.isFit = isFit;
+  void setEligible(boolean isEligible) {
+    this.isEligible = isEligible;
+  }
+
+  boolean isEligible() {
+    return isEligible;
   }
 
   Health getReportedHealth() {
-    if (!isFit) {
-      return Health.UNFIT;
+    if (!isEligible) {
+      return Health.INELIGIBLE;
     }
     Health measured = context.delay().getHealth();
     return isHolding() && heldHealth.delayMicros() > measured.delayMicros() ? heldHealth : measured;

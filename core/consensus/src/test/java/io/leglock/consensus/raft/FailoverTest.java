@@ -206,16 +206,16 @@ class FailoverTest {
     Replica replica = leader.getMember(0).replica();
     Replica follower = cluster.getNode(nodes.get(2)).getMember(0).replica();
 
-    follower.setFitToLead(false);
+    follower.setLeaderEligible(false);
     cluster.runFor(100);
 
     assertThat(nodes)
-        .filteredOn(node -> replica.getHealth(node).equals(Health.UNFIT))
+        .filteredOn(node -> replica.getHealth(node).equals(Health.INELIGIBLE))
         .containsExactly(nodes.get(2));
     assertThat(replica.canTransferLeadership(nodes.get(2))).isTrue();
-    follower.setFitToLead(true);
+    follower.setLeaderEligible(true);
     cluster.runFor(100);
-    assertThat(nodes).map(replica::getHealth).doesNotContain(Health.UNFIT);
+    assertThat(nodes).map(replica::getHealth).doesNotContain(Health.INELIGIBLE);
   }
 
   @Test

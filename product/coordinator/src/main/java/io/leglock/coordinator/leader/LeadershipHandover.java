@@ -85,13 +85,13 @@ final class LeadershipHandover {
     }
     List<Integer> nodes = listDesiredNodes();
     Health ownHealth = getHealth(lane.getNode());
-    List<Integer> fitNodes =
+    List<Integer> eligibleNodes =
         nodes.stream()
-            .filter(node -> node != lane.getNode() && !getHealth(node).equals(Health.UNFIT))
+            .filter(node -> node != lane.getNode() && !getHealth(node).equals(Health.INELIGIBLE))
             .toList();
     // If another replica is as slow, the cause is shared and would follow the leadership.
-    if (fitNodes.isEmpty()
-        || !fitNodes.stream().map(this::getHealth).allMatch(ownHealth::isMuchWorseThan)) {
+    if (eligibleNodes.isEmpty()
+        || !eligibleNodes.stream().map(this::getHealth).allMatch(ownHealth::isMuchWorseThan)) {
       lastHealthyNs = lane.getNowNs();
     }
     if (mustLeave()) {
@@ -100,17 +100,18 @@ final class LeadershipHandover {
     }
     List<Integer> candidates =
         lane.getNowNs() - lastHealthyNs >= MIN_SLOW_NS
-            ? fitNodes
+            ? eligibleNodes
             : listStablePreferredNodes(nodes, ownHealth);
     SurveyResult result = survey.poll(!candidates.isEmpty(), log.getDelayNs());
     if (result != null) {
-      applySurvey(result, fitNodes, candidates);
+      applySurvey(result, eligibleNodes, candidates);
     }
   }
 
   /** {@code candidates} are those that should lead unless their paths are worse. */
-  private void applySurvey(SurveyResult result, List<Integer> fitNodes, List<Integer> candidates) {
-    int betterNode = findSuccessor(result.listBetterNodes(fitNodes));
+  private void applySurvey(
+      SurveyResult result, List<Integer> eligibleNodes, List<Integer> candidates) {
+    int betterNode = findSuccessor(result.listBetterNodes(eligibleNodes));
     if (betterNode >= 0) {
       lane.getMetrics().countEvent("leadership_handover_for_paths");
       survey.startHold();
@@ -153,7 +154,7 @@ final class LeadershipHandover {
     }
     long minStableNs = candidate == nodes.get(0) ? MIN_STABLE_NS : MIN_STABLE_SUBSTITUTE_NS;
     Health health = getHealth(candidate);
-    if (health.equals(Health.UNFIT) || health.isMuchWorseThan(ownHealth)) {
+    if (health.equals(Health.INELIGIBLE) || health.isMuchWorseThan(ownHealth)) {
       preferredSinceNs = Math.max(preferredSinceNs, lane.getNowNs() + STAGGER_NS - minStableNs);
     }
     // Shards move at different times, so that only a small part of the traffic waits at once.

@@ -157,7 +157,7 @@ public final class PathSurvey {
 
   private PathComparison compare(PathReport own, PathReport follower) {
     Health health = context.replica().getHealth(lane.getNode());
-    int delayMicros = health.equals(Health.UNFIT) ? 0 : health.delayMicros();
+    int delayMicros = health.equals(Health.INELIGIBLE) ? 0 : health.delayMicros();
     PathComparison comparison =
         new PathComparison(MIN_MARGIN_MICROS + (long) MARGIN_PER_LANE_DELAY * delayMicros);
     for (int venue = 0; venue < Math.min(own.venues().size(), follower.venues().size()); venue++) {
