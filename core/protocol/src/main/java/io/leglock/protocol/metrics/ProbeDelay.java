@@ -16,7 +16,7 @@ public final class ProbeDelay {
   public enum Kind {
     THREAD,
     DISK,
-    /** A round trip from a node to a venue. */
+    /** A round trip from a leader to a venue, beyond the venue's stated distance. */
     NETWORK;
 
     public String getLabel() {

@@ -3,7 +3,6 @@ package io.leglock.runtime.monitor;
 import io.leglock.protocol.market.Markets;
 import io.leglock.protocol.metrics.ProbeDelay;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,21 +32,33 @@ public record DelayReport(String process, String kind, double meanMs, boolean sl
             .min()
             .orElse(Long.MAX_VALUE);
     List<DelayReport> reports = new ArrayList<>();
+    // A round trip includes these, so they are subtracted from it.
+    Map<String, Double> ownDelaysMs = new HashMap<>();
     Map<String, Map<String, Double>> roundTripsByNode = new TreeMap<>();
     statusesByName.forEach(
         (name, status) -> {
           for (ProbeDelay.Kind kind : List.of(ProbeDelay.Kind.THREAD, ProbeDelay.Kind.DISK)) {
             computeMeansByTarget(status, kind.getLabel()).values().stream()
                 .max(Comparator.naturalOrder())
-                .map(meanMs -> createReport(name, kind.getLabel(), meanMs, ttlMs / 5.0, markets))
-                .ifPresent(reports::add);
+                .ifPresent(
+                    meanMs -> {
+                      reports.add(
+                          createReport(name, kind.getLabel(), meanMs, ttlMs / 5.0, markets));
+                      ownDelaysMs.merge(name, meanMs, Double::sum);
+                    });
           }
           Map<String, Double> roundTrips = computeMeansByTarget(status, NETWORK);
           if (!roundTrips.isEmpty()) {
             roundTripsByNode.put(name, roundTrips);
           }
         });
-    reports.addAll(listNetworkDelays(roundTripsByNode, ttlMs, markets));
+    computeNetworkMeans(roundTripsByNode)
+        .forEach(
+            (name, meanMs) -> {
+              double limitMs = roundTripsByNode.containsKey(name) ? ttlMs / 5.0 : ttlMs / 2.0;
+              double networkMs = Math.max(0, meanMs - ownDelaysMs.getOrDefault(name, 0.0));
+              reports.add(createReport(name, NETWORK, networkMs, limitMs, markets));
+            });
     return reports.stream()
         .sorted(
             Comparator.comparing(DelayReport::slow).thenComparing(DelayReport::meanMs).reversed())
@@ -59,24 +70,20 @@ public record DelayReport(String process, String kind, double meanMs, boolean sl
    * A venue's part of a round trip is what every node measures. A node's part is what it measures
    * beyond that, to every venue.
    */
-  private static List<DelayReport> listNetworkDelays(
-      Map<String, Map<String, Double>> roundTripsByNode, long ttlMs, Markets markets) {
+  private static Map<String, Double> computeNetworkMeans(
+      Map<String, Map<String, Double>> roundTripsByNode) {
     Map<String, Double> minByVenue = new TreeMap<>();
     roundTripsByNode
         .values()
         .forEach(means -> means.forEach((venue, mean) -> minByVenue.merge(venue, mean, Math::min)));
-    List<DelayReport> reports = new ArrayList<>();
-    minByVenue.forEach(
-        (venue, meanMs) -> reports.add(createReport(venue, NETWORK, meanMs, ttlMs / 2.0, markets)));
+    Map<String, Double> meansByProcess = new TreeMap<>(minByVenue);
     roundTripsByNode.forEach(
-        (node, means) -> {
-          Map<String, Double> excesses = new HashMap<>(means);
-          excesses.replaceAll((venue, mean) -> mean - minByVenue.getOrDefault(venue, mean));
-          reports.add(
-              createReport(
-                  node, NETWORK, Collections.min(excesses.values()), ttlMs / 5.0, markets));
-        });
-    return reports;
+        (node, means) ->
+            means.forEach(
+                (venue, mean) ->
+                    meansByProcess.merge(
+                        node, mean - minByVenue.getOrDefault(venue, mean), Math::min)));
+    return meansByProcess;
   }
 
   private static DelayReport createReport(

@@ -41,6 +41,14 @@ class DelayReportTest {
   }
 
   @Test
+  void doesNotAlsoAttributeASlowDiskToTheNetwork() {
+    recordRoundTrips("C0", 2, 40);
+    recordDelay("V01", Kind.DISK, "ledger", 31);
+
+    assertThat(formatAlert()).endsWith(": the disk of V01, 31.0 ms");
+  }
+
+  @Test
   void attributesWhatOneNodeAddsToEveryVenueToTheNode() {
     recordRoundTrips("C0", 2, 12);
     recordRoundTrips("C1", 52, 63);

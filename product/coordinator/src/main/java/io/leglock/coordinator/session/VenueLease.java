@@ -2,8 +2,10 @@ package io.leglock.coordinator.session;
 
 import io.leglock.coordinator.LaneContext;
 import io.leglock.coordinator.ShardSettings;
+import io.leglock.protocol.group.NameFormat;
 import io.leglock.protocol.message.commit.LeaseTerms;
 import io.leglock.protocol.message.commit.VoteView;
+import io.leglock.protocol.metrics.ProbeDelay;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
@@ -19,6 +21,7 @@ public final class VenueLease {
 
   private final LaneContext lane;
   private final int clusterTtlMs;
+  private final ProbeDelay pathDelay;
   private final long[] roundTripsNs = new long[ROUND_TRIP_SAMPLE_COUNT];
   private final long[] sortedRoundTripsNs = new long[ROUND_TRIP_SAMPLE_COUNT];
   private long roundTripCount;
@@ -39,7 +42,9 @@ public final class VenueLease {
   /** The lock starts of groups that started until then rest on an earlier {@link #clockId}. */
   private long clockRenewalNs = Long.MIN_VALUE;
 
-  VenueLease(LaneContext lane) {
+  VenueLease(LaneContext lane, int venue) {
+    this.pathDelay =
+        new ProbeDelay(lane.getMetrics(), ProbeDelay.Kind.NETWORK, NameFormat.VENUE.format(venue));
     this.lane = lane;
     this.clusterTtlMs = lane.getSettings().lockTtlMs();
     this.leaseNs = lane.getSettings().getLeaseNs();
@@ -103,6 +108,7 @@ public final class VenueLease {
       setMinDelay(isDisproved ? 0 : statedDelayNs);
     }
     addRoundTrip(sampleNs);
+    pathDelay.recordDelay(sampleNs - 2 * minDelayNs);
   }
 
   private long computeLeaseNs(int grantedTtlMs) {

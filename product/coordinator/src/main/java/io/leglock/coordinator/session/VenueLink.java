@@ -81,7 +81,7 @@ public final class VenueLink {
     this.shard = shard;
     this.term = term;
     this.venue = Address.ofVenue(venue);
-    this.lease = new VenueLease(lane);
+    this.lease = new VenueLease(lane, venue);
     this.answerTimes = new AnswerTimes(lane.getSettings().getLeaseNs());
     this.rateLimit =
         new StartRateLimit(
