@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The settings that every shard of a cluster shares.
  *
- * @param ringSize the size of the ring that locates a shard's open groups. More groups overflow.
+ * @param ringSize the largest size of the ring of a shard's open groups. More groups overflow.
  */
 public record ShardSettings(int lockTtlMs, int ringSize, ConsensusSettings consensus) {
   /** Holds the groups of 160 ms at 100,000 a second. */

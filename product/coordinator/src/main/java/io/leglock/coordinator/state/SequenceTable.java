@@ -5,61 +5,74 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reusable rows, for sequence numbers that are added in roughly ascending order and mostly removed
- * soon. A ring locates a row, or a hash map does if an earlier turn still occupies its ring index.
+ * soon. The rows form a ring, so the groups of one log entry are adjacent in memory. A row that is
+ * still in use after a whole turn moves to a hash map. The ring's size follows the row count.
  *
- * <p>The row that was removed last is added next, so the rows in use stay in the processor's cache.
- * Keep the sequence number, not the row, wherever a row may be removed meanwhile.
+ * <p>Keep the sequence number, not the row, wherever a row may be removed meanwhile.
  */
 public final class SequenceTable<R> {
-  private static final int NONE = -1;
+  private static final long NONE = -1;
+  private static final int MIN_RING_SIZE = 64;
+
+  /** The ring grows once this share of a turn's rows has moved to the hash map. */
+  private static final int GROWTH_DIVISOR = 32;
+
+  /** The ring shrinks after a turn in which at most this share of it was in use. */
+  private static final int SHRINK_DIVISOR = 8;
 
   private final Supplier<R> rowFactory;
-  private final long[] ringSequences;
-  private final int[] ringSlots;
-  private final Long2LongHashMap overflowSlots = new Long2LongHashMap(NONE);
-  private final ArrayList<R> rowsBySlot = new ArrayList<>();
-  private final IntArrayList freeSlots = new IntArrayList();
+  private final int maxRingSize;
+  private final Long2ObjectHashMap<R> overflowRows = new Long2ObjectHashMap<>();
+  private long[] ringSequences = new long[0];
+  private ArrayList<R> ringRows = new ArrayList<>();
+  private int ringRowCount;
+  private int turnAddedCount;
+  private int turnMovedCount;
+  private int turnMaxRowCount;
 
-  /** {@code ringSize} is a power of two, above the usual span of the sequence numbers present. */
-  public SequenceTable(int ringSize, Supplier<R> rowFactory) {
-    if (Integer.bitCount(ringSize) != 1) {
-      throw new IllegalArgumentException("ringSize " + ringSize + " is not a power of two");
+  /**
+   * {@code maxRingSize} is a power of two, above the usual span of the sequence numbers present.
+   */
+  public SequenceTable(int maxRingSize, Supplier<R> rowFactory) {
+    if (Integer.bitCount(maxRingSize) != 1) {
+      throw new IllegalArgumentException("maxRingSize " + maxRingSize + " is not a power of two");
     }
     this.rowFactory = rowFactory;
-    this.ringSequences = new long[ringSize];
-    this.ringSlots = new int[ringSize];
-    Arrays.fill(ringSequences, NONE);
-    addFreeRow();
+    this.maxRingSize = maxRingSize;
+    resizeRing(Math.min(MIN_RING_SIZE, maxRingSize));
   }
 
   /** Returns a row with the content of its last use, which the caller must reset. */
   public R addRow(long sequence) {
-    if (sequence < 0 || findSlot(sequence) != NONE) {
+    if (sequence < 0 || findRow(sequence) != null) {
       throw new IllegalArgumentException("sequence " + sequence + " is negative or has a row");
     }
-    if (freeSlots.isEmpty()) {
-      addFreeRow();
-    }
-    int slot = freeSlots.popInt();
+    adjustRingSize();
     int index = getRingIndex(sequence);
     if (ringSequences[index] == NONE) {
-      ringSequences[index] = sequence;
-      ringSlots[index] = slot;
+      ringRowCount++;
     } else {
-      overflowSlots.put(sequence, slot);
+      overflowRows.put(ringSequences[index], ringRows.set(index, rowFactory.get()));
+      turnMovedCount++;
     }
-    return rowsBySlot.get(slot);
+    ringSequences[index] = sequence;
+    return ringRows.get(index);
   }
 
   public @Nullable R findRow(long sequence) {
-    int slot = findSlot(sequence);
-    return slot == NONE ? null : rowsBySlot.get(slot);
+    if (sequence < 0) {
+      return null;
+    }
+    int index = getRingIndex(sequence);
+    if (ringSequences[index] == sequence) {
+      return ringRows.get(index);
+    }
+    return overflowRows.isEmpty() ? null : overflowRows.get(sequence);
   }
 
   /**
@@ -67,44 +80,32 @@ public final class SequenceTable<R> {
    * to mispredict, so in a loop that only loads from rows, the cache misses overlap.
    */
   public R guessRow(long sequence) {
-    return rowsBySlot.get(ringSlots[getRingIndex(sequence)]);
+    return ringRows.get(getRingIndex(sequence));
   }
 
   public void removeRow(long sequence) {
-    int slot = findSlot(sequence);
-    if (slot == NONE) {
-      throw new IllegalArgumentException("sequence " + sequence + " has no row");
-    }
     int index = getRingIndex(sequence);
-    if (ringSequences[index] == sequence) {
+    if (sequence >= 0 && ringSequences[index] == sequence) {
       ringSequences[index] = NONE;
-    } else {
-      overflowSlots.remove(sequence);
-    }
-    freeSlots.pushInt(slot);
-    if (getRowCount() == 0 && rowsBySlot.size() > ringSlots.length) {
-      // Frees the rows of a burst.
-      rowsBySlot.clear();
-      freeSlots.clear();
-      Arrays.fill(ringSlots, 0);
-      addFreeRow();
+      ringRowCount--;
+    } else if (overflowRows.remove(sequence) == null) {
+      throw new IllegalArgumentException("sequence " + sequence + " has no row");
     }
   }
 
   public int getRowCount() {
-    return rowsBySlot.size() - freeSlots.size();
+    return ringRowCount + overflowRows.size();
   }
 
   /** Passes the rows in use, in no particular order. {@code consumer} adds and removes none. */
   public void forEachRow(Consumer<R> consumer) {
-    int remainingCount = getRowCount() - overflowSlots.size();
-    for (int index = 0; remainingCount > 0; index++) {
+    for (int index = 0, remainingCount = ringRowCount; remainingCount > 0; index++) {
       if (ringSequences[index] != NONE) {
         remainingCount--;
-        consumer.accept(rowsBySlot.get(ringSlots[index]));
+        consumer.accept(ringRows.get(index));
       }
     }
-    overflowSlots.forEachLong((sequence, slot) -> consumer.accept(rowsBySlot.get((int) slot)));
+    overflowRows.forEachLong((sequence, row) -> consumer.accept(row));
   }
 
   /** Returns the rows in use, in no particular order. */
@@ -114,23 +115,47 @@ public final class SequenceTable<R> {
     return rows;
   }
 
-  private void addFreeRow() {
-    freeSlots.pushInt(rowsBySlot.size());
-    rowsBySlot.add(rowFactory.get());
+  private void adjustRingSize() {
+    int ringSize = ringSequences.length;
+    turnMaxRowCount = Math.max(turnMaxRowCount, ringRowCount);
+    if (turnMovedCount > ringSize / GROWTH_DIVISOR && ringSize < maxRingSize) {
+      resizeRing(2 * ringSize);
+    } else if (++turnAddedCount < ringSize) {
+      return;
+    } else if (turnMaxRowCount <= ringSize / SHRINK_DIVISOR
+        && turnMovedCount == 0
+        && ringSize > MIN_RING_SIZE) {
+      resizeRing(ringSize / 2);
+    }
+    turnAddedCount = 0;
+    turnMovedCount = 0;
+    turnMaxRowCount = 0;
   }
 
-  private int findSlot(long sequence) {
-    if (sequence < 0) {
-      return NONE;
+  private void resizeRing(int ringSize) {
+    long[] oldSequences = ringSequences;
+    List<R> oldRows = ringRows;
+    ringSequences = new long[ringSize];
+    Arrays.fill(ringSequences, NONE);
+    ringRows = new ArrayList<>(ringSize);
+    for (int index = 0; index < ringSize; index++) {
+      ringRows.add(rowFactory.get());
     }
-    int index = getRingIndex(sequence);
-    if (ringSequences[index] == sequence) {
-      return ringSlots[index];
+    ringRowCount = 0;
+    for (int oldIndex = 0; oldIndex < oldSequences.length; oldIndex++) {
+      long sequence = oldSequences[oldIndex];
+      int index = getRingIndex(sequence);
+      if (sequence != NONE && ringSequences[index] == NONE) {
+        ringSequences[index] = sequence;
+        ringRows.set(index, oldRows.get(oldIndex));
+        ringRowCount++;
+      } else if (sequence != NONE) {
+        overflowRows.put(sequence, oldRows.get(oldIndex));
+      }
     }
-    return overflowSlots.isEmpty() ? NONE : (int) overflowSlots.get(sequence);
   }
 
   private int getRingIndex(long sequence) {
-    return (int) sequence & (ringSlots.length - 1);
+    return (int) sequence & (ringSequences.length - 1);
   }
 }
